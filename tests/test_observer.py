@@ -1,6 +1,7 @@
 """The files that units read and write (docs/files.md)."""
 
 import shutil
+import subprocess
 import sys
 
 import pytest
@@ -250,3 +251,15 @@ def test_members_and_their_children_keep_their_affinity(workspace):
     expected_output = workspace.run_command("sh", "-c", script).stdout
     job = run_table(workspace, format_numbered_table(200), "sh", "-c", script)
     assert set(list_column(job, "stdout")) == {expected_output}
+
+
+def test_file_that_a_container_has_at_another_path_is_compared(workspace):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("this host has no user namespaces")
+    directory = workspace.write_file("data/rain", "1").parent
+    command = [*unshare, "sh", "-c", f"mount --bind {directory} /mnt; cat /mnt/rain"]
+    run_table(workspace, format_numbered_table(1), *command)
+    workspace.write_file("data/rain", "2")
+    job = run_table(workspace, format_numbered_table(2), *command, options=["--append"], expected_status=2)
+    assert f"file data/rain (modified in {workspace.directory} on host " in job.read_output()

@@ -21,7 +21,7 @@ std::set<std::string> CallFiles::ListChangedFiles(const LogState& state, const R
   inputs_.ForEachRecord(
       [&](const LoggedObservation& record) {
         for (const ObservedFile& file : record.files) {
-          if (changes.size() < kMaxListedDifferenceCount && inputs_.FindChangedFile(record, file))
+          if (changes.size() < kMaxListedDifferenceCount && inputs_.IsChanged(record, file))
             changes.insert("file " + file.path);
         }
       },

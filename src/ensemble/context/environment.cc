@@ -20,7 +20,8 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     "METACOMM_*", "*_NUM_THREADS", "LD_LIBRARY_PATH",
     // Slurm, and the batch systems under which `metacomm node` may run.
     "SLURM*", "SBATCH_*", "SRUN_*", "SALLOC_*", "PMI_*", "PMIX_*", "ENVIRONMENT", "*_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "LSB_*",
+    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "NCPUS", "LSB_*", "LSF_*", "LS_JOBPID", "LS_SUBCWD",
+    "LS_EXEC_T",
     // ssh, a login session, its terminal and its shell.
     "SSH_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "HOME", "USER", "LOGNAME", "MAIL", "MOTD_SHOWN", "HOST",
     "HOSTNAME", "TMPDIR", "TMP", "TEMP", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*", "TERMCAP", "COLORTERM",
@@ -46,7 +47,10 @@ Fingerprint DescribeVariables(std::string_view entries, const std::string& host)
     const std::string name = entry.substr(0, entry.find('='));
     variables[name] = entry.substr(std::min(name.size() + 1, entry.size()));
   }
-  const std::string job_id = variables["SLURM_JOB_ID"];
+  std::string job_id;
+  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"}) {
+    if (job_id.empty()) job_id = variables[name];
+  }
   Fingerprint environment;
   for (const auto& [name, value] : variables) {
     const auto matches_name = [&name = name](const char* pattern) {

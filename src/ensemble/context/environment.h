@@ -5,8 +5,8 @@
 namespace metacomm {
 
 // Maps the names of the variables with which this process was started, and "the operating system", to
-// digests. It omits the variables that metacomm, Slurm, ssh or a login session set, and those whose value is
-// `host` or a path with the Slurm job id.
+// digests. It omits the variables that metacomm, a batch system, ssh or a login session set, and those whose
+// value is `host` or a path with the batch job's id.
 Fingerprint DescribeEnvironment(const std::string& host);
 // `entries` has "NAME=VALUE" entries, each followed by a zero byte.
 Fingerprint DescribeVariables(std::string_view entries, const std::string& host);

@@ -20,6 +20,10 @@ std::string FormatValue(const std::string& name, std::string value) {
   return fmt::format("{:?}", value);
 }
 
+bool IsDigest(const std::string& value) {
+  return value.size() == 16 && value.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 }  // namespace
 
 std::string ComputeDigest(ByteView bytes) { return fmt::format("{:016x}", ComputeChecksum(bytes)); }
@@ -51,6 +55,10 @@ std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fing
   for (const auto& [name, value] : actual) {
     const auto other = expected.find(name);
     if (other == expected.end() || other->second == value) continue;
+    if (IsDigest(value)) {
+      differences.push_back(name + " (modified)");
+      continue;
+    }
     differences.push_back(fmt::format("{} ({} instead of {})", name, FormatValue(name, value),
                                       FormatValue(name, other->second)));
   }

@@ -196,10 +196,12 @@ void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
     return;
   // A new revision makes the batch stale.
   ContextChecker& checker = contexts().checker();
-  const auto* context = log_.state().contexts.FindContext(batch.context_id);
-  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(
-      batch, {.can_repeat_unit = checker.CanRepeatUnit(batch.site),
-              .is_new = context != nullptr && context->record.is_resume && !context->record.IsTrusted()});
+  InputFileMonitor::BatchContext batch_context{.can_repeat_unit = checker.CanRepeatUnit(batch.site)};
+  if (const auto* context = log_.state().contexts.FindContext(batch.context_id)) {
+    batch_context.is_new = context->record.is_resume && !context->record.IsTrusted();
+    batch_context.working_directory = context->record.working_directory;
+  }
+  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
   if (!comparison.differences.empty()) return HandleChangedFiles(comparison);
   if (comparison.path_change) checker.HandleChangedPath(batch.site, *comparison.path_change);
   if (comparison.has_changed_listing) checker.HandleChangedListing(batch.site);

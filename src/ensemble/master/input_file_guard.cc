@@ -96,7 +96,7 @@ std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObserva
   if (file.kind != ObservedFile::Kind::kStaged || !ensemble_.find_staged_digest) return std::nullopt;
   if (const std::optional<uint64_t> digest = ensemble_.find_staged_digest(file.path, record.is_master_site)) {
     if (digest == file.digest) return std::nullopt;
-    return DescribeChangedFile(file, *digest, file.digest);
+    return DescribeChangedFile({file.kind, file.path, *digest}, "", "");
   }
   // Release 0.2.0 has stored the digests of another site's files in the fingerprint of its workers.
   const std::string digest = fmt::format("{:016x}", file.digest);
@@ -135,9 +135,9 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
         if (removed_path_.empty()) removed_path_ = file.path;
         monitor_.RecordRemoval(record.site, file.path);
       }
-      const std::optional<ObservedFile> current = inputs.FindChangedFile(record, file);
-      if (!current) continue;
-      differences.insert(DescribeChangedFile(file, current->digest, file.digest));
+      if (!inputs.IsChanged(record, file)) continue;
+      differences.insert(
+          DescribeChangedFile(file, context_.host, Observer::GetInstance().working_directory()));
       std::error_code is_missing;
       const auto time = std::filesystem::last_write_time(file.path, is_missing);
       if (time > start_time && time <= std::filesystem::file_time_type::clock::now())
@@ -149,7 +149,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
 }
 
 InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
-                                                     InputFileMonitor::BatchContext context) {
+                                                     const InputFileMonitor::BatchContext& context) {
   logged_inputs_.reset();
   const LogState& state = log_.state();
   record.revision = state.generations.GetRevision();
@@ -179,11 +179,12 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
 }
 
 InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
-  return AddRecord({.host = context_.host, .is_master_site = true, .files = std::move(files)});
+  return AddRecord({.host = context_.host, .is_master_site = true, .files = std::move(files)},
+                   {.working_directory = Observer::GetInstance().working_directory()});
 }
 
 InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,
-                                                         InputFileMonitor::BatchContext context) {
+                                                         const InputFileMonitor::BatchContext& context) {
   return AddRecord({.site = context_.job.sites.at(batch.site).name,
                     .host = batch.host,
                     .is_master_site = batch.site == context_.job.master_site,

@@ -34,7 +34,7 @@ class InputFileGuard {
   const std::string& removed_path() const { return removed_path_; }
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
-  Comparison AddBatchFiles(const ResultBatch& batch, InputFileMonitor::BatchContext context);
+  Comparison AddBatchFiles(const ResultBatch& batch, const InputFileMonitor::BatchContext& context);
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 
@@ -47,7 +47,7 @@ class InputFileGuard {
   std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
                                                const ObservedFile& file) const;
-  Comparison AddRecord(LoggedObservation record, InputFileMonitor::BatchContext context = {});
+  Comparison AddRecord(LoggedObservation record, const InputFileMonitor::BatchContext& context = {});
   // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
   // Whether an earlier release has computed all saved results.

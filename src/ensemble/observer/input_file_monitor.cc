@@ -160,7 +160,8 @@ std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
   return std::nullopt;
 }
 
-InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record, BatchContext context) {
+InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record,
+                                                         const BatchContext& context) {
   SetRevision(record.revision);
   std::map<uint64_t, uint64_t> digests;  // One batch may have two versions.
   std::set<uint64_t> new_output_keys;
@@ -181,7 +182,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     const uint64_t expected_digest =
         entry != nullptr ? entry->digest : digests.emplace(key, file.digest).first->second;
     if (file.digest == expected_digest) continue;
-    comparison.differences.push_back(DescribeChangedFile(file, file.digest, expected_digest));
+    comparison.differences.push_back(DescribeChangedFile(file, record.host, context.working_directory));
     if (!IsBeforeAcceptance(file) || entry == nullptr || entry->is_of_this_start)
       comparison.is_accepted = false;
   }

@@ -19,6 +19,7 @@ class InputFileMonitor {
   struct BatchContext {
     bool can_repeat_unit = true;  // A saved unit would show whether other files matter.
     bool is_new = false;          // It has not been shown to agree with the site's earlier context.
+    std::string working_directory;
   };
   // The site's units find other files than its earlier units did.
   struct PathChange {
@@ -41,7 +42,7 @@ class InputFileMonitor {
   void ApplyRecord(const LoggedObservation& record);
   // Compares the files of a new record with the logged ones. If none differs, it removes those that need not
   // be logged, and applies the record. A replacement that no unit can check is a difference.
-  Comparison AddRecord(LoggedObservation& record, BatchContext context);
+  Comparison AddRecord(LoggedObservation& record, const BatchContext& context);
   // The logged input at `path` was gone when this master started.
   void RecordRemoval(const std::string& site, const std::string& path);
 

@@ -19,13 +19,15 @@ ObservationRecord ReadObservation(PositionReader& reader, uint64_t position) {
 
 }  // namespace
 
-std::string DescribeChangedFile(const ObservedFile& file, uint64_t actual_digest, uint64_t expected_digest) {
-  const char* prefix = file.kind == Kind::kStaged                                  ? ""
-                       : file.kind == Kind::kProgram                               ? "program "
+std::string DescribeChangedFile(const ObservedFile& file, const std::string& host,
+                                const std::string& working_directory) {
+  const char* prefix = file.kind == Kind::kProgram                                 ? "program "
                        : file.kind == Kind::kModule && !file.path.ends_with(".py") ? "library "
                                                                                    : "file ";
-  if (actual_digest == kMissingFileDigest) return fmt::format("{}{} (removed)", prefix, file.path);
-  return fmt::format("{}{} ({:016x} instead of {:016x})", prefix, file.path, actual_digest, expected_digest);
+  if (file.kind == Kind::kStaged)
+    return file.path + (file.digest == kMissingFileDigest ? " (removed)" : " (modified)");
+  const std::string directory = file.path.starts_with('/') ? "" : " in " + working_directory;
+  return fmt::format("{}{} (modified{} on host {})", prefix, file.path, directory, host);
 }
 
 void LoggedInputs::Refresh(const LogState& state, uint32_t earlier_revision_count) {
@@ -83,18 +85,15 @@ bool LoggedInputs::IsRemoved(const LoggedObservation& record, const ObservedFile
          (record.host == host_.name || !IsOnLocalFileSystem(GetParentDirectory(state->path)));
 }
 
-std::optional<ObservedFile> LoggedInputs::FindChangedFile(const LoggedObservation& record,
-                                                          const ObservedFile& file) {
+bool LoggedInputs::IsChanged(const LoggedObservation& record, const ObservedFile& file) {
   HostFiles& files = files_.value();
   const FileState state = ReadInputState(record, file).value_or(FileState());
   if (state.type != FileState::Type::kRegular || state.stamp == file.stamp || files.ReadMark(state.path))
-    return std::nullopt;
+    return false;
   // A login node may always have had another version than the compute nodes.
   if (record.host != host_.name && IsOnLocalFileSystem(state.path) && state.change_time + 1s < record.time)
-    return std::nullopt;
-  const ObservedFile current{file.kind, file.path, files.ComputeDigest(state), state.stamp,
-                             state.change_time};
-  return current.digest != file.digest ? std::optional(current) : std::nullopt;
+    return false;
+  return files.ComputeDigest(state) != file.digest;
 }
 
 }  // namespace metacomm

@@ -30,8 +30,9 @@ constexpr size_t kMaxComparedPathCount = 500'000;
 // An upgraded environment changes thousands of files.
 constexpr size_t kMaxListedDifferenceCount = 5;
 
-// Such as "file rain.txt (DIGEST instead of DIGEST)".
-std::string DescribeChangedFile(const ObservedFile& file, uint64_t actual_digest, uint64_t expected_digest);
+// Such as "file rain.txt (modified in /home/ana/basin on host n001)".
+std::string DescribeChangedFile(const ObservedFile& file, const std::string& host,
+                                const std::string& working_directory);
 
 // The records of the log's current revision. It keeps 16 bytes for each.
 class LoggedInputs {
@@ -53,9 +54,9 @@ class LoggedInputs {
   // Whether a result has come with observed files. Until then, the digests of release 0.2.0 are compared.
   bool has_observed_result() const { return has_observed_result_; }
 
-  // Returns the file as this host has it now, if it differs from the logged one. A file that is
-  // missing here, that the job writes, or that may be another host's own, does not differ.
-  std::optional<ObservedFile> FindChangedFile(const LoggedObservation& record, const ObservedFile& file);
+  // Whether this host has other contents for the logged file. A file that is missing here, that the job
+  // writes, or that may be another host's own, has not changed.
+  bool IsChanged(const LoggedObservation& record, const ObservedFile& file);
   // Whether this host lacks the logged file, apart from the same exceptions.
   bool IsRemoved(const LoggedObservation& record, const ObservedFile& file);
 

@@ -74,6 +74,9 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
     {SYS_ptrace, kTrace},
+    {SYS_mount, kChangeMounts},
+    {SYS_pivot_root, kChangeMounts},
+    {SYS_setns, kChangeMounts},
     {SYS_sched_getaffinity, kUseAffinity},
     {SYS_sched_setaffinity, kUseAffinity},
 #ifdef SYS_renameat

@@ -43,6 +43,7 @@ enum class Operation : uint8_t {
   kKill,
   kSetParentDeathSignal,
   kTrace,
+  kChangeMounts,
   kUseAffinity,  // See ProcessorBinding.
 };
 

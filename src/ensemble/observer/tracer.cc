@@ -23,6 +23,7 @@
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/host_files.h"
+#include "ensemble/observer/mount_table.h"
 #include "ensemble/observer/processor_binding.h"
 #include "ensemble/observer/system_calls.h"
 #include "wire/process_record.h"
@@ -58,6 +59,7 @@ struct Tracee {
   bool is_killed_by_job = false;
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
+  std::optional<MountTable> mounts;  // Once any tracee has changed its mounts.
 };
 
 // Whether a stopped thread may be restricted to one processor until the tracer has continued it.
@@ -71,8 +73,10 @@ bool IsPrivilegedProgram(const std::string& path) {
          (status.st_mode & S_ISUID) != 0 || getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
 }
 
-std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
-  return ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(descriptor)));
+MountTable ReadMounts(pid_t thread_id) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/mountinfo", thread_id)), text, '\0');
+  return MountTable(text);
 }
 
 bool IsThreadOf(pid_t process_id, pid_t thread_id) {
@@ -281,6 +285,22 @@ class Tracer {
       tracees_.try_emplace(child_id);
   }
 
+  // Returns an empty path for a file that only the thread's container has.
+  std::string FindHostPath(pid_t thread_id, std::string path) {
+    if (!own_mounts_ || !path.starts_with('/')) return path;
+    std::optional<MountTable>& mounts = tracees_[thread_id].mounts;
+    if (!mounts) {
+      mounts = ReadMounts(thread_id);
+      own_mounts_ = ReadMounts(getpid());  // An automounter may have added to both.
+    }
+    return mounts->TranslatePath(path, *own_mounts_);
+  }
+
+  std::string ReadDescriptorPath(pid_t thread_id, uint64_t descriptor) {
+    return FindHostPath(thread_id,
+                        ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(descriptor))));
+  }
+
   Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id);
     if (stop.phase != SystemCallStop::Phase::kFilter) return Binding::kNone;
@@ -293,7 +313,8 @@ class Tracer {
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
     }
     const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
-    if (!path.empty()) HandlePathCall(thread_id, tracee, stop, *call, path);
+    if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
+      HandlePathCall(thread_id, tracee, stop, *call, host_path);
     // /proc shows the affinity, and exec changes the id of any thread but a process's first.
     const bool changes_id = call->operation == Operation::kExecute && !IsThreadOf(thread_id, thread_id);
     return path.starts_with("/proc/") || changes_id ? Binding::kNone : Binding::kAllowed;
@@ -329,6 +350,10 @@ class Tracer {
         return RecordKill(static_cast<pid_t>(arguments[call.argument_index]));
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
+      case Operation::kChangeMounts:
+        own_mounts_.emplace("");
+        for (auto& [id, other] : tracees_) other.mounts.reset();
+        return;
       case Operation::kTrace:
         return StopObserving(thread_id, "calls ptrace");
       default:
@@ -359,7 +384,7 @@ class Tracer {
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
       default:
-        const std::string new_path = ReadPathArgument(thread_id, stop, call, 1);
+        const std::string new_path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, call, 1));
         if (new_path.empty()) return;
         if (call.operation == Operation::kRename) return rules_.RenameFile(path, new_path);
         return rules_.CreateHardLink(path, new_path);
@@ -425,11 +450,14 @@ class Tracer {
   // The kernel opens the interpreter of a script by itself.
   void HandleExec(pid_t thread_id, Tracee& tracee) {
     LoseDescriptors(tracee);
+    tracee.mounts.reset();
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
-    if (path.empty() ? errno == EACCES : IsPrivilegedProgram(path))
+    if (path.empty() ? errno == EACCES
+                     : IsPrivilegedProgram(own_mounts_ ? fmt::format("/proc/{}/exe", thread_id) : path))
       return StopObserving(thread_id, "is a setuid program");
-    if (!path.empty()) rules_.ExecuteFile(path);
+    if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
+      rules_.ExecuteFile(host_path);
   }
 
   void StopObserving(pid_t thread_id, std::string_view cause) {
@@ -488,6 +516,7 @@ class Tracer {
   HostFiles files_;
   FileRules rules_;
   ProcessorBinding binding_;
+  std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
   std::map<pid_t, Tracee> tracees_;  // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
