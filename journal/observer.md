@@ -61,7 +61,20 @@ new values, with status 0. Each now makes the context pending, so a harmless cha
 |---|---|
 | A failed lookup that later succeeds | Not built. Shells and `os.path.exists` search with `stat`, at which the filter does not stop. |
 | Any new path, or every resume | Not built. Units with their own files, and identical resumes, would pay an execution. |
-| A new path whose change time follows the start of the site's units; a missing input | Chosen. It misses an old file that a renamed directory brings into a search path, and a new file that is only tested for. |
+| A new path whose change time follows the start of the site's units; a missing input | Chosen. A renamed directory or a new link in the path counts toward that time. It misses a new file that is only tested for. |
+
+Units with side effects cannot be repeated, and then only got a warning. To refuse instead, a harmless new file must be told
+from a replacement.
+
+| Refuse | Outcome |
+|---|---|
+| Any new file | Not built. It refuses appended rows with their own files. |
+| A new file that two units read | Not built. Any new Python package adds an `entry_points.txt` that every unit reads. |
+| A new file with the name of a known one | Not built. It misses a settings file that overrides a default, and refuses `41/rain.txt`. |
+| A new file, when a file that all saved units read is no longer read | Chosen. It also refuses appended rows that use a new basin's files instead of the old one's; no observation tells those apart. |
+
+Modules had been reported without times, so that the lists of different hosts compress against each other. That hid a library
+that was shadowed during a run, and an edit after `--accept-changes`. They now have times, which are equal on a shared file system.
 
 ## Real programs
 
@@ -71,11 +84,7 @@ emptied `~/.cache`, each appended a third, with no refusal and no repeated attem
 
 ## Cost
 
-On a loaded host, `echo` took 1.44 times the processor time of `xargs`, and 1.58 times in a UTF-8 locale, whose files add 28 stops
-to 8. On an idle virtual machine it took 1.9 and 2.6 times ([performance.md](../docs/performance.md#the-observer)), which misses the goal of 1.4.
-The tracer's own work is under half of the difference on the loaded host. The prototype's figures suggest that the rest is waking
-another core twice per stop; the further rise at 32 workers was not analysed. Not tried: `SECCOMP_RET_USER_NOTIF` with
-synchronous wake-ups (Linux 6.6), which keeps both on one core, but sees no signals or exits and would be a second method.
+[observer-cost.md](observer-cost.md) has the cost of members.
 
 Ten million trivial units of a C program ran at 83,000 to 87,000 per second with the observer, at 85,000 to 101,000 without it, and at
 70,000 in release 0.2.0: four workers, 8 to 15 s each, at a load of 55 to 85.
@@ -89,6 +98,27 @@ staged before anything runs, and a miss is an `ImportError`.
 ## Two writers at one instant
 
 Once, under heavy load, a member saved another's value before its run was refused. Reading a file's writer mark and writing
-the new one were two steps, so two tracers could both find no mark. That is the likely cause; it was not reproduced. The two
-steps now hold a lock on the mark's slot. A blocking lock was rejected, since a frozen tracer would stop the others, so the wait
-ends after 1 s. Its cost has not been measured.
+the new one were two steps, so two tracers could both find no mark. They now hold a lock on the mark's slot. A blocking lock was
+rejected, since a frozen tracer would stop the others. Going on after 1 s reopened the race, so the holder then counts as a
+running writer, which at worst repeats an attempt.
+
+## Containers
+
+We had assumed that Apptainer is always setuid, and so never observed. conda-forge's 1.4.5 runs in a user namespace, and was
+traced. With `--bind data:/data`, the tracer looked for `/data/d.txt` on the host and found nothing: 9 old and 3 new values, with
+status 0. Turning the observer off at a `mount` would have missed that file too, so paths are translated through `mountinfo`.
+The setuid starter itself is untried; a setuid copy of `grep` stands in for it.
+
+## Units that are not observed
+
+They accepted an edited argument file, which release 0.2.0 refused. The difficulty is to tell `input.txt` from `summary.csv`
+in `./model input.txt summary.csv`.
+
+| Option | Outcome |
+|---|---|
+| Each worker reports the named files as inputs | Not built. Two workers that start a moment apart see two versions of a log. |
+| A file that is older than the last status report is the job's | Not built. A refused resume writes that report too, so the second try would pass. |
+| The master compares them when its ensemble ends | Not built. Programs write their summary afterwards, and stdio flushes after `atexit`. |
+| The master logs and polls them, and the supervisor looks once more at the end | Chosen. It is the rule and the file of 0.2.0, so the separate code for that release's arguments went. |
+
+An edit during an unobserved run still only warns: nothing shows who wrote the file.

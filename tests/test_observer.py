@@ -258,7 +258,9 @@ def test_file_that_a_container_has_at_another_path_is_compared(workspace):
     if subprocess.run([*unshare, "true"], check=False).returncode != 0:
         pytest.skip("this host has no user namespaces")
     directory = workspace.write_file("data/rain", "1").parent
-    command = [*unshare, "sh", "-c", f"mount --bind {directory} /mnt; cat /mnt/rain"]
+    # mount(8) is a setuid program. 4096 is MS_BIND.
+    script = f"import ctypes; ctypes.CDLL(None).mount(b'{directory}', b'/mnt', 0, 4096, 0); open('/mnt/rain')"
+    command = [*unshare, sys.executable, "-c", script]
     run_table(workspace, format_numbered_table(1), *command)
     workspace.write_file("data/rain", "2")
     job = run_table(workspace, format_numbered_table(2), *command, options=["--append"], expected_status=2)

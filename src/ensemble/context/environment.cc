@@ -20,7 +20,7 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     "METACOMM_*", "*_NUM_THREADS", "LD_LIBRARY_PATH",
     // Slurm, and the batch systems under which `metacomm node` may run.
     "SLURM*", "SBATCH_*", "SRUN_*", "SALLOC_*", "PMI_*", "PMIX_*", "ENVIRONMENT", "*_VISIBLE_DEVICES",
-    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "NCPUS", "LSB_*", "LSF_*", "LS_JOBPID", "LS_SUBCWD",
+    "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "LSB_*", "LSF_*", "LS_JOBPID", "LS_SUBCWD",
     "LS_EXEC_T",
     // ssh, a login session, its terminal and its shell.
     "SSH_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "HOME", "USER", "LOGNAME", "MAIL", "MOTD_SHOWN", "HOST",

@@ -517,7 +517,7 @@ class Tracer {
   FileRules rules_;
   ProcessorBinding binding_;
   std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
-  std::map<pid_t, Tracee> tracees_;  // By thread id.
+  std::map<pid_t, Tracee> tracees_;       // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
   std::set<std::string> pinned_paths_;
