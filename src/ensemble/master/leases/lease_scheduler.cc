@@ -151,7 +151,10 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   success_seconds_ += ToSeconds(report.execution_time);
   failure_seconds_ += ToSeconds(report.failure_time);
   success_count_ += static_cast<double>(report.executed_count);
-  for (const auto& [unit_id, time] : report.unit_times) predictor_.AddSample(unit_id, index, ToSeconds(time));
+  uint64_t worker_count = 0;
+  for (const SiteRecord& record : sites_) worker_count += record.load.worker_count;
+  for (const auto& [unit_id, time] : report.unit_times)
+    predictor_.AddSample(unit_id, index, ToSeconds(time), worker_count);
   for (const auto& [begin, end] : report.ended_executions.ranges())
     site.executions.erase(site.executions.lower_bound(begin), site.executions.lower_bound(end));
   for (const auto& [id, execution] : report.executions)

@@ -7,6 +7,10 @@ namespace metacomm {
 namespace {
 
 constexpr size_t kMaxSampleCount = 2048;
+// The samples are spread over this many units of each worker. Among units that end at about the same time,
+// those with lower ids are the longer ones, and any feature that rises with the id would seem to explain
+// that.
+constexpr uint64_t kSampledUnitsPerWorker = 16;
 // The regressions are fitted again after a quarter more samples, or after this many.
 constexpr uint64_t kMaxFitInterval = 16384;
 // Below these, the features are not fitted: chance would explain the durations, or they hardly differ.
@@ -42,11 +46,14 @@ std::span<const float> DurationPredictor::GetFeatures(uint64_t unit_id) const {
   return std::span(page->second).subspan(unit_id % kPageSize * feature_count_, feature_count_);
 }
 
-void DurationPredictor::AddSample(uint64_t unit_id, size_t site, double seconds) {
+void DurationPredictor::AddSample(uint64_t unit_id, size_t site, double seconds, uint64_t worker_count) {
+  const uint64_t stride =
+      std::max<uint64_t>(std::min(sample_count_, kSampledUnitsPerWorker * worker_count) / kMaxSampleCount, 1);
   const std::span<const float> features = GetFeatures(unit_id);
   const auto append_sample = [&](std::deque<DurationSample>& samples, DurationRegression& regression) {
-    samples.push_back({{features.begin(), features.end()}, site, std::log(std::max(seconds, 1e-6))});
-    if (samples.size() > 1) regression.CheckSample(samples.back());
+    DurationSample sample{{features.begin(), features.end()}, site, std::log(std::max(seconds, 1e-6))};
+    if (!samples.empty()) regression.CheckSample(sample);
+    if (samples.size() < kMaxSampleCount || sample_count_ % stride == 0) samples.push_back(std::move(sample));
     if (samples.size() > kMaxSampleCount) samples.pop_front();
   };
   ++sample_count_;

@@ -12,7 +12,8 @@ class DurationPredictor {
   explicit DurationPredictor(size_t site_count) : site_count_(site_count) {}
 
   void AddFeatures(uint64_t unit_id, const Features& features);
-  void AddSample(uint64_t unit_id, size_t site, double seconds);
+  // `worker_count` is that of all sites.
+  void AddSample(uint64_t unit_id, size_t site, double seconds, uint64_t worker_count);
   // Fits again if the samples have grown enough, and updates a bounded number of stale predictions. Returns
   // the units whose class has changed.
   RangeSet UpdatePredictions();
