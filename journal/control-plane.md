@@ -80,6 +80,9 @@ The callback thread is a step that follows each event. Five more seeded bugs lie
 retry that keeps dependent units, restored units without a replay, old results in a new revision, and `--recompute` without
 effect. The bound of 25 executions now starts again when a generation gives a unit new attempts, and holds under takeover too.
 
+The first 20,160 seeds on this code found one fault, in seeds 2006981 and 2007853. A master read its log just after the files
+were removed, and ended the run for corruption. It now treats that as a disk error, so that another holder takes over.
+
 ## A refusal after a takeover
 
 A replica's host can have another version of the program or of an input file. Its refusal counted as a failed start, so

@@ -35,7 +35,7 @@ Three smaller choices:
 
 ## Fewer processes
 
-A job of four workers on five hosts had 27 processes in release 0.2.0, and 31 once each worker had a tracer.
+A job of four workers on five hosts had 27 processes in release 0.2.0, and 32 once the master and each worker had a tracer.
 
 | Candidate | Saves | Verdict |
 |---|---|---|

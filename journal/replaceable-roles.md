@@ -66,4 +66,10 @@ or calls a job stalled whose workers have just returned. So time without a runni
 Until a unit has ended, the longest attempt so far stands for the duration, so a long first unit is no stall, and one that is lost
 ten times is.
 
-At 16a09e9, all 504 host-fault histories of the seeds 10,000 to 10,503 pass.
+At 16a09e9, all 504 host-fault histories of the seeds 10,000 to 10,503 pass. The seeds 20,000 to 20,503 then found two faults:
+
+- With manual start, two rebooted voters had no run until a master connected, and no master was elected without them.
+  A replica now also takes the run from a gateway.
+- A host was lost between two stages of its context's check. The round's end waited for 76 s, since the site's recent
+  unit time was that of a 7 s straggler, and `status` showed only `running`. It now names the wait. A shorter timeout
+  was rejected, because it would leave contexts unchecked that have shown a difference.

@@ -63,9 +63,10 @@ def test_last_holder_notifies_that_no_master_can_be_elected(workspace, program):
     assert hosts.get_status(HOSTS[3])["state"] == "stalled"
 
 
-def test_standby_restarts_the_agents_of_rebooted_voters(workspace, program):
+@pytest.mark.parametrize("launcher", ["ssh", "manual"])
+def test_standby_continues_after_both_voters_have_rebooted(workspace, program, launcher):
     hosts, hold_path = start_held_job(
-        workspace, "ssh", program, replica_hosts=HOSTS[2:], site={"gateways": 4}
+        workspace, launcher, program, replica_hosts=HOSTS[2:], site={"gateways": 4}
     )
     hosts.freeze_host(ORIGIN)
     hosts.wait_for_status(HOSTS[-1], lambda status: status["master_host"] in HOSTS)
@@ -74,6 +75,9 @@ def test_standby_restarts_the_agents_of_rebooted_voters(workspace, program):
     for change_host in (hosts.freeze_host, hosts.kill_host, hosts.thaw_host):
         for host in HOSTS[2:]:
             change_host(host)
+    if launcher == "manual":
+        for host in HOSTS[2:]:
+            hosts.start_command(host)
     hold_path.unlink()
     hosts.get_job(ORIGIN).wait_for_exit()
 

@@ -4,6 +4,8 @@ target_link_libraries(ensemble_simulator PRIVATE metacomm_testing)
 add_test(NAME ensemble_simulator COMMAND ensemble_simulator)
 # Commits are delayed while another site refuses the copy of a unit that already has an outcome.
 add_test(NAME ensemble_simulator_delayed_commit COMMAND ensemble_simulator --first-seed 1048710 --seed-count 1)
+# The master reads its log after the files were removed, and before the log has noticed that.
+add_test(NAME ensemble_simulator_removed_log COMMAND ensemble_simulator --first-seed 2006981 --seed-count 1)
 # glibc overwrites freed memory, so that a use of it fails at once.
 set_tests_properties(ensemble_simulator PROPERTIES
                      ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.malloc.perturb=165)

@@ -171,7 +171,7 @@ void MasterProcess::HandleFailure(const std::exception_ptr& failure) {
     const bool is_expected =
         is_stop ? exit_state.final_state == JobState::kCancelled ||
                       (exit_state.final_state != JobState::kError && world_.program_version > 1)
-                : error.code() == ErrorCode::kSystem ||
+                : error.code() == ErrorCode::kSystem || record->GetMasterFault() == MasterFault::kDiskError ||
                       (error.code() == ErrorCode::kFenced && world_.has_takeover);
     REQUIRE(is_expected, "the master failed: {}", error.what());
   }

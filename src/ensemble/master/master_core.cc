@@ -4,6 +4,7 @@
 
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/loss_recovery.h"
+#include "result_log/storage/log_directory.h"
 
 namespace metacomm {
 namespace {
@@ -24,6 +25,7 @@ void MasterCore::ThrowCancellation() {
 void MasterCore::Start(ResultLog& log, EnsembleDescription description,
                        std::filesystem::file_time_type start_time) {
   log_ = &log;
+  committed_position_ = log.state().end_position;
   const SteeringState& steering = log.state().steering;
   guard_.emplace(context_, ensemble_, description, log, host_, start_time);
   DiscardDependentOutcomes(log, {host_.file_system, context_.data_directory}, steering.accepts_loss,
@@ -47,6 +49,7 @@ void MasterCore::Start(ResultLog& log, EnsembleDescription description,
 void MasterCore::HandleCommit(uint64_t sequence, const CommitPoint& point) {
   if (!node_) return;
   record_.CountHeartbeat();
+  committed_position_ = point.position;
   guard_->HandleCommit(sequence);
   Update([&](TimePoint) { node_->HandleCommit(sequence, point); });
   if (source_) source_->HandleCommit();
@@ -126,6 +129,7 @@ void MasterCore::Flush() {
   const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
   const bool awaits_check =
       guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
+  is_awaiting_context_check_ = has_all_outcomes && awaits_check;
   if (has_all_outcomes && !awaits_check) {
     is_round_open_ = false;
     callbacks_->SetUnitsEnded(open_unit_count_);
@@ -158,10 +162,23 @@ void MasterCore::AnnounceEnd(const EnsembleEnd& end) {
   for (size_t index = 0; index < site.gateways.size(); ++index) Send(index, end);
 }
 
+bool MasterCore::HasLostLogFiles() const {
+  try {
+    const LogDirectory directory(host_.file_system, context_.data_directory);
+    return !directory.OpenCommitFile(OpenMode::kRead) ||
+           directory.OpenSegments().GetSize() < committed_position_;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 std::optional<JobState> MasterCore::ClassifyFailure(const std::exception& exception) {
   const auto* error = dynamic_cast<const Error*>(&exception);
   const bool is_unopened = log_ == nullptr && error != nullptr;
   if (error != nullptr && error->code() == ErrorCode::kFenced) record_.SetMasterFault(MasterFault::kFenced);
+  // The log's own check for removed files is periodic, so a reader may have noticed the removal first.
+  if (error != nullptr && error->code() == ErrorCode::kCorruption && log_ != nullptr && HasLostLogFiles())
+    record_.SetMasterFault(MasterFault::kDiskError);
   // The status file belongs to the master that has the log, or to the one that takes over.
   if (record_.GetMasterFault() == MasterFault::kFenced && is_unopened) return std::nullopt;
   if (record_.GetMasterFault() != MasterFault::kNone && record_.GetMasterIndex()) return std::nullopt;

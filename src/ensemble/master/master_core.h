@@ -69,11 +69,13 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   ResultLog* log_ = nullptr;
   std::optional<ExperimentGuard> guard_;
   std::optional<MasterNode> node_;
-  std::unique_ptr<UnitSource> source_;  // The derived class may set it after Start.
+  std::unique_ptr<UnitSource> source_;      // The derived class may set it after Start.
+  bool is_awaiting_context_check_ = false;  // Nothing else keeps the round from ending.
 
  private:
   void Flush();
   void ApplySteering();
+  bool HasLostLogFiles() const;
 
   const MasterHost host_;
   EventScheduler& scheduler_ = host_.scheduler;
@@ -81,6 +83,7 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   std::optional<MasterCallbacks> callbacks_;
   std::optional<ResultTypeSelector> type_selector_;
   uint64_t open_unit_count_ = 0;
+  uint64_t committed_position_ = 0;
   size_t applied_command_count_ = 0;
   bool is_round_open_ = false;
   bool is_verified_ = false;

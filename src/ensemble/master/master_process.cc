@@ -149,7 +149,10 @@ class MasterProcess : private MasterResources, private MasterCore {
     const JobState state = log_->state().steering.is_paused ? JobState::kPaused
                            : wait.empty()                   ? JobState::kRunning
                                                             : JobState::kStalled;
-    file_thread_.Submit([this, contents = FormatStatus(state, wait)] {
+    const std::string message = wait.empty() && is_awaiting_context_check_
+                                    ? "waiting for a worker to reproduce a saved result"
+                                    : wait;
+    file_thread_.Submit([this, contents = FormatStatus(state, message)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
         return loop.Post([this] {
           // Manually started processes have no supervisor to stop them. A replica's directory is only a disk.

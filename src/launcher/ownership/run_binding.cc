@@ -13,6 +13,8 @@
 namespace metacomm {
 namespace {
 
+constexpr Duration kProbeInterval = 2s;
+
 // Returns a run with id 0 after SIGTERM.
 RunIdentity WaitForRun(const ProcessContext& context, bool is_gateway, const RunSource& source) {
   const FileDescriptor termination_signal = OpenTerminationSignal();
@@ -40,6 +42,21 @@ RunIdentity WaitForRun(const ProcessContext& context, bool is_gateway, const Run
                                      : job.replicas.at(context.rank),
                           MakeCredentials(context, is_gateway ? ClientRole::kGateway : ClientRole::kReplica),
                           accept_connection);
+  // A master connects only after its election, which needs replicas that have a run.
+  std::vector<std::unique_ptr<Connection>> probes;
+  const auto probe_gateways = [&] {
+    probes.clear();
+    Credentials credentials = MakeCredentials(context, ClientRole::kAgent);
+    credentials.identity.site = job.master_site;
+    for (const GatewayDescription& gateway : job.sites[job.master_site].gateways) {
+      const auto check_peer = [&, index = probes.size()] {
+        if (const RunIdentity& peer_run = probes[index]->GetPeer().run; peer_run.id != 0)
+          accept_run(peer_run);
+      };
+      probes.push_back(Dial(loop, gateway.site_address, credentials, {.on_connected = check_peer}));
+    }
+  };
+  if (!is_gateway) loop.StartPeriodicTimer(kProbeInterval, probe_gateways);
   const std::shared_ptr<void> running_source = source ? source(loop, context, accept_run) : nullptr;
   loop.Run();
   return run;

@@ -108,7 +108,10 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   // The master may have been lost before its first status was mirrored.
-  if (status.state == JobState::kStarting && ReadHolderState(output_directory).has_seen_master &&
+  const HolderState holder = ReadHolderState(output_directory);
+  const bool has_report = status.incarnation != 0 && status.updated_at >= status.started_at.value_or(0);
+  if (status.state == JobState::kStarting && !has_report && holder.has_seen_master &&
+      !holder.has_live_master &&
       std::ranges::count(status.takeover.holders, HolderRole::kMaster, &HolderStatus::role) == 0) {
     status.state = JobState::kStalled;
     status.message = status.takeover.reason;

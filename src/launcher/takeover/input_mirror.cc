@@ -16,6 +16,7 @@ constexpr int kIntervalFactor = 100;
 // After a failure, takeover is unavailable until the next check.
 constexpr Duration kMaxIntervalAfterFailure = 60s;
 constexpr Duration kReplyTimeout = 60s;
+constexpr const char* kUncheckedMessage = "the input files are still being checked or copied";
 
 // A request, or the reply that has its serial number.
 struct InputMessage {
@@ -47,13 +48,16 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     loop_ = nullptr;
   }
 
-  std::string PollPreparation() {
+  std::string PollPreparation(const FileDigests& digests) {
     const std::lock_guard lock(mutex_);
-    if (GetMonotonicTime() >= next_check_time_) {
-      next_check_time_ = TimePoint::max();
+    const bool has_changed = digests != checked_digests_;
+    if (!is_checking_ && (has_changed || GetMonotonicTime() >= next_check_time_)) {
+      is_checking_ = true;
+      checked_digests_ = digests;
+      if (has_changed) failure_ = kUncheckedMessage;
       StartBackgroundThread([self = shared_from_this()] { self->PrepareInputs(); }).detach();
     }
-    return failure_;
+    return has_changed ? kUncheckedMessage : failure_;
   }
 
   void ServeRequest(const InputMessage& request, const std::function<void(const SharedBytes&)>& send_reply) {
@@ -115,6 +119,7 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     next_check_time_ = now + std::clamp(kIntervalFactor * (now - start_time), kMinCheckInterval,
                                         failure.empty() ? Duration::max() : kMaxIntervalAfterFailure);
     failure_ = std::move(failure);
+    is_checking_ = false;
   }
 
   const Path directory_;
@@ -123,7 +128,9 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
   RequestHandler server_;
   std::mutex mutex_;  // For the rest.
   EventLoop* loop_;   // Null after Close.
-  std::string failure_ = "the input files are still being checked or copied";
+  std::string failure_ = kUncheckedMessage;
+  FileDigests checked_digests_;  // At the start of the latest check.
+  bool is_checking_ = false;
   TimePoint next_check_time_;
   uint64_t serial_number_ = 0;
   std::optional<InputMessage> reply_;
@@ -142,8 +149,8 @@ InputMirror::InputMirror(EventLoop& loop, Path directory,
 
 InputMirror::~InputMirror() { state_->Close(); }
 
-std::string InputMirror::PollPreparation() {
-  return GetRegisteredFunctions().prepare_inputs ? state_->PollPreparation()
+std::string InputMirror::PollPreparation(const FileDigests& digests) {
+  return GetRegisteredFunctions().prepare_inputs ? state_->PollPreparation(digests)
                                                  : "this build of metacomm has no table runs";
 }
 

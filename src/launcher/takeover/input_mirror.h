@@ -7,6 +7,7 @@
 
 #include "base/system/event_loop.h"
 #include "launcher/config/host.h"
+#include "result_log/state/steering.h"
 
 namespace metacomm {
 
@@ -29,8 +30,8 @@ class InputMirror {
   ~InputMirror();
 
   // Returns the error of the latest preparation, or an empty string after a success. Starts another if it is
-  // due.
-  std::string PollPreparation();
+  // due, or if `digests`, those of the files that define the job, have changed.
+  std::string PollPreparation(const FileDigests& digests);
   // Calls `send_reply` later, on the loop.
   void HandleRequest(const SharedBytes& message, std::function<void(const SharedBytes&)> send_reply);
   void HandleReply(const SharedBytes& message);

@@ -258,7 +258,8 @@ std::string LogHolder::DescribeIneligibility() {
   const MasterCommand& master = options_.master_command;
   std::string program = master.command.at(0);
   if (program == "metacomm")
-    return memory_.synced_position == 0 ? "it has no copy of the log yet" : input_mirror_.PollPreparation();
+    return memory_.synced_position == 0 ? "it has no copy of the log yet"
+                                        : input_mirror_.PollPreparation(mirror_.file_digests());
   std::error_code ignored;
   if (program.find('/') != std::string::npos && std::filesystem::exists(master.working_directory, ignored))
     program = Path(master.working_directory) / program;

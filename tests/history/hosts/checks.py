@@ -5,6 +5,9 @@ import re
 
 # StallDetector's timeout at the histories' reissue_timeout, and a margin.
 STALL_SECONDS = 20 + 15
+# Each host is a context. If one is lost during its check, a round's end waits for 20 s and eight unit times.
+CONTEXT_CHECK_MESSAGE = "waiting for a worker to reproduce a saved result"
+CONTEXT_CHECK_SECONDS = 20 + 8 * 7 + 15
 
 
 def check_progress(history):
@@ -16,13 +19,15 @@ def check_progress(history):
 
 
 def check_stall_is_reported(history):
-    """No host shows `running` for long while nothing is saved."""
+    """No host shows `running` for long while nothing is saved, unless it names the context check."""
     for host, statuses in history.group_by("host", "status").items():
-        for (state, _), group in itertools.groupby(
-            statuses, lambda status: (status.state, status.saved_count)
+        for (state, _, awaits_check), group in itertools.groupby(
+            statuses,
+            lambda status: (status.state, status.saved_count, status.message == CONTEXT_CHECK_MESSAGE),
         ):
             first, *others = group
-            if state == "running" and others and others[-1].time - first.time > STALL_SECONDS:
+            limit = CONTEXT_CHECK_SECONDS if awaits_check else STALL_SECONDS
+            if state == "running" and others and others[-1].time - first.time > limit:
                 yield f"host {host} showed {first} for {others[-1].time - first.time:.0f} s"
 
 

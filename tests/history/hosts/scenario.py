@@ -9,7 +9,7 @@ import time
 
 from harness import wait_until
 
-from history.hosts import faults
+from history.hosts import checks, faults
 from history.hosts.cluster import create_hosts
 from history.hosts.workloads import UNIT_SECONDS, WORKLOADS
 from history.record import History, record_event
@@ -50,7 +50,7 @@ class HostScenario:
         self.configuration = self.write_configuration()
         self.commands = {}  # By host; those that no fault has ended.
         self.start_times = {}
-        self.last_master_host = None
+        self.last_master_host = self.last_message = None
         # When a master last reported unsaved units.
         self.running_time = 0 if self.workload.is_ensemble else math.inf
         self.faulty_host = None
@@ -110,15 +110,21 @@ class HostScenario:
         hosts = self.hosts[:MASTER_SITE_HOST_COUNT]
         return random.choice([host for host in hosts if host is not self.faulty_host and not host.is_down()])
 
+    def has_run_completed(self):
+        if self.origin in self.commands and self.commands[self.origin].poll() == 0:
+            return True
+        # A fault may have ended the origin's command just after the run.
+        for path in self.workspace.directory.glob("disks/*/**/holders/*/run_status.json"):
+            with contextlib.suppress(OSError):
+                if json.loads(path.read_text()).get("exit_status") == 0:
+                    return True
+        return False
+
     def get_status(self):
         host = self.choose_holder()
         completed = host.run_metacomm("status", self.output_directory, "--json", expected_status=None)
         # Once the output directory has every result, the other hosts no longer stand for it.
-        if (
-            completed.returncode != 0
-            and self.origin in self.commands
-            and self.commands[self.origin].poll() == 0
-        ):
+        if completed.returncode != 0 and self.has_run_completed():
             return {"state": "complete"}
         if completed.returncode != 0:
             return None
@@ -126,6 +132,7 @@ class HostScenario:
         if status["saved_count"] < self.unit_count and status["state"] in ("running", "paused"):
             self.running_time = max(self.running_time, status["updated_at"])
         self.last_master_host = status["master_host"]
+        self.last_message = status["message"]
         keys = ["state", "message", "saved_count", "master_host", "excluded_hosts", "takeover", "exit_status"]
         self.record_event("status", host=host.address, **{key: status[key] for key in keys})
         return status
@@ -134,6 +141,8 @@ class HostScenario:
         try:
             return wait_until(lambda: time.sleep(0.15) or get_value(), timeout)
         except AssertionError:
+            if self.last_message == checks.CONTEXT_CHECK_MESSAGE and timeout == PROGRESS_TIMEOUT:
+                return self.wait_until(get_value, description, checks.CONTEXT_CHECK_SECONDS)
             self.record_event("timeout", description=description)
             raise WaitTimeoutError from None
 
