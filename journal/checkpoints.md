@@ -125,6 +125,6 @@ Should a checkpoint be continued when its worker's context differs?
 | Option | Outcome |
 |---|---|
 | Always | The wrong 1,411 above. |
-| Within one launch, whose allocations all have the same command | Not built. A `setup` script that is edited meanwhile would mix two settings, with nothing to show it. |
 | Once the new context has passed its check | Not built. The check needs a result that was never continued, which a job of long members lacks. |
-| Never, but a context omits what identifies an allocation | Kept. A cluster that sets another variable at random loses its checkpoints at each renewal; `status` says so. |
+| Never; a context omits the batch system's variables, and paths with its job id | A prolog that sets any other variable for each job makes a long member start again in every allocation, for ever. |
+| The same, but in metacomm's own allocations the submit host's environment and `--export` stand for the node's | Chosen. What differs between the two is the cluster's doing. A wrapper's variables are the user's, so a worker whose environment is not its task's keeps its own context. |

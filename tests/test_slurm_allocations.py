@@ -41,7 +41,9 @@ def test_paused_job_releases_its_allocation_until_it_is_resumed(workspace, clust
 @pytest.mark.parametrize("signal_options", [[], ["--signal=KILL"]], ids=["cancelled", "killed"])
 def test_last_unit_gets_another_allocation_and_its_checkpoint(workspace, cluster, signal_options):
     script = "test -e state || { printf first > state; sleep 1000; }; cat state"
-    configuration = write_configuration(workspace, nodes=1)
+    # The cluster gives each allocation a variable of its own.
+    prolog = workspace.write_file("prolog", '#!/bin/sh\necho "export LOCAL_SCRATCH=/tmp/$$"\n', 0o755)
+    configuration = write_configuration(workspace, f"--task-prolog={prolog}", nodes=1)
     options = ["--checkpoint", "state"]
     job = start_table(workspace, "x\n1\n", "sh", "-c", script, configuration=configuration, options=options)
     wait_for_checkpoint(workspace)

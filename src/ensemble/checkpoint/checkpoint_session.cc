@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "ensemble/checkpoint/checkpoint_context.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "wire/process_record.h"
@@ -50,7 +51,7 @@ CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& cont
     : loop_(loop),
       context_(context),
       callbacks_(std::move(callbacks)),
-      context_id_(context_id),
+      context_id_(GetCheckpointContextId(context_id)),
       schedule_(context.job.checkpoint_interval, GetMonotonicTime()) {
   worker_session = this;
   pthread_atfork(nullptr, nullptr, [] { worker_session = nullptr; });

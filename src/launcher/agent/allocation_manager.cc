@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "ensemble/checkpoint/checkpoint_context.h"
+#include "ensemble/context/environment.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/slurm/slurm_commands.h"
 
@@ -17,6 +19,16 @@ constexpr Duration kWorkerStartTime = 5s;
 // Slurm is asked why a request is pending after half of its age, within these bounds.
 constexpr Duration kMinQueryInterval = 2s, kMaxQueryInterval = 1min;
 constexpr Duration kFinalReleaseTimeout = 3s;
+
+// Identifies the variables that `srun_command` passes to its tasks.
+uint32_t ComputeSubmitContextId(const CommandLine& srun_command, const std::string& host) {
+  std::string export_options;
+  for (size_t index = 1; index < srun_command.size(); ++index) {
+    if (srun_command[index].starts_with("--exp") || srun_command[index - 1] == "--export")
+      export_options += srun_command[index];
+  }
+  return ComputeContextId(export_options, DescribeEnvironment(host));
+}
 
 }  // namespace
 
@@ -107,6 +119,8 @@ void AllocationManager::StartRequest(Share& share, TimePoint now) {
     options.output = output.write_end.get();
     options.error = errors.write_end.get();
     options.variables.emplace_back(kNoStepKillAssignment);
+    options.variables.push_back(
+        fmt::format("{}={}", kSubmitContextVariable, ComputeSubmitContextId(options.command, state.host)));
     state.pid = request.pid = SpawnProcess(options);
     request.output.emplace(loop_, std::move(output.read_end), [&request](std::string_view text, bool) {
       request.allocation.HandleOutput(text);

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include "ensemble/checkpoint/checkpoint_context.h"
+#include "ensemble/context/environment.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/allocation.h"
 #include "launcher/agent/node_agent.h"
@@ -22,8 +24,9 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
                           const CommandLine& rank_command) {
   const ProcessContext context = LoadProcessContext();
   const std::string& site_name = context.job.sites[context.site].name;
-  const char* node_name = std::getenv("SLURMD_NODENAME");
-  const std::string host = node_name == nullptr ? GetHostName() : node_name;
+  const std::string host = GetEnvironmentVariable("SLURMD_NODENAME", GetHostName().c_str());
+  setenv(kTaskContextVariable, std::to_string(ComputeContextId(site_name, DescribeEnvironment(host))).c_str(),
+         1);
   ProcessRange workers =
       DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
                     std::stoul(GetSlurmVariable("SLURM_NTASKS")), task_index, rank_command);
