@@ -87,7 +87,9 @@ checkpoint: Slurm's SIGTERM kills a script's `sleep`, and its trap then writes t
 that a dying process has open, at one more stop per process, and only in runs with `--checkpoint`.
 
 A pause of 20 ms was at first the only protection against a set of files of which the model has replaced one. A model
-that computes between two files defeats that. The wait now follows from the files' own times.
+that computes between two files defeats that. The wait now follows from the files' own times. ANUGA adds a
+restart file each time and appends to its output, so those times grew apart, and only its first checkpoint was stored in time. The
+older files of such a series no longer count.
 
 `--checkpoint-signal` goes only to processes that handle it. Sent to the process group, it kills the shell that waits for
 the model, and the model with it. A signalled member is never saved from that attempt, even after Slurm's own warning:

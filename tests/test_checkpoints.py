@@ -89,6 +89,7 @@ def test_own_error_discards_the_checkpoint_without_counting(workspace, probe, ho
     wait_for_checkpoint(workspace)
     job.kill_process("worker")
     wait_until(lambda: wait_for_trace(workspace, 3)[-1] == "-1")
+    job.wait_for_status(lambda status: "failed after continuing" in str(status["warnings"]))
     finish_job(job, hold_path)
     [row] = job.export_rows("--provenance")
     assert (row["value"], row["restart_count"]) == ("-1", "0")

@@ -362,13 +362,14 @@ TEST(AutonomyTest, SiteComputesThroughTwelveHoursOfATwoDayRun) {
 }
 
 TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {
-  for (const double cut_end : {110, 210}) {
-    JobShape shape = MakeShape({{0}, MakeRemoteSite(10)}, 4000, {1, 8, 150'000});
+  // The second backlog takes most of the time that is left.
+  for (const auto& [cut_end, result_size] : std::map<double, uint64_t>{{110, 150'000}, {310, 60'000}}) {
+    JobShape shape = MakeShape({{0}, MakeRemoteSite(10)}, 4000, {1, 8, result_size});
     shape.sites[1].cut_start = 10;
     shape.sites[1].cut_end = cut_end;
     JobModel model(shape);
-    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / (cut_end == 110 ? 0.99 : 0.98), 4000))
-        << cut_end;
+    EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.99, 4000)) << cut_end;
+    EXPECT_LT(model.executions.back().time, 402) << cut_end;
   }
 }
 

@@ -114,8 +114,13 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   const RangeSet units = SelectUnfinished(RangeSet::Of(unit_id));
   // The checkpoint may be at fault. The worker has deleted it.
   if (reason == ReturnReason::kFailure && worker.resumed_unit == unit_id && !units.empty() &&
-      state_.ModifyAttempts(unit_id).discarded_checkpoint_count++ < kMaxDiscardedCheckpointCount)
+      state_.ModifyAttempts(unit_id).discarded_checkpoint_count++ < kMaxDiscardedCheckpointCount) {
+    checkpoint_warning_ =
+        fmt::format("unit {} has failed after continuing from its checkpoint, and has started again: {}",
+                    unit_id, message.substr(0, message.find('\n')));
+    checkpoint_warning_time_ = now;
     return CountFailure(unit_id, FailureKind::kNone);
+  }
   if (reason == ReturnReason::kHostFault && !recovery_deadline_) {
     recovery_deadline_ = now + timings_.silence_timeout;
     directive_.confirms_failures = true;

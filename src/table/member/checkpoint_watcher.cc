@@ -45,8 +45,7 @@ std::function<bool(const FileVersion&)> FindIncompleteFiles() {
   };
 }
 
-bool ContainsAll(const std::map<std::string, FileVersion>& files,
-                 const std::map<std::string, FileVersion>& subset) {
+bool ContainsAll(const FileVersions& files, const FileVersions& subset) {
   return std::ranges::all_of(subset, [&](const auto& file) {
     const auto match = files.find(file.first);
     return match != files.end() && match->second == file.second;
@@ -54,6 +53,28 @@ bool ContainsAll(const std::map<std::string, FileVersion>& files,
 }
 
 }  // namespace
+
+Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_files) {
+  struct Series {
+    Duration oldest_time = Duration::max(), newest_time = Duration::min();
+    bool has_new_file = false;
+  };
+  std::map<std::string, Series> all_series;
+  for (const auto& [path, version] : files) {
+    std::string name = path;
+    std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
+    Series& series = all_series[name];
+    series = {std::min(series.oldest_time, version.modification_time),
+              std::max(series.newest_time, version.modification_time),
+              series.has_new_file || !saved_files.contains(path)};
+  }
+  Series total;
+  for (const auto& [name, series] : all_series) {
+    total = {std::min(total.oldest_time, series.has_new_file ? series.newest_time : series.oldest_time),
+             std::max(total.newest_time, series.newest_time)};
+  }
+  return total.newest_time - total.oldest_time;
+}
 
 CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
                                      std::filesystem::path scratch_path,
@@ -71,7 +92,7 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
   saved_files_ = ListFiles();
 }
 
-CheckpointWatcher::FileVersions CheckpointWatcher::ListFiles() const {
+FileVersions CheckpointWatcher::ListFiles() const {
   FileVersions files;
   for (const std::string& pattern : options_.patterns) {
     for (const std::string& path : ListMatchingFiles(scratch_path_, pattern))
@@ -140,10 +161,7 @@ bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state)
   const TimePoint now = GetMonotonicTime();
   if (std::exchange(polled_files_, files) != files) change_time_ = now;
   mixed_since_ = mixed_since_.value_or(now);
-  const auto [oldest, newest] =
-      std::ranges::minmax(std::views::values(files), {}, &FileVersion::modification_time);
-  const Duration spread =
-      has_lost_files ? kMaxQuietTime : newest.modification_time - oldest.modification_time;
+  const Duration spread = has_lost_files ? kMaxQuietTime : MeasureTimeSpread(files, saved_files_);
   // A model may also write its files in rotation, or append to one all the time.
   return now - change_time_ < std::min(spread, kMaxQuietTime) &&
          now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);

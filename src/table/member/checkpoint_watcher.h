@@ -8,6 +8,12 @@
 
 namespace metacomm {
 
+using FileVersions = std::map<std::string, FileVersion>;  // By path, relative to the scratch directory.
+
+// Returns by how much the modification times of `files` differ. Where a model has added a file to a series,
+// whose names differ only in their digits, the older ones of that series do not count.
+Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_files);
+
 // Turns the files that --checkpoint names into the checkpoints of one attempt of a member, and sends
 // --checkpoint-signal. The member's processes are the descendants of this one.
 class CheckpointWatcher {
@@ -30,8 +36,6 @@ class CheckpointWatcher {
   bool has_signaled() const { return has_signaled_; }
 
  private:
-  using FileVersions = std::map<std::string, FileVersion>;  // By path, relative to the scratch directory.
-
   FileVersions ListFiles() const;
   void SendSignal();
   enum class MemberState : uint8_t { kRunning, kExited, kKilled };
