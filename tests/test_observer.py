@@ -59,7 +59,7 @@ def test_resume_after_an_edit_needs_a_revision(workspace):
     probe.change(1)
     probe.run_half()
     probe.change(2)
-    assert "file external (" in probe.run(expected_status=2).read_output()
+    assert probe.run("--quiet", expected_status=2).read_output().count("file external (") == 1
     job = probe.run("--accept-changes")
     expected_values = [1] * HELD_UNIT + [2] * (UNIT_COUNT - HELD_UNIT)
     assert export_column(job, "external") == export_column(job, "revision") == expected_values

@@ -1,5 +1,7 @@
 """Later units find another file than the saved units did (docs/agreement.md)."""
 
+import sys
+
 import pytest
 from table_support import format_numbered_table, list_column, run_table, start_table
 
@@ -135,3 +137,28 @@ def test_directory_that_a_link_selects_is_compared(workspace):
     link.unlink()
     link.symlink_to("4")
     assert "the new file 4/rain" in model.run_rows(4, expected_status=2).read_output()
+
+
+@pytest.mark.parametrize("change", ["shadowed", "edited_after_acceptance"])
+def test_module_that_changes_during_a_run_is_refused(workspace, change):
+    """A running job keeps no copy of the packages in a Python installation."""
+    model = Model(workspace)
+    directory = workspace.directory
+    module = workspace.write_file("lib/python3/depth.py", "print(3)")
+    model.settings["environment"] |= {"PYTHONPATH": f"{directory}/first:{module.parent}"}
+    wait = f"while [ {{x}} -ge 2 -a -e {directory}/hold ]; do sleep 0.02; done"
+    model.command = [
+        "sh",
+        "-c",
+        f"{wait}; {sys.executable} -Bc 'import depth' | tee {directory}/output_{{x}}",
+    ]
+    model.run_rows(2)
+    hold = workspace.write_file("hold", "")
+    options = ["--append", "--accept-changes"]
+    job = start_table(workspace, format_numbered_table(4), *model.command, options=options, **model.settings)
+    job.wait_for_status(lambda status: status["running_count"] == 1)
+    workspace.write_file("first/depth.py" if change == "shadowed" else module, "print(4)")
+    hold.unlink()
+    job.wait_for_exit(2)
+    assert "/depth.py" in job.read_output()
+    assert set(list_column(job, "stdout", "--status", "saved")) == {"3\n"}

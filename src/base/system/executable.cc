@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <csignal>
+
 #include "base/text.h"
 
 namespace metacomm {
@@ -24,6 +26,15 @@ std::vector<char*> ListStringPointers(const std::vector<std::string>& strings) {
   for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
   pointers.push_back(nullptr);
   return pointers;
+}
+
+pid_t ForkWithBlockedSignals() {
+  sigset_t all_signals, previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const pid_t pid = fork();
+  if (pid != 0) pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return pid;
 }
 
 StartedChild StartChild(const std::function<void()>& execute) {

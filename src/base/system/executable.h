@@ -18,6 +18,9 @@ std::optional<std::string> FindExecutable(const std::string& name,
 // Returns an array for exec, which ends with a null pointer and points into `strings`.
 std::vector<char*> ListStringPointers(const std::vector<std::string>& strings);
 
+// As fork, but the child has all signals blocked.
+pid_t ForkWithBlockedSignals();
+
 struct StartedChild {
   pid_t pid = -1;        // Negative if no process could be created. Otherwise the caller must wait for it.
   int error_number = 0;  // Of the creation, or of `execute`.

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/files/file_system.h"
 #include "base/system/file_descriptor.h"
+#include "base/text.h"
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
@@ -52,20 +53,16 @@ std::optional<ScriptArgument> FindScriptArgument(std::span<const std::string> co
   return std::nullopt;
 }
 
-bool IsRegularFile(const fs::path& path) {
-  std::error_code error;
-  return fs::is_regular_file(path, error);
-}
-
 bool HasPrefix(const fs::path& path, std::string_view prefix) {
   std::string start(prefix.size(), 0);
   return std::ifstream(path).read(start.data(), std::ssize(start)) && start == prefix;
 }
 
-// As FindCode. `select_file` maps a path to the file that is examined for it.
-std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& command,
-                                               const fs::path& working_directory,
-                                               const std::function<fs::path(const fs::path&)>& select_file) {
+// Returns the user's script or executable. It may follow a system command such as env, numactl or qemu-ppc.
+// `select_file` maps a path to the file that is examined for it.
+std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
+                                       const fs::path& working_directory,
+                                       const std::function<fs::path(const fs::path&)>& select_file) {
   const auto is_file = [&](const fs::path& path) { return IsRegularFile(select_file(path)); };
   for (size_t index = 0; index < command.size(); ++index) {
     if (auto script = FindScriptArgument(std::span(command).subspan(index), working_directory, is_file))
@@ -76,8 +73,7 @@ std::optional<ScriptArgument> FindCodeArgument(const std::vector<std::string>& c
       const fs::path path = ResolvePath(fs::path(directory) / command[index], working_directory);
       const fs::path file = select_file(path);
       if (!IsRegularFile(file) || access(file.c_str(), X_OK) != 0) continue;
-      if (!IsSystemPath(path) && (index == 0 || HasPrefix(file, "\177ELF")))
-        return ScriptArgument{index, path};
+      if (!IsSystemPath(path) && (index == 0 || IsElfFile(file))) return ScriptArgument{index, path};
       break;
     }
   }
@@ -96,10 +92,19 @@ bool HasSameContents(const fs::path& original, const fs::path& copy) {
 
 }  // namespace
 
-fs::path GetCodeDirectory() {
-  const char* directory = std::getenv(kCodeDirectoryVariable);
-  return directory != nullptr ? directory : "";
+bool IsRegularFile(const fs::path& path) {
+  std::error_code error;
+  return fs::is_regular_file(path, error);
 }
+
+bool IsScript(const fs::path& path) {
+  return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
+         (HasScriptExtension(path) || HasPrefix(path, "#!"));
+}
+
+bool IsElfFile(const fs::path& path) { return HasPrefix(path, "\177ELF"); }
+
+fs::path GetCodeDirectory() { return GetEnvironmentVariable(kCodeDirectoryVariable); }
 
 fs::path GetMemberCodeDirectory() { return GetCodeDirectory().empty() ? "" : GetCodeDirectory() / "members"; }
 
@@ -125,12 +130,6 @@ bool IsSystemPath(const fs::path& path) {
   });
 }
 
-bool IsCompilerCachePath(const fs::path& path) {
-  std::error_code error;
-  return path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
-         path.native().find("/.cache/") != std::string::npos;
-}
-
 bool HasScriptExtension(const fs::path& path) {
   constexpr std::array<std::string_view, 13> kExtensions = {
       ".py", ".sh", ".bash", ".csh", ".r", ".R", ".pl", ".jl", ".m", ".rb", ".js", ".tcl", ".lua"};
@@ -140,11 +139,6 @@ bool HasScriptExtension(const fs::path& path) {
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const fs::path& working_directory) {
   return FindScriptArgument(command, working_directory, IsRegularFile);
-}
-
-std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
-                                       const fs::path& working_directory) {
-  return FindCodeArgument(command, working_directory, std::identity());
 }
 
 fs::path CodePin::GetCopyPath(const fs::path& path) const {
@@ -174,7 +168,7 @@ void CodePin::PinFile(const fs::path& path) const {
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {
-  const auto code = FindCode(command, working_directory);
+  const auto code = FindCode(command, working_directory, std::identity());
   if (code && !IsSystemPath(code->path)) PinFile(code->path);
 }
 
@@ -189,14 +183,14 @@ std::vector<std::string> CodePin::PrepareCommand(std::vector<std::string>& comma
     if (copy.filename().native().find(".so") != std::string::npos)
       library_directories.insert(copy.parent_path());
   }
-  auto code = FindCodeArgument(command, working_directory, [&](const fs::path& path) {
+  auto code = FindCode(command, working_directory, [&](const fs::path& path) {
     return IsRegularFile(GetCopyPath(path)) ? GetCopyPath(path) : path;
   });
   if (has_changed_file && code && IsRegularFile(GetCopyPath(code->path))) {
     code->path = GetCopyPath(code->path);
     command[code->index] = code->path;
   }
-  if (code && !HasPrefix(code->path, "\177ELF"))
+  if (code && !IsElfFile(code->path))
     variables.push_back(std::string(kLaunchScriptVariable) + "=" + code->path.string());
   if (!has_changed_file || library_directories.empty()) return variables;
   std::string search_path;

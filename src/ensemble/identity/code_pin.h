@@ -23,9 +23,11 @@ std::filesystem::path GetMemberCodeDirectory();
 // The directories that the operating system's packages own. Each ends with a slash.
 const std::vector<std::string>& ListSystemDirectories();
 bool IsSystemPath(const std::filesystem::path& path);
-// Whether `path` is where just-in-time compilers keep their products.
-bool IsCompilerCachePath(const std::filesystem::path& path);
 
+bool IsRegularFile(const std::filesystem::path& path);
+bool IsElfFile(const std::filesystem::path& path);
+// Whether the file is readable, and has a script's extension or first line.
+bool IsScript(const std::filesystem::path& path);
 bool HasScriptExtension(const std::filesystem::path& path);
 
 struct ScriptArgument {
@@ -35,9 +37,6 @@ struct ScriptArgument {
 // Returns the script of a command whose first word is a known interpreter.
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const std::filesystem::path& working_directory);
-// Returns the user's script or executable. It may follow a system command such as env, numactl or qemu-ppc.
-std::optional<ScriptArgument> FindCode(const std::vector<std::string>& command,
-                                       const std::filesystem::path& working_directory);
 
 // The copies lie below the directory at the absolute paths of their originals, so that a script finds its
 // modules, and an executable its libraries. Many processes may share the directory. No method throws: without

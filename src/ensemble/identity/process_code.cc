@@ -54,6 +54,13 @@ bool IsModelLibrary(const fs::path& path) {
   return !IsSystemPath(path) && !path.filename().native().starts_with("libmetacomm");
 }
 
+// Whether `path` is where just-in-time compilers keep their products.
+bool IsCompilerCachePath(const fs::path& path) {
+  std::error_code error;
+  return path.native().starts_with((fs::temp_directory_path(error) / "").native()) ||
+         path.native().find("/.cache/") != std::string::npos;
+}
+
 // Installed software is large, and nobody edits it in place.
 bool IsUserFile(const fs::path& path) {
   struct stat status{};

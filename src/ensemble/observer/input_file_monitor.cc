@@ -47,6 +47,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
     return;
   }
   Site& site = UpdateSite(record);
+  if (record.time < options_.start_time) site.report_time = record.time;
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     if (file.kind == Kind::kSideEffect) {
@@ -117,7 +118,9 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
                                                             bool is_new_context) {
   const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
   if (list == record.files.end()) return std::nullopt;
-  const bool is_first_report = !std::exchange(site.has_new_report, true);
+  // A spool may repeat the reports of an earlier launch's workers.
+  const bool is_first_report =
+      list->change_time > site.report_time && !std::exchange(site.has_new_report, true);
   if (!site.common_inputs || !site.has_several_units) return std::nullopt;
   std::vector<uint64_t> unused_keys = ListMissingKeys(*site.common_inputs, *list);
   std::erase_if(unused_keys, [&](uint64_t key) { return output_keys_.contains(key); });
@@ -135,11 +138,12 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
       return PathChange{"the removed file " + file.path, false, true};
     }
   }
-  if (!is_first_report || options_.allows_changes_between_rounds) return std::nullopt;
+  if (options_.allows_changes_between_rounds) return std::nullopt;
   for (const uint64_t key : unused_keys) {
     if (const auto path = site.removed_common_paths.find(key); path != site.removed_common_paths.end())
       return PathChange{"the removed file " + path->second, options_.acceptance_id != 0, true};
   }
+  if (!is_first_report) return std::nullopt;
   // The master does not see the files of another site, nor those for which a unit only tests.
   return PathChange{"the files that units find", options_.acceptance_id != 0};
 }

@@ -71,7 +71,8 @@ class InputFileMonitor {
     std::map<uint64_t, std::string> removed_common_paths;
     uint64_t first_unit = 0;         // Of the first such report.
     bool has_several_units = false;  // So that common_inputs has no unit's own file.
-    bool has_new_report = false;     // Since this master started.
+    Duration report_time{};          // Of its last record before this master started.
+    bool has_new_report = false;     // From a worker that has started since then.
     // A file that is older than `start_time` was there for all of its units below `unit_count`.
     Duration start_time{};
     uint64_t unit_count = 0;

@@ -140,7 +140,8 @@ LoggedObservation MakeCommonRecord(uint64_t unit_id, std::vector<ObservedFile> f
   for (const ObservedFile& file : files) {
     if (file.is_input()) keys.insert(ComputePathKey(file.path));
   }
-  files.push_back({Kind::kCommonInputs, std::string(AsText(Serialize(keys))), has_several_units ? 1U : 0U});
+  files.push_back({Kind::kCommonInputs, std::string(AsText(Serialize(keys))), has_several_units ? 1U : 0U, 0,
+                   unit_id == 0 ? 9s : 19s});
   return {.site = "x86", .revision = 1, .first_unit = unit_id, .unit_count = 10, .time = 10s, .files = files};
 }
 
@@ -169,6 +170,7 @@ TEST_F(ReplacementTest, AdditionalOrOldFilesDoNotDiffer) {
 }
 
 TEST_F(ReplacementTest, OldProgramThatAnotherEnvironmentSelectsDiffers) {
+  AddRecord(monitor_, MakeCommonRecord(0, {kModel}));  // From a spool.
   EXPECT_THAT(ListDifferences({{Kind::kProgram, "other", 2, 2, 5s}}, true),
               ElementsAre("the new file other"));
 }

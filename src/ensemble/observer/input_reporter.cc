@@ -51,14 +51,14 @@ void InputReporter::UpdateCommonInputs() {
   paths.insert(process_paths_.begin(), process_paths_.end());
   if (paths.size() > kMaxLoggedKeyCount) return;
   const ObservedFile list{ObservedFile::Kind::kCommonInputs, std::string(AsText(Serialize(paths))),
-                          attempt_count_ > 1 ? 1U : 0U};
+                          attempt_count_ > 1 ? 1U : 0U, 0, start_time_.value_or(0s)};
   process_files_.erase(common_inputs_key_);
   unlogged_keys_.erase(std::exchange(common_inputs_key_, ComputeKey(list)));
   AddProcessFiles({list});
 }
 
 [[gnu::hot]] void InputReporter::AcceptAttempt() {
-  if (tracks_common_inputs_ && (attempt_count_ < 2 || !repeated_paths_.empty())) UpdateCommonInputs();
+  if (start_time_ && (attempt_count_ < 2 || !repeated_paths_.empty())) UpdateCommonInputs();
   if (attempt_files_.empty()) return;
   const bool repeats_data =
       std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);

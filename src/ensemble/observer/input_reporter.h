@@ -15,8 +15,9 @@ class InputReporter {
  public:
   // Every later result depends on these files.
   void AddProcessFiles(const std::vector<ObservedFile>& files);
-  // From now on, batches tell which inputs all attempts have read.
-  void TrackCommonInputs() { tracks_common_inputs_ = true; }
+  // From now on, batches tell which inputs all attempts have read. `start_time` is that of the worker,
+  // since the Unix epoch.
+  void TrackCommonInputs(Duration start_time) { start_time_ = start_time; }
   // The files of the attempt that is ending. They are dropped unless AcceptAttempt follows.
   void SetAttemptFiles(std::vector<ObservedFile> files) { attempt_files_ = std::move(files); }
   void DropAttemptFiles() { attempt_files_.clear(); }
@@ -46,7 +47,7 @@ class InputReporter {
   std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
   uint64_t generation_ = 0;
 
-  bool tracks_common_inputs_ = false;
+  std::optional<Duration> start_time_;
   uint64_t attempt_count_ = 0;
   // By ComputePathKey. The common inputs are these and those of the process, as of its first attempt.
   std::set<uint64_t> repeated_paths_, process_paths_;

@@ -40,7 +40,7 @@ TEST_F(InputReporterTest, EveryBatchHasTheProcessFilesUntilOneIsSaved) {
 TEST_F(InputReporterTest, CommonInputsAreReportedForTheFirstTwoAttemptsAndWhenOneIsSkipped) {
   const auto format_list = [](std::set<uint64_t> keys) { return std::string(AsText(Serialize(keys))); };
   const ObservedFile terrain{Kind::kData, "terrain", 1};
-  reporter_.TrackCommonInputs();
+  reporter_.TrackCommonInputs(1s);
   EXPECT_THAT(CloseBatch({terrain, {Kind::kData, "rain_0", 1}}),
               testing::Contains(format_list({ComputePathKey("terrain"), ComputePathKey("rain_0")})));
   EXPECT_THAT(CloseBatch({terrain}), ElementsAre("terrain", format_list({ComputePathKey("terrain")})));

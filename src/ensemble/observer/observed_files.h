@@ -28,7 +28,8 @@ struct ObservedFile {
     kUnobserved,  // `path` is the reason.
     kRemoved,     // An input of the worker's previous attempt that is gone. It is not logged.
     // `path` is the serialized set of the ComputePathKey of the inputs that all of a worker's attempts have
-    // read. `digest` is 1 if those are several attempts, and otherwise 0.
+    // read. `digest` is 1 if those are several attempts, and otherwise 0. `change_time` is the worker's
+    // start.
     kCommonInputs,
   };
   Kind kind = Kind::kData;

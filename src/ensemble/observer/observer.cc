@@ -13,8 +13,10 @@
 
 #include "base/files/file_system.h"
 #include "base/system/descriptor_pairs.h"
+#include "base/system/executable.h"
 #include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
+#include "base/text.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer.h"
@@ -31,11 +33,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kSocketDescriptor = 3;
-
-std::string GetVariable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
 
 // Adds it as it is named, and without links.
 void AddDirectory(const fs::path& path, std::vector<std::string>& directories) {
@@ -59,15 +56,15 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
     if (entry.path() != "/run/media") directories.exempt.push_back(entry.path() / "");
   }
   std::ranges::copy(ListSystemDirectories(), std::back_inserter(directories.exempt));
-  AddDirectory(GetVariable("XDG_CACHE_HOME"), directories.caches);
-  AddDirectory(GetVariable("HOME") + "/.cache", directories.caches);
+  AddDirectory(GetEnvironmentVariable("XDG_CACHE_HOME"), directories.caches);
+  AddDirectory(GetEnvironmentVariable("HOME") + "/.cache", directories.caches);
   directories.shared_memory = {"/dev/shm/"};
   // A job may run in /dev/shm, for example.
   for (auto* list : {&directories.exempt, &directories.caches, &directories.shared_memory})
     std::erase_if(*list,
                   [&](const std::string& path) { return (working_directory + '/').starts_with(path); });
   for (const char* name : {"METACOMM_JOB_DIRECTORY", "METACOMM_DATA_DIRECTORY", "METACOMM_OUTPUT_DIRECTORY"})
-    AddDirectory(GetVariable(name), directories.exempt);
+    AddDirectory(GetEnvironmentVariable(name), directories.exempt);
   AddDirectory(GetCodeDirectory(), directories.exempt);
   AddDirectory(table_directory, directories.exempt);
   // An upgrade of metacomm changes no input.
@@ -82,10 +79,7 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
 
 // The observer is no child of the rank, whose program may wait for all of its children.
 void ForkTracer(const TracerOptions& options, ObserverPage& page, int socket) {
-  sigset_t all_signals, previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  const pid_t child = fork();
+  const pid_t child = ForkWithBlockedSignals();
   if (child == 0) {
     if (fork() != 0) _exit(0);
     // The agent kills the process group of a rank that has exited, whose reaper may still be cleaning up.
@@ -101,8 +95,7 @@ void ForkTracer(const TracerOptions& options, ObserverPage& page, int socket) {
     }
     _exit(0);
   }
-  if (child > 0) waitpid(child, nullptr, 0);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  while (child > 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
 // Returns once the observer has read or written page.chunk.
@@ -154,25 +147,25 @@ void Observer::Start(Scope scope) {
 
 std::string Observer::StartTracer(Scope scope) {
   // This may precede main, and so does not use LoadProcessContext.
-  const std::string job_directory = GetVariable("METACOMM_JOB_DIRECTORY");
+  const std::string job_directory = GetEnvironmentVariable("METACOMM_JOB_DIRECTORY");
   if (job_directory.empty()) return "the process belongs to no job";
   if (!ParseJobDescription(ReadFile(job_directory + "/" + kJobFile)).observes_units)
     return "the configuration has observe = false";
   if (&__lsan_do_leak_check != nullptr &&
-      GetVariable("ASAN_OPTIONS").find("detect_leaks=0") == std::string::npos)
+      GetEnvironmentVariable("ASAN_OPTIONS").find("detect_leaks=0") == std::string::npos)
     return "the program uses a sanitizer";
   if (!IsFilterSupported()) return "the kernel or the emulator has no seccomp filters";
-  const std::string data_directory = GetVariable("METACOMM_DATA_DIRECTORY"),
-                    run = GetVariable("METACOMM_RUN");
+  const std::string data_directory = GetEnvironmentVariable("METACOMM_DATA_DIRECTORY"),
+                    run = GetEnvironmentVariable("METACOMM_RUN");
   const fs::path launch_directory =
       GetCodeDirectory().empty() ? fs::path(data_directory) : GetCodeDirectory();
-  TracerOptions options{
-      .process_id = getpid(),
-      .thread_id = static_cast<pid_t>(syscall(SYS_gettid)),
-      .table_directory = GetFileTableDirectory(data_directory, GetVariable("METACOMM_RANK") == "0"),
-      .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
-      .unobservable_path = fs::absolute(launch_directory / "unobservable"),
-      .pin_directory = scope == Scope::kMembers ? GetMemberCodeDirectory() : ""};
+  TracerOptions options{.process_id = getpid(),
+                        .thread_id = static_cast<pid_t>(syscall(SYS_gettid)),
+                        .table_directory = GetFileTableDirectory(
+                            data_directory, GetEnvironmentVariable("METACOMM_RANK") == "0"),
+                        .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
+                        .unobservable_path = fs::absolute(launch_directory / "unobservable"),
+                        .pin_directory = scope == Scope::kMembers ? GetMemberCodeDirectory() : ""};
   if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
     return reason->empty() ? "a program cannot be traced" : *reason;
   std::error_code error;
@@ -227,7 +220,6 @@ void Observer::SetPrivateDirectories(const std::vector<std::string>& directories
   page_->unit_id_low.store(static_cast<uint32_t>(unit_id), kOrder);
   page_->unit_id_high.store(static_cast<uint32_t>(unit_id >> 32), kOrder);
   page_->outside_signal.store(0, kOrder);
-  page_->killed_count.store(0, kOrder);
   page_->is_in_attempt.store(true, kOrder);
 }
 
@@ -271,7 +263,5 @@ std::vector<ObservedFile> Observer::TakeLoggedFiles() {
 bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fixed_output_path; }
 
 int Observer::GetOutsideSignal() const { return is_active() ? page_->outside_signal.load() : 0; }
-
-uint32_t Observer::GetKilledCount() const { return is_active() ? page_->killed_count.load() : 0; }
 
 }  // namespace metacomm

@@ -53,8 +53,6 @@ class Observer {
   bool HasFixedOutputPath() const;
   // A termination signal that a descendant got from outside the job, or 0.
   int GetOutsideSignal() const;
-  // Of the descendants that any signal has ended.
-  uint32_t GetKilledCount() const;
 
  private:
   Observer();

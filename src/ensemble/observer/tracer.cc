@@ -504,10 +504,8 @@ class Tracer {
     const auto tracee = tracees_.extract(thread_id);
     exited_ids_.push_back(thread_id);
     if (exited_ids_.size() > kMaxRememberedExitCount) exited_ids_.pop_front();
-    if (!WIFSIGNALED(status)) return;
-    ++page_.killed_count;
     // A process without an entry was killed before its first instruction.
-    if (WTERMSIG(status) == SIGKILL && tracee && !tracee.mapped().is_killed_by_job)
+    if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL && tracee && !tracee.mapped().is_killed_by_job)
       page_.outside_signal = SIGKILL;
   }
 

@@ -34,12 +34,11 @@ struct ObserverPage {
   std::atomic<bool> is_in_attempt;
   std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
   std::atomic<bool> records_abandoned_files;        // See AttemptSnapshot. It costs a stop per process.
-  // From the observer. The rank clears the last two.
+  // From the observer. The rank clears the last one.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
-  std::atomic<int> outside_signal;     // A termination signal that a descendant got from outside the job.
-  std::atomic<uint32_t> killed_count;  // Of the descendants that any signal has ended.
+  std::atomic<int> outside_signal;  // A termination signal that a descendant got from outside the job.
   // In both directions.
   MessageChunk chunk;
 };

@@ -38,7 +38,7 @@ void AttemptObservation::KeepAttemptFiles() {
 }
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {
-  if (observer_.is_active()) node.input_reporter().TrackCommonInputs();
+  if (observer_.is_active()) node.input_reporter().TrackCommonInputs(start_time_);
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects) node.RecordSideEffects();

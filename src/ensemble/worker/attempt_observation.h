@@ -37,6 +37,7 @@ class AttemptObservation {
 
   const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
+  const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;

@@ -10,7 +10,6 @@
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_client.h"
 #include "ensemble/worker/attempt_observation.h"
-#include "ensemble/worker/context_execution.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/peak_memory.h"
 #include "ensemble/worker/worker_admission.h"
@@ -44,6 +43,19 @@ ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
     default:
       return ReturnReason::kFailure;
   }
+}
+
+// Returns the input with which the task's stage executes the unit, or nullopt if it has nothing to scale.
+std::optional<Bytes> MakeTaskInput(const EnsembleDefinition& ensemble, const Type& input_type,
+                                   const ContextTask& task) {
+  Bytes input(task.tail.view().begin(), task.tail.view().end());
+  if (task.stage != ReproductionStage::kScaled) return input;
+  if (ensemble.scale_input) {
+    ensemble.scale_input(input_type, input, kInputScaleFactor);
+  } else {
+    ScaleFloats(input_type, input, kInputScaleFactor);
+  }
+  return std::ranges::equal(input, task.tail.view()) ? std::nullopt : std::optional(std::move(input));
 }
 
 class WorkerProcess : private WorkerEnvironment {

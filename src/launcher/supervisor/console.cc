@@ -37,7 +37,9 @@ void Console::FinishOutput() {
 }
 
 void Console::PrintMessage(const std::string& message) {
-  if (level_ == ConsoleLevel::kSilent) return;
+  // A master prints its refusal itself.
+  if (level_ == ConsoleLevel::kSilent || std::exchange(error_tail_, {}).ends_with(": " + message + "\n"))
+    return;
   ClearProgress();
   WriteAll(STDERR_FILENO,
            (std::exchange(is_line_open_, false) ? "\nmetacomm: " : "metacomm: ") + message + "\n");
@@ -54,6 +56,7 @@ bool Console::CopyOutput() {
     is_output_closed_ |=
         !WriteAll(stream, {buffer, static_cast<size_t>(size)}) && errno == EPIPE && stream == STDOUT_FILENO;
     if (stream == STDERR_FILENO || isatty(stream) != 0) is_line_open_ = buffer[size - 1] != '\n';
+    if (stream == STDERR_FILENO) error_tail_.assign(buffer, size);
     has_copied = true;
   }
   return has_copied;

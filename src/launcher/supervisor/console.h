@@ -40,6 +40,7 @@ class Console {
   std::optional<bool> shown_availability_;
   bool is_progress_visible_ = false;
   bool is_line_open_ = false;  // The program's last line on standard error or the terminal lacks a newline.
+  std::string error_tail_;     // What was last copied to standard error, unless a message has followed.
   TimePoint start_time_ = GetMonotonicTime();
   TimePoint next_progress_time_;
 };

@@ -56,8 +56,8 @@ struct CommandFiles {
   std::vector<std::string> program;
   std::vector<InputFile> staged;
   std::set<std::string> directories;
-  std::map<std::string, std::string> replaced_words;  // See NamedFiles for this and the next two.
-  std::string executable;
+  std::map<std::string, std::string> replaced_words;  // From a word of the command to its staged path.
+  std::string executable;                             // Relative to the scratch directory if it is staged.
   bool is_executable_found = false;
   std::vector<InstalledFile> installed;
   METACOMM_FIELDS(directory_identity, program, staged, directories, replaced_words, executable,

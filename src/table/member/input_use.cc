@@ -1,25 +1,14 @@
 #include "table/member/input_use.h"
 
-#include <elf.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 
-#include "table/member/staging/named_files.h"
+#include "ensemble/identity/code_pin.h"
 
 namespace metacomm {
-namespace {
 
 namespace fs = std::filesystem;
-
-bool IsCode(const fs::path& path) {
-  std::string magic(SELFMAG, 0);
-  return HasScriptExtension(path) ||
-         (std::ifstream(path).read(magic.data(), SELFMAG) && (magic == ELFMAG || magic.starts_with("#!")));
-}
-
-}  // namespace
 
 bool InputUse::WasRead(const std::string& target) const {
   for (std::string path = scratch_prefix_ + target; path.size() > scratch_prefix_.size();
@@ -44,8 +33,10 @@ std::optional<std::string> InputUse::FindWrongTarget(std::span<const std::string
                               &ObservedFile::path) > 0 &&
            fs::is_regular_file(word);
   });
-  std::erase_if(other_paths,
-                [&](const std::string& path) { return IsCode(fs::path(scratch_prefix_) / path); });
+  std::erase_if(other_paths, [&](const std::string& path) {
+    const fs::path file = fs::path(scratch_prefix_) / path;
+    return HasScriptExtension(file) || IsScript(file) || IsElfFile(file);
+  });
   const auto describe = [](const std::string& own, const std::string& other) {
     return fmt::format(
         "the model read {} but not this member's {}; give --template or --input the TARGET that the model "

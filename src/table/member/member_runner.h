@@ -1,7 +1,7 @@
 #pragma once
 
-#include "table/member/attempt_blame.h"
 #include "table/member/checkpoint_watcher.h"
+#include "table/member/interruption.h"
 #include "table/member/member_stager.h"
 #include "table/member/pinning/installed_code.h"
 #include "table/member/staging/storage_monitor.h"

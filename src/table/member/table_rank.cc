@@ -134,7 +134,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   // Staging needs no observation, so only the reaper installs the filter.
   Observer::GetInstance().Start(Observer::Scope::kMembers);
   std::string reported_problem;
-  std::vector<std::string> site_program, command;
+  std::vector<std::string> site_program;
   // A restarted worker uses the pinned files, and a resumed run the current ones.
   const uint64_t launch_key = ComputeChecksum(AsBytes(GetCodeDirectory().native()));
 
@@ -159,13 +159,12 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
         .checkpoint = argument.checkpoint};
     const auto program = definition.site_programs.find(site_name);
     if (program != definition.site_programs.end()) site_program = program->second;
-    command = definition.command;
     runner.emplace(std::move(definition), std::move(options));
     runner->PrepareHost();
   };
   ensemble.describe_code = [&] {
     Fingerprint fingerprint =
-        DescribeCommandCode(ListCodeDigests(runner->command_files(), command), !site_program.empty());
+        DescribeCommandCode(runner->command_files(), runner->definition().command, !site_program.empty());
     // The first word is a path, whose contents count instead.
     fingerprint["arguments of the site's program"] =
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));

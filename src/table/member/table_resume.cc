@@ -34,18 +34,22 @@ void AddSharedInputDifferences(const LogState& state, AttributeComparison& compa
     std::ranges::move(comparison.shared_input_differences, std::back_inserter(comparison.differences));
 }
 
-// Call this before table.bin is replaced.
-void UpdateLegacyCode(const LogState& state, const std::string& output_directory) {
-  LegacyCode code{.paths = ReadLegacyCode(output_directory).paths};
+// A start repairs a damaged table.bin.
+std::optional<TableJob> LoadPreviousJob(const std::string& output_directory) {
   try {
-    if (const auto previous =
-            state.observation_position == 0 ? LoadTableJob(output_directory) : std::nullopt) {
-      for (const InstalledFile& installed : previous->definition.command_files.installed) {
-        if (installed.name != kExecutableComponent) code.paths[installed.name] = installed.file.source_path;
-      }
-    }
+    return LoadTableJob(output_directory);
   } catch (const Error& error) {
-    LogMessage(error.what());  // This start repairs the file.
+    LogMessage(error.what());
+    return std::nullopt;
+  }
+}
+
+void UpdateLegacyCode(const TableJob* legacy_job, const std::string& output_directory) {
+  LegacyCode code{.paths = ReadLegacyCode(output_directory).paths};
+  if (legacy_job != nullptr) {
+    for (const InstalledFile& installed : legacy_job->definition.command_files.installed) {
+      if (installed.name != kExecutableComponent) code.paths[installed.name] = installed.file.source_path;
+    }
   }
   for (const auto& [name, path] : code.paths) {
     if (access(path.c_str(), R_OK) == 0)
@@ -54,9 +58,8 @@ void UpdateLegacyCode(const LogState& state, const std::string& output_directory
   if (!code.paths.empty()) WriteLegacyCode(output_directory, code);
 }
 
-RangeSet FindChangedRows(const TableJob& job, const std::string& output_directory,
+RangeSet FindChangedRows(const TableJob& job, const std::optional<TableJob>& previous,
                          uint64_t stored_row_count) {
-  const std::optional<TableJob> previous = LoadTableJob(output_directory);
   if (!previous || previous->members.row_count() < stored_row_count) {
     throw Error(
         ErrorCode::kInvalidArgument,
@@ -70,37 +73,21 @@ RangeSet FindChangedRows(const TableJob& job, const std::string& output_director
 }
 
 // Returns the rows that are unchanged, but name a file that has changed since the previous start.
-RangeSet FindRowsWithChangedFiles(const TableJob& job, const std::string& output_directory) {
+RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous) {
   RangeSet rows;
-  if (job.cell_file_checksums.empty()) return rows;
-  std::optional<TableJob> previous;
-  try {
-    previous = LoadTableJob(output_directory);
-  } catch (const Error& error) {
-    // This start repairs the file.
-    LogMessage(error.what());
-  }
-  if (!previous || previous->definition.command != job.definition.command) return rows;
-  for (uint64_t row = 0; row < std::min(job.cell_file_checksums.size(), previous->cell_file_checksums.size());
+  if (previous.definition.command != job.definition.command) return rows;
+  for (uint64_t row = 0; row < std::min(job.cell_file_checksums.size(), previous.cell_file_checksums.size());
        ++row) {
-    if (job.cell_file_checksums[row] != previous->cell_file_checksums[row] &&
-        job.members.GetPackedRow(row) == previous->members.GetPackedRow(row)) {
+    if (job.cell_file_checksums[row] != previous.cell_file_checksums[row] &&
+        job.members.GetPackedRow(row) == previous.members.GetPackedRow(row))
       rows.Insert(row);
-    }
   }
   return rows;
 }
 
-bool HasAddedChecks(const MemberDefinition& definition, const std::string& output_directory) {
-  if (definition.check_command.empty() && !definition.requires_finite_values) return false;
-  try {
-    const std::optional<TableJob> previous = LoadTableJob(output_directory);
-    return previous && ((definition.requires_finite_values && !previous->definition.requires_finite_values) ||
-                        (!definition.check_command.empty() &&
-                         definition.check_command != previous->definition.check_command));
-  } catch (const Error&) {
-    return false;  // This start repairs the file.
-  }
+bool HasAddedChecks(const MemberDefinition& definition, const MemberDefinition& previous) {
+  return (definition.requires_finite_values && !previous.requires_finite_values) ||
+         (!definition.check_command.empty() && definition.check_command != previous.check_command);
 }
 
 // Retries the results that added checks reject, and drops those that are still on their way.
@@ -123,21 +110,9 @@ void ApplyAddedChecks(const LogState& state, const TableResumeOptions& options) 
 
 }  // namespace
 
-Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program) {
-  Fingerprint fingerprint;
-  for (const auto& [name, digest] : digests) {
-    const char* prefix = is_site_program                ? kSiteProgramPrefix
-                         : name != kExecutableComponent ? kModulePrefix
-                                                        : "";
-    fingerprint[prefix + name] = digest.substr(0, 16);
-  }
-  return fingerprint;
-}
-
 Fingerprint DescribeTableCode(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
-  Fingerprint fingerprint =
-      DescribeCommandCode(ListCodeDigests(definition.command_files, definition.command), false);
+  Fingerprint fingerprint = DescribeCommandCode(definition.command_files, definition.command, false);
   fingerprint["output ABIs"] = fmt::to_string(definition.output_abis);
   return fingerprint;
 }
@@ -208,14 +183,15 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
                      const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
   if (!state) return StoreTableJob(job, output_directory);
-  UpdateLegacyCode(*state, output_directory);
+  const std::optional<TableJob> previous = LoadPreviousJob(output_directory);
+  UpdateLegacyCode(previous && state->observation_position == 0 ? &*previous : nullptr, output_directory);
   AttributeComparison comparison = CompareJobAttributes(job, state->job->attributes);
   AddSharedInputDifferences(*state, comparison);
   auto& [row_count, row_checksum, differences, shared_input_differences] = comparison;
   if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
     std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
                       std::back_inserter(differences));
-  RangeSet rows = FindRowsWithChangedFiles(job, output_directory).Intersect({0, row_count});
+  RangeSet rows = previous ? FindRowsWithChangedFiles(job, *previous).Intersect({0, row_count}) : RangeSet();
   if (!rows.empty())
     differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
   if (!differences.empty() && !options.accepts_changes) {
@@ -225,9 +201,9 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   }
   if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes)
     RefuseAddedRows(job, output_directory, row_count);
-  if (HasAddedChecks(job.definition, output_directory)) ApplyAddedChecks(*state, options);
+  if (previous && HasAddedChecks(job.definition, previous->definition)) ApplyAddedChecks(*state, options);
   if (row_checksum.empty() && rows.empty()) return StoreTableJob(job, output_directory);
-  if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, output_directory, row_count));
+  if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, previous, row_count));
   options.retry_rows(rows);
   fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
              FormatUnitIds(rows));

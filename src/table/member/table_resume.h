@@ -10,10 +10,6 @@
 
 namespace metacomm {
 
-// Returns the components for the digests of the files that a command names. `is_site_program` is whether a
-// site's own program is part of that command; otherwise its scripts must be the same at every site.
-Fingerprint DescribeCommandCode(const std::map<std::string, std::string>& digests, bool is_site_program);
-
 // The master's fingerprint: what determines the results, apart from the job attributes.
 Fingerprint DescribeTableCode(const TableJob& job);
 

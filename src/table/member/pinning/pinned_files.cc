@@ -8,8 +8,6 @@
 #include "base/files/file_system.h"
 #include "base/files/process_lock.h"
 #include "base/system/executable.h"
-#include "ensemble/identity/fingerprint.h"
-#include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
 namespace {
@@ -25,23 +23,6 @@ std::string IdentifyDirectory(const fs::path& path) {
   return fmt::format("{}:{}", status.st_ino, fs::canonical(path).string());
 }
 
-CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::string& site_name,
-                                const fs::path& working_directory) {
-  NamedFiles named = FindNamedFiles(definition, site_name, working_directory);
-  CommandFiles files{.directory_identity = IdentifyDirectory(working_directory),
-                     .program = GetSiteProgram(definition, site_name),
-                     .directories = std::move(named.staged.directories),
-                     .replaced_words = std::move(named.replaced_words),
-                     .executable = std::move(named.executable),
-                     .is_executable_found = named.is_executable_found};
-  InputFileDescriber describer;
-  for (const auto& [target, source_path] : named.staged.source_paths) {
-    if (access(source_path.c_str(), R_OK) == 0)
-      files.staged.push_back(describer.DescribeFile(source_path, target));
-  }
-  return files;
-}
-
 void DescribeInstalledExecutable(CommandFiles& files) {
   if (fs::path(files.executable).is_relative() || access(files.executable.c_str(), R_OK) != 0) return;
   InputFile file = InputFileDescriber().DescribeFile(files.executable, fs::path(files.executable).filename());
@@ -55,12 +36,13 @@ void DescribeInstalledExecutable(CommandFiles& files) {
 CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
                                   const fs::path& working_directory) {
   CommandFiles files = DescribeNamedFiles(definition, site_name, working_directory);
+  files.directory_identity = IdentifyDirectory(working_directory);
   DescribeInstalledExecutable(files);
   return files;
 }
 
-std::map<std::string, std::string> ListCodeDigests(const CommandFiles& files,
-                                                   const std::vector<std::string>& command) {
+Fingerprint DescribeCommandCode(const CommandFiles& files, const std::vector<std::string>& command,
+                                bool is_site_program) {
   std::set<fs::path> words;
   for (const auto* list : {&command, &files.program}) {
     for (const std::string& word : *list) {
@@ -69,16 +51,19 @@ std::map<std::string, std::string> ListCodeDigests(const CommandFiles& files,
                        .lexically_normal());
     }
   }
-  std::map<std::string, std::string> digests;
+  Fingerprint digests;
+  const std::string executable_name =
+      (is_site_program ? kSiteProgramPrefix : "") + std::string(kExecutableComponent);
   for (const InputFile& file : files.staged) {
     if (file.target == fs::path(files.executable).lexically_normal()) {
-      digests[kExecutableComponent] = file.sha256;
+      digests[executable_name] = file.sha256.substr(0, 16);
     } else if (words.contains(file.target) && HasScriptExtension(file.target)) {
-      digests["file " + file.target] = file.sha256;
+      digests[(is_site_program ? kSiteProgramPrefix : kModulePrefix) + ("file " + file.target)] =
+          file.sha256.substr(0, 16);
     }
   }
   if (!files.installed.empty() && files.installed[0].name == kExecutableComponent)
-    digests[kExecutableComponent] = files.installed[0].file.sha256;
+    digests[executable_name] = files.installed[0].file.sha256.substr(0, 16);
   return digests;
 }
 
@@ -89,11 +74,6 @@ PinnedFiles::PinnedFiles(const MemberDefinition& definition, std::string site_na
       working_directory_(std::move(working_directory)),
       cache_(cache),
       key_(key) {}
-
-// Hosts that share the cache's directory may have different installed executables.
-std::string PinnedFiles::GetRecordPath() const {
-  return fmt::format("{}/pinned/{:016x}-{}@{}", cache_->directory(), key_, site_name_, GetHostName());
-}
 
 // A host that sees the working directory of `metacomm run` takes the versions that were there at the start,
 // however much later its workers start.
@@ -136,7 +116,9 @@ void PinnedFiles::PinFiles() {
     files_ = DescribeCommandFiles(definition_, site_name_, working_directory_);
     return;
   }
-  const std::string path = GetRecordPath();
+  // Hosts that share the cache's directory may have different installed executables.
+  const std::string path =
+      fmt::format("{}/pinned/{:016x}-{}@{}", cache_->directory(), key_, site_name_, GetHostName());
   const FileDescriptor lock = LockDirectory(fs::path(path).parent_path());
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
     files_ = Deserialize<CommandFiles>(SharedBytes::Copy(AsBytes(*contents)));

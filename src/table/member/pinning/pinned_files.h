@@ -1,6 +1,7 @@
 // The version of the command's files that a run started with, whatever happens to the originals afterwards.
 #pragma once
 
+#include "ensemble/identity/fingerprint.h"
 #include "table/member/staging/file_cache.h"
 #include "table/member/staging/named_files.h"
 
@@ -11,10 +12,10 @@ namespace metacomm {
 CommandFiles DescribeCommandFiles(const MemberDefinition& definition, const std::string& site_name,
                                   const std::filesystem::path& working_directory);
 
-// Returns the SHA-256 of the executable and of the scripts that are words of `command`, by "executable" or
-// "file TARGET". The other files count only if a member reads them.
-std::map<std::string, std::string> ListCodeDigests(const CommandFiles& files,
-                                                   const std::vector<std::string>& command);
+// Has the executable and the scripts that are words of `command`; the other files count only if a member
+// reads them. Unless `is_site_program`, the scripts must be the same at every site.
+Fingerprint DescribeCommandCode(const CommandFiles& files, const std::vector<std::string>& command,
+                                bool is_site_program);
 
 // The files of one run, revision and site on this host. The first worker decides them.
 class PinnedFiles {
@@ -31,7 +32,6 @@ class PinnedFiles {
 
  private:
   void DescribeStagedFiles();
-  std::string GetRecordPath() const;
 
   const MemberDefinition& definition_;
   const std::string site_name_;

@@ -1,6 +1,7 @@
 // Runs a member's command so that no descendant outlives the command, its timeout or this process.
 #pragma once
 
+#include "base/system/file_descriptor.h"
 #include "table/member/process/reaper_process.h"
 
 namespace metacomm {
@@ -33,13 +34,21 @@ class CommandRunner {
  public:
   // `clean_up` runs in another process, after this object or this process has ended and no command runs.
   explicit CommandRunner(std::function<void()> clean_up) : clean_up_(std::move(clean_up)) {}
+  ~CommandRunner();
 
   // Blocks until the command and its descendants have ended. Throws kSystem.
   CommandOutcome ExecuteCommand(const Command& command);
 
  private:
+  void StartReaper();
+  // Blocks until the command and all its descendants have ended.
+  ExitReport EndCommand(bool should_kill);
+
   std::function<void()> clean_up_;
-  std::optional<ReaperProcess> reaper_;
+  pid_t reaper_id_ = 0;
+  FileDescriptor socket_;  // Open while the reaper runs.
+  std::array<FileDescriptor, 2> output_pipes_;
+  bool has_unread_output_ = false;
 };
 
 }  // namespace metacomm

@@ -140,7 +140,9 @@ class Reaper {
   ExitReport report_;
 };
 
-[[noreturn]] void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
+}  // namespace
+
+void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
   // The agent kills the process group of a worker that has exited.
   setpgid(0, 0);
   prctl(PR_SET_NAME, "metacomm-reaper");
@@ -158,47 +160,6 @@ class Reaper {
     LogMessage(error.what());
   }
   _exit(0);
-}
-
-}  // namespace
-
-ReaperProcess::ReaperProcess(const std::function<void()>& clean_up) {
-  SocketPair sockets;
-  socket_ = std::move(sockets.parent_end);
-  std::array<Pipe, 2> pipes;
-  AdoptOrphans();
-  sigset_t all_signals, previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  pid_ = fork();
-  if (pid_ == 0)
-    RunReaper({pipes[0].write_end.get(), pipes[1].write_end.get(), sockets.child_end.get()}, clean_up);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  if (pid_ < 0) ThrowSystemError("create the reaper process");
-  for (size_t index = 0; index < pipes.size(); ++index) {
-    output_pipes_[index] = std::move(pipes[index].read_end);
-    fcntl(output_pipes_[index].get(), F_SETFL, O_NONBLOCK);
-  }
-}
-
-ReaperProcess::~ReaperProcess() {
-  socket_ = {};
-  while (pid_ > 0 && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
-}
-
-void ReaperProcess::StartCommand(const SpawnRequest& request) {
-  SendMessage(socket_.get(), Serialize(request));
-}
-
-void ReaperProcess::KillCommand() { SendMessage(socket_.get(), {}); }
-
-std::optional<ExitReport> ReaperProcess::ReadReport() {
-  if (std::optional<Bytes> message = ReceiveMessage(socket_.get()))
-    return Deserialize<ExitReport>(std::move(*message));
-  // The descendants are now those of this process.
-  KillChildren();
-  pid_ = 0;
-  return std::nullopt;
 }
 
 }  // namespace metacomm

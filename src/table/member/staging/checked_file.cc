@@ -83,8 +83,6 @@ SharedBytes MapFile(const std::string& path) {
           {static_cast<const uint8_t*>(address), size}};
 }
 
-void CreateCommonDirectory(const std::string& path) { fs::create_directories(ResolvePinnedPath(path)); }
-
 FileDescriptor LockDirectory(const std::string& path) {
   std::error_code error;
   fs::create_directories(ResolvePinnedPath(path), error);
@@ -96,14 +94,15 @@ FileDescriptor LockDirectory(const std::string& path) {
   return file;
 }
 
-void RemoveDirectoryTree(const std::string& path) {
+bool RemoveDirectoryTree(const std::string& path) {
   std::error_code error;
   fs::remove_all(path, error);
-  if (!error || !fs::is_directory(fs::symlink_status(path, error))) return;
+  if (!error) return true;
+  if (!fs::is_directory(fs::symlink_status(path, error))) return false;
   fs::permissions(path, fs::perms::owner_all, fs::perm_options::add, error);
   for (const fs::directory_entry& entry : fs::directory_iterator(path, error))
     RemoveDirectoryTree(entry.path());
-  fs::remove(path, error);
+  return fs::remove(path, error);
 }
 
 }  // namespace metacomm

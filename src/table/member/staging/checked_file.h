@@ -29,14 +29,11 @@ void ReadBlocks(const std::string& path, uint64_t offset, const BlockConsumer& c
 // Returns the contents as a read-only mapping. The file must not shrink while that exists.
 SharedBytes MapFile(const std::string& path);
 
-// Creates a directory and its parents unless they exist, but not in place of an output directory that was
-// removed.
-void CreateCommonDirectory(const std::string& path);
 // Creates the directory and waits for its lock. Returns no descriptor if that fails, as on a file system
 // without locks. The lock may exclude only the processes of this host.
 FileDescriptor LockDirectory(const std::string& path);
 
-// Also removes directories without write permission. Ignores failures.
-void RemoveDirectoryTree(const std::string& path);
+// Also removes directories without write permission. Returns false after a failure.
+bool RemoveDirectoryTree(const std::string& path);
 
 }  // namespace metacomm

@@ -9,7 +9,7 @@
 #include "base/system/executable.h"
 #include "table/input/text.h"
 #include "table/input/text_template.h"
-#include "table/member/staging/checked_file.h"
+#include "table/member/staging/file_cache.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -28,11 +28,6 @@ constexpr DirectoryLimits kMemberLimits = {100, 16 << 20};
 constexpr size_t kMaxNamedEntryCount = 100'000;
 // Below it are the scripts from outside the working directory.
 constexpr std::string_view kExternalDirectory = ".metacomm-scripts";
-
-bool IsRegularFile(const fs::path& path) {
-  std::error_code error;
-  return fs::is_regular_file(path, error);
-}
 
 fs::path NormalizePath(const fs::path& path) {
   const fs::path normal_path = path.lexically_normal();
@@ -91,6 +86,22 @@ bool IsInstalledBinary(const fs::path& path) {
   });
 }
 
+// Returns the identifiers on the lines of Python `source` that have an import.
+std::set<std::string> ListImportedNames(std::string_view source) {
+  std::set<std::string> names;
+  for (const std::string_view line : SplitText(source, '\n')) {
+    if (line.find("import") == std::string_view::npos) continue;
+    std::string identifiers(line.substr(0, line.find('#')));
+    std::ranges::replace_if(
+        identifiers, [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '_' && byte < 128; },
+        ' ');
+    for (const std::string_view name : SplitText(identifiers, ' ')) {
+      if (!name.empty()) names.emplace(name);
+    }
+  }
+  return names;
+}
+
 // Adds the modules and packages in `source_directory` that the selected Python files import, transitively.
 void SelectPythonModules(const fs::path& source_directory, const fs::path& target_directory,
                          std::vector<std::string> unread_paths, FileSelection& selection) {
@@ -137,7 +148,7 @@ class NamedFileFinder {
     if (IsScript(*path)) {
       if (const std::optional<std::string> target = AddScript(word)) files_.executable = *target;
     } else if (IsBelow(relative_path) && !IsInstalledBinary(*path)) {
-      files_.staged.source_paths.emplace(relative_path, *path);
+      staged_.source_paths.emplace(relative_path, *path);
       files_.executable = "./" + relative_path.string();
     }
     files_.replaced_words[word] = files_.executable;
@@ -155,7 +166,7 @@ class NamedFileFinder {
 
   void AddPath(const std::string& word) {
     for (const std::string& path : ListPathCandidates(word)) {
-      if (!IsDeclared(path)) SelectRelativePath(path, working_directory_, kCommonLimits, files_.staged);
+      if (!IsDeclared(path)) SelectRelativePath(path, working_directory_, kCommonLimits, staged_);
     }
   }
 
@@ -169,12 +180,19 @@ class NamedFileFinder {
     for (const auto& [target, source_path] : tree.source_paths) {
       if (target.ends_with(".py")) paths.push_back(source_path);
     }
-    files_.staged.source_paths.merge(tree.source_paths);
-    SelectPythonModules(working_directory_, "", std::move(paths), files_.staged);
+    staged_.source_paths.merge(tree.source_paths);
+    SelectPythonModules(working_directory_, "", std::move(paths), staged_);
   }
 
-  NamedFiles TakeFiles() {
-    std::erase_if(files_.staged.source_paths, [&](const auto& entry) { return IsDeclared(entry.first); });
+  CommandFiles TakeFiles() {
+    InputFileDescriber describer;
+    for (const auto& [target, source_path] : staged_.source_paths) {
+      // Python rewrites its bytecode by itself.
+      if (!IsDeclared(target) && target.find("__pycache__/") == std::string::npos &&
+          access(source_path.c_str(), R_OK) == 0)
+        files_.staged.push_back(describer.DescribeFile(source_path, target));
+    }
+    files_.directories = std::move(staged_.directories);
     return std::move(files_);
   }
 
@@ -201,18 +219,18 @@ class NamedFileFinder {
     fs::path target = source.lexically_relative(working_directory_);
     if (directory.filename() == "bin" && !IsBelow(NormalizePath(word))) return std::nullopt;
     if (IsBelow(target)) {
-      SelectRelativePath(target, working_directory_, kCommonLimits, files_.staged);
+      SelectRelativePath(target, working_directory_, kCommonLimits, staged_);
     } else {
       CheckShadowedTargets(source);
       target = fs::path(kExternalDirectory) / std::to_string(external_count_++) / source.filename();
-      files_.staged.source_paths.emplace(target, source);
+      staged_.source_paths.emplace(target, source);
       if (!IsBelow(working_directory_.lexically_relative(directory)))
-        SelectSmallDirectory(directory, target.parent_path(), kCommonLimits, files_.staged);
+        SelectSmallDirectory(directory, target.parent_path(), kCommonLimits, staged_);
     }
     const SharedBytes contents = MapFile(source);
     if (source.extension() == ".py" ||
         AsText(contents).substr(0, AsText(contents).find('\n')).find("python") != std::string_view::npos) {
-      SelectPythonModules(fs::canonical(source).parent_path(), target.parent_path(), {source}, files_.staged);
+      SelectPythonModules(fs::canonical(source).parent_path(), target.parent_path(), {source}, staged_);
     }
     return "./" + target.string();
   }
@@ -235,32 +253,13 @@ class NamedFileFinder {
 
   const MemberDefinition& definition_;
   const fs::path working_directory_;
-  NamedFiles files_;
+  FileSelection staged_;
+  CommandFiles files_;
   std::set<std::string> declared_paths_;
   size_t external_count_ = 0;
 };
 
 }  // namespace
-
-bool IsScript(const fs::path& path) {
-  return IsRegularFile(path) && access(path.c_str(), R_OK) == 0 &&
-         (HasScriptExtension(path) || AsText(MapFile(path)).starts_with("#!"));
-}
-
-std::set<std::string> ListImportedNames(std::string_view source) {
-  std::set<std::string> names;
-  for (const std::string_view line : SplitText(source, '\n')) {
-    if (line.find("import") == std::string_view::npos) continue;
-    std::string identifiers(line.substr(0, line.find('#')));
-    std::ranges::replace_if(
-        identifiers, [](unsigned char byte) { return std::isalnum(byte) == 0 && byte != '_' && byte < 128; },
-        ' ');
-    for (const std::string_view name : SplitText(identifiers, ' ')) {
-      if (!name.empty()) names.emplace(name);
-    }
-  }
-  return names;
-}
 
 bool IsBelow(const fs::path& relative_path) {
   return !relative_path.empty() && relative_path.is_relative() && *relative_path.begin() != ".." &&
@@ -303,8 +302,8 @@ std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, cons
   return program != definition.site_programs.end() ? program->second : std::vector{definition.command[0]};
 }
 
-NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
-                          const fs::path& working_directory) {
+CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::string& site_name,
+                                const fs::path& working_directory) {
   std::vector<std::string> words = GetSiteProgram(definition, site_name);
   const std::vector<TextTemplate> arguments =
       ParseCommandTemplate(definition.command, definition.column_names);
@@ -323,10 +322,8 @@ NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string&
   for (const std::string_view word : SplitText(definition.check_command, ' ')) {
     if (IsBelow(NormalizePath(word))) finder.AddArgument(std::string(word));
   }
-  NamedFiles files = finder.TakeFiles();
-  // Python rewrites these files by itself.
-  std::erase_if(files.staged.source_paths,
-                [](const auto& entry) { return entry.first.find("__pycache__/") != std::string::npos; });
+  CommandFiles files = finder.TakeFiles();
+  files.program = GetSiteProgram(definition, site_name);
   return files;
 }
 

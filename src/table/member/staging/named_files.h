@@ -18,27 +18,13 @@ struct FileSelection {
   std::set<std::string> directories;
 };
 
-struct NamedFiles {
-  FileSelection staged;
-  // The words of the command that name a staged script or executable by another path than its target.
-  std::map<std::string, std::string> replaced_words;
-  // The path of the executable, relative to the scratch directory if it is staged.
-  std::string executable;
-  bool is_executable_found = false;
-};
-
 // Returns the words that replace the first word of the command at a site.
 std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, const std::string& site_name);
 
-// Returns what the words without placeholders name, apart from declared inputs and outputs. Throws
-// kInvalidArgument if that cannot be staged.
-NamedFiles FindNamedFiles(const MemberDefinition& definition, const std::string& site_name,
-                          const std::filesystem::path& working_directory);
-
-// Whether the file is readable, and has a script's extension or first line.
-bool IsScript(const std::filesystem::path& path);
-// Returns the identifiers on the lines of Python `source` that have an import.
-std::set<std::string> ListImportedNames(std::string_view source);
+// Digests what the words without placeholders name, apart from declared inputs and outputs. It leaves out
+// `directory_identity` and `installed`. Throws kSystem, and kInvalidArgument if that cannot be staged.
+CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::string& site_name,
+                                const std::filesystem::path& working_directory);
 
 // Whether a path in normal form leads to something inside the directory that it is relative to.
 bool IsBelow(const std::filesystem::path& relative_path);

@@ -65,14 +65,10 @@ void ScratchDirectory::AddDirectory(const std::string& target) {
     fs::create_directories(path_ + '/' + target);
 }
 
-void ScratchDirectory::CreateParentDirectories(const std::string& target) {
-  if (const size_t slash = target.rfind('/'); slash != std::string::npos)
-    AddDirectory(target.substr(0, slash));
-}
-
 bool ScratchDirectory::ClaimTarget(const std::string& target) {
   if (!files_.insert(target).second) return false;
-  CreateParentDirectories(target);
+  if (const size_t slash = target.rfind('/'); slash != std::string::npos)
+    AddDirectory(target.substr(0, slash));
   return true;
 }
 
@@ -83,9 +79,8 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
-  if (IsReserved(target) || !ClaimTarget(target)) return;
-  WriteNewFile(path_ + '/' + target, contents, is_executable);
-  own_files_.insert(target);
+  if (IsReserved(target) || files_.contains(target)) return;
+  AddContents(target, contents, is_executable);
   RecordOutputMatch(target);
 }
 

@@ -51,7 +51,6 @@ class ScratchDirectory {
  private:
   // Returns false if the target is taken.
   bool ClaimTarget(const std::string& target);
-  void CreateParentDirectories(const std::string& target);
   bool IsReserved(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
   void PlaceInputFile(const InputFile& file, bool should_link);

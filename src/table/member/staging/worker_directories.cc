@@ -1,16 +1,14 @@
 #include "table/member/staging/worker_directories.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
-#include <array>
 #include <csignal>
 #include <random>
 
 #include "base/error.h"
+#include "base/files/pinned_directory.h"
 #include "base/files/process_lock.h"
 #include "table/input/text.h"
 #include "table/member/staging/checked_file.h"
@@ -43,31 +41,18 @@ fs::path GetTemporaryRoot() {
   return path != nullptr && access(path, W_OK) == 0 ? fs::absolute(path) : "/tmp";
 }
 
-void CreateNewDirectory(const std::string& path) {
-  if (mkdir(path.c_str(), S_IRWXU) != 0) ThrowSystemError("create the directory " + path);
-}
-
 // Removes the entries other than `kept_name`. Returns false unless the directory is then as it was created.
 bool ClearDirectory(const std::string& path, std::string_view kept_name) {
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  struct stat status{};
-  if (!directory || fstat(directory.get(), &status) != 0 || (status.st_mode & ACCESSPERMS) != S_IRWXU)
+  std::error_code error;
+  const fs::file_status status = fs::symlink_status(path, error);
+  if (!fs::is_directory(status) || (status.permissions() & fs::perms::all) != fs::perms::owner_all)
     return false;
-  alignas(dirent64) std::array<char, 8192> entries;
-  ssize_t size = 0;
-  while ((size = syscall(SYS_getdents64, directory.get(), entries.data(), entries.size())) > 0) {
-    for (ssize_t offset = 0; offset < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(&entries[offset]);
-      offset += entry->d_reclen;
-      const std::string_view name = entry->d_name;
-      if (name == "." || name == ".." || name == kept_name ||
-          unlinkat(directory.get(), entry->d_name, 0) == 0)
-        continue;
-      RemoveDirectoryTree(fmt::format("{}/{}", path, name));
-      if (fstatat(directory.get(), entry->d_name, &status, AT_SYMLINK_NOFOLLOW) == 0) return false;
-    }
+  for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    if (entry->path().filename() != kept_name && unlink(entry->path().c_str()) != 0 &&
+        !RemoveDirectoryTree(entry->path()))
+      return false;
   }
-  return size == 0;
+  return !error;
 }
 
 }  // namespace
@@ -96,9 +81,11 @@ bool WorkerDirectories::MarkUnused(const std::string& path) const {
 void WorkerDirectories::PrepareAttempt() {
   if (std::exchange(is_prepared_, false)) return;
   RemoveAll();
-  CreateCommonDirectory(fs::path(private_path_).parent_path());
-  for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_})
-    CreateNewDirectory(*path);
+  // Not in place of an output directory that was removed.
+  fs::create_directories(ResolvePinnedPath(fs::path(private_path_).parent_path()));
+  for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) {
+    if (mkdir(path->c_str(), S_IRWXU) != 0) ThrowSystemError("create the directory " + *path);
+  }
   for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) MarkUnused(*path);
 }
 

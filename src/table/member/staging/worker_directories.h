@@ -43,5 +43,4 @@ class WorkerDirectories {
   bool has_staged_files_ = false;
 };
 
-// The host's name, for files in directories that hosts may share.
 }  // namespace metacomm

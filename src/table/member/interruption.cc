@@ -1,4 +1,4 @@
-#include "table/member/attempt_blame.h"
+#include "table/member/interruption.h"
 
 #include <fmt/format.h>
 
