@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <cmath>
 #include <csignal>
 #include <cstring>
 
@@ -217,7 +218,8 @@ bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
     for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
       const AttemptRecord& record = state_.GetAttempts(unit_id);
       if (!pool_.IsSuitableFor(worker, record, now)) continue;
-      if (PredictSeconds(unit_id) > max_seconds) {
+      // Each preemption shows that the prediction was too short, and hosts near their limit ask most often.
+      if (std::ldexp(PredictSeconds(unit_id), static_cast<int>(record.preemption_count)) > max_seconds) {
         if (++too_long_count == kMaxTooLongRetryCount) return false;
         continue;
       }

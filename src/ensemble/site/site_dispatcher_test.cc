@@ -129,6 +129,27 @@ TEST_F(ReissueTest, LostConnectionAtTheTimeLimitIsAPreemption) {
   EXPECT_EQ(state_.deaths().count, 1);
 }
 
+TEST_F(ReissueTest, PreemptedUnitNeedsTwiceItsPredictedTime) {
+  const auto request_unit = [&](Rank rank, Duration remaining_time) {
+    dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerAttach{}, now_);
+    WorkerProgress progress{.requested_count = 1};
+    progress.host_time = {remaining_time, 1h};
+    dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, progress, now_);
+    dispatcher_.DispatchUnits(now_);
+  };
+  SiteDirective directive{.unit_time = 10s};
+  directive.durations.is_measured = true;
+  dispatcher_.HandleMasterMessage(session_, directive, now_);
+  request_unit(2, 15s);
+  ASSERT_TRUE(HasState(UnitState::kStarted));
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2},
+                                  UnitReturn{RangeSet::Of(kUnitId), ReturnReason::kPreemption}, now_);
+  request_unit(3, 15s);
+  EXPECT_TRUE(HasState(UnitState::kRetry));
+  request_unit(4, 25s);
+  EXPECT_TRUE(HasState(UnitState::kStarted));
+}
+
 TEST_F(ReissueTest, UnitThatIsPreemptedAfterItsCheckpointDoesNotOutlastTheSite) {
   RequestUnit(2);
   const auto send = [&](const Message& message) {
