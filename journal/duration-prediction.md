@@ -101,6 +101,14 @@ by chance. A copy from a really slow site is wasteful too, but there it halves t
 
 The last two save work on workers that are idle, and billed, anyway, and cost a fifth of the time.
 
+## Unpredictable long units at a slow site
+
+`heavy-tail` had fallen from 92% in release 0.2.0 to 88%: its 1% of long units no longer looked late, so nothing copied those that
+had started last at the slow site. There a copy pays even if the unit is merely long. Such an execution is now late beyond the square
+of the likely ratio, which takes the benchmark's shape in the model from 89.6% to 93.4%, for 1.2% of repeated work. The ratio itself gained
+2 to 8 points more on other shapes, but repeated 3% of the work with sigma 1. In a first wave the rule raised the worst repeated work at equal
+sites from 5% to 21%, so it waits for two waves.
+
 ## What is left
 
 A unit as long as the job that starts at a slow site in the first wave still doubles the makespan. In rounds with a slow site the

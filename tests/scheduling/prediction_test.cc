@@ -49,6 +49,18 @@ TEST(PredictionTest, FirstWaveIsSeldomCopiedBetweenEqualSites) {
   EXPECT_LE(wasteful_count, 2);
 }
 
+// A fifth of the benchmark `heavy-tail`.
+TEST(PredictionTest, UnpredictableLongUnitsAtSlowSitesAreCopiedAtTheEnd) {
+  std::vector<Member> members = DrawMembers(1, 10'000, 0.2, 0);
+  for (size_t index = 0; index < members.size(); index += 100) members[index].seconds *= 30;
+  JobShape shape = DrawSkewedShape(1, members, {{34}, MakeRemoteSite(60), MakeRemoteSite(34)}, 40'000, 0.263);
+  shape.sites[1].slowdown = 2;
+  shape.sites[2].slowdown = 1.4;
+  JobModel model(shape);
+  EXPECT_GT(MeasureShare(model), 0.92);
+  EXPECT_LT(model.ComputeWorkRatio(), 1.02);
+}
+
 TEST(PredictionTest, NoInputIsPreviewedTwice) {
   for (const bool has_features : {true, false}) {
     JobShape shape = MakeSkewedShape(0.95, 15);

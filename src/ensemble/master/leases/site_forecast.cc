@@ -144,9 +144,16 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t to
   for (const auto& [id, execution] : site.executions) {
     const std::optional<double> copy_seconds = target.PredictSeconds(execution.units);
     const double excess_seconds = copy_seconds ? kSiteRatio * *copy_seconds - target.seconds : 0;
-    copies.push_back(
-        {std::max(EstimateRemainingTime(execution, true), backlog_seconds) + sending_seconds - excess_seconds,
-         execution.units.Intersect(site.leases.units()), true});
+    double seconds = EstimateRemainingTime(execution, true);
+    // An execution far beyond its estimate may be merely long, and then a faster site still ends it sooner.
+    if (!costs_.is_first_wave && costs_.durations.site_factor > kSiteRatio * target.durations.site_factor) {
+      const double rare_seconds = costs_.PredictSeconds(execution.units).value_or(unit_seconds_) *
+                                  std::pow(costs_.durations.likely_ratio, 2);
+      seconds = std::max(seconds, EstimateOverdueSeconds(rare_seconds, now_ - execution.start_time,
+                                                         timings_->jitter_allowance));
+    }
+    copies.push_back({std::max(seconds, backlog_seconds) + sending_seconds - excess_seconds,
+                      execution.units.Intersect(site.leases.units()), true});
     backlog.Erase(execution.units);
   }
   // Results are sent in about the order of their ids.
