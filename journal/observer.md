@@ -73,6 +73,8 @@ from a replacement.
 | A new file with the name of a known one | Not built. It misses a settings file that overrides a default, and refuses `41/rain.txt`. |
 | A new file, when a file that all saved units read is no longer read | Chosen. It also refuses appended rows that use a new basin's files instead of the old one's; no observation tells those apart. |
 
+So units with side effects that read a new file *besides* the old ones, as through a glob, still only get a warning.
+
 Modules had been reported without times, so that the lists of different hosts compress against each other. That hid a library
 that was shadowed during a run, and an edit after `--accept-changes`. They now have times, which are equal on a shared file system.
 

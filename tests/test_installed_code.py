@@ -308,3 +308,24 @@ def test_members_build_their_own_programs_outside_the_scratch_directory(workspac
     script = format_build_script(workspace.directory / name)
     job = run_table(workspace, format_numbered_table(6), "sh", "-c", script)
     assert list_column(job, "stdout") == [f"{index}\n" for index in range(6)]
+
+
+def test_binary_behind_a_replaced_link_still_finds_its_library(workspace):
+    directory = workspace.directory
+    library = workspace.write_file("release/depth.c", "int get_depth(void) { return 3; }")
+    source = workspace.write_file("release/main.c", 'int main(void) { printf("%d", get_depth()); }')
+    workspace.run_command("cc", "-shared", library, "-o", "release/libdepth.so")
+    workspace.run_command(
+        "cc", "-w", source, "-Lrelease", "-ldepth", "-Wl,-rpath,$ORIGIN", "-o", "release/tool"
+    )
+    link = workspace.write_file("bin/hold", "").with_name("tool")
+    link.symlink_to(directory / "release/tool")
+    script = f"while [ {{x}} -ge 1 -a -e {directory}/bin/hold ]; do sleep 0.02; done; tool"
+    environment = {"PATH": f"{link.parent}:{workspace.environment['PATH']}"}
+    job = start_table(workspace, format_numbered_table(4), "sh", "-c", script, environment=environment)
+    job.wait_for_saved_count(1)
+    link.unlink()
+    workspace.write_file("bin/tool", "#!/bin/sh\necho 4\n", 0o755)
+    link.with_name("hold").unlink()
+    job.wait_for_exit(0)
+    assert list_column(job, "stdout") == ["3"] * 4

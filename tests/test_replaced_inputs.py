@@ -162,3 +162,23 @@ def test_module_that_changes_during_a_run_is_refused(workspace, change):
     job.wait_for_exit(2)
     assert "/depth.py" in job.read_output()
     assert set(list_column(job, "stdout", "--status", "saved")) == {"3\n"}
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_file_that_is_added_to_a_shared_input_is_noticed(workspace, is_observed):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+    command = ["sh", "-c", "[ -e model/dam ] && echo 4 || cat model/rain"]
+    settings = {"configuration": configuration, "options": ["--append", "--shared-input", "model"]}
+    workspace.write_file("model/rain", "3")
+    run_table(workspace, format_numbered_table(1), *command, **settings)
+    workspace.write_file("model/dam", "")
+    run_table(workspace, format_numbered_table(4), *command, expected_status=2, **settings)
+
+
+def test_lock_file_may_be_removed(workspace):
+    model = Model(workspace, has_side_effects=True)
+    lock = workspace.write_file("lock", "")
+    model.command = ["flock", lock, *model.command]
+    model.run_rows(2)
+    lock.unlink()
+    model.run_rows(4)

@@ -375,6 +375,8 @@ void FileRules::FinishInput(const Input& input) {
   const ObservedFile& file = input.file;
   if (outputs_.contains(input.resolved_path)) return report_.files.push_back({Kind::kOutput, file.path});
   const FileState current = file.is_input() ? environment_.ReadState(input.resolved_path) : FileState();
+  // flock(1) opens its lock file for reading.
+  if (file.is_input() && current.size == 0 && locked_files_.contains(current.path)) return;
   if (file.is_input() && current.stamp != file.stamp) {
     const std::optional<uint64_t> digest = FindInputDigest(current);
     if (!digest) return report_.files.push_back({Kind::kOutput, file.path});

@@ -193,6 +193,11 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   if (!comparison.differences.empty()) return comparison;
   const bool has_earlier_units = sites_.contains(record.site);
   Site& site = UpdateSite(record);
+  // Staged files have no time. If their list has changed, those that no unit has read may be new.
+  for (ObservedFile& file : record.files) {
+    if (file.kind == Kind::kStaged && comparison.has_changed_listing)
+      file.change_time = site.start_time + 1ns;
+  }
   std::optional<PathChange>& change = comparison.path_change = FindReplacement(site, record, context.is_new);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};

@@ -200,13 +200,19 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, ExecutionOutco
     if (problem) result = {Kind::kFailure, *problem};
     is_input_use_shown_ = !problem;
   }
+  ObservedFile names{
+      Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
+      "the list of staged files"};
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) {
+      if (file.target.find("__pycache__/") == std::string::npos) names.digest += ComputePathKey(file.target);
       if (!scratch.own_files().contains(file.target) && scratch.files().contains(file.target) &&
           (!is_observed || use.WasRead(file.target)))
         report_.files.push_back(DescribeStagedFile(file, files == &definition_.shared_inputs));
     }
   }
+  // A member may list its directory, or test for a file.
+  if (names.digest != 0) report_.files.push_back(names);
 }
 
 std::optional<ExecutionOutcome> MemberRunner::CheckCode(ExecutionOutcome result) {

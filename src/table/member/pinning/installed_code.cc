@@ -121,8 +121,15 @@ void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
     const fs::path copy_path = GetMirrorPath(mirror_directory, original),
                    stored_path = pin_.GetCopyPath(original);
     fs::create_directories(copy_path.parent_path());
-    if (link(stored_path.c_str(), copy_path.c_str()) != 0)
+    // The original may have been a link to a binary, which finds its libraries from where it is installed.
+    const auto target = std::ranges::find_if(entries_, [digest = entry.digest](const auto& other) {
+      return other.second.digest == digest && !other.second.is_changed;
+    });
+    if (target != entries_.end() && IsElfFile(stored_path)) {
+      fs::create_symlink(target->first, copy_path);
+    } else if (link(stored_path.c_str(), copy_path.c_str()) != 0) {
       fs::copy_file(stored_path, copy_path, fs::copy_options::skip_existing);
+    }
     for (fs::path path = original; path.has_relative_path();) directories.insert(path = path.parent_path());
   }
   for (const fs::path& directory : directories) {
@@ -159,8 +166,10 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
       return IsPinnedCode(file) && file.path != path && file.path.ends_with(suffix) &&
              file.change_time >= entry.pin_time;
     };
-    if (entry.is_in_search_path && std::ranges::any_of(files, displaces_entry))
-      return Change{path, true, entry.is_changed};
+    if (const auto file =
+            entry.is_in_search_path ? std::ranges::find_if(files, displaces_entry) : files.end();
+        file != files.end())
+      return Change{fmt::format("{} (which precedes {} in PATH)", file->path, path), true, entry.is_changed};
     if (entry.is_changed && !change) change = {path, false, true};
   }
   return change;
