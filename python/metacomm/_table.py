@@ -52,7 +52,10 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 stamp = current_stamp
             if progress_bar:
                 progress_bar.update(**progress | {"has_ended": progress["has_ended"] and not was_running})
-            if not was_running and progress["has_ended"]:
+            has_ended = not was_running and progress["has_ended"]
+            if has_ended and not (must_start or start_count):
+                has_ended = not session.client.send_request("has_provisional_outcomes")[0]
+            if has_ended:
                 if error := session.job.wait_for_end():
                     raise error
                 return check.check_unit() if progress["saved_count"] else None

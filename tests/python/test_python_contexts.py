@@ -1,6 +1,8 @@
 """A script gets the results that its own process would compute, or a refusal."""
 
 import pytest
+from harness import DEFAULT_TIMEOUT, wait_until
+from python_scripts import write_script
 
 MODEL = """
     import ctypes
@@ -48,6 +50,42 @@ def test_changed_variable_is_refused_until_the_results_are_computed_again(run_mo
     assert "2 of 2 results come from an earlier revision" in run_model("map", 1, 5, "accept_changes").stderr
     completed = run_model("map", 1, 5, "recompute")
     assert (completed.stdout, completed.stderr) == ("[5.0, 10.0]\n", "")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        'values = metacomm.map(simulate, {"flow": range(4)}, **options)["value"][:].tolist()',
+        "with metacomm.Pool(**options) as pool: values = pool.map(simulate, range(4))",
+    ],
+)
+def test_results_of_a_refused_context_are_computed_again(workspace, python, call):
+    script = write_script(
+        workspace,
+        f"""
+        import subprocess
+
+        def simulate(flow):
+            while flow >= 2 and os.path.exists("hold"):
+                time.sleep(0.02)
+            return float(subprocess.check_output("model", shell=True)) * (flow + 1)
+
+        options = {{"output": "output", "workers": 1, "progress": False}}
+        {call}
+        print(values)
+        """,
+    )
+    directory = workspace.directory
+    environment = {"PATH": f"{directory}/first:{directory}/second:{workspace.environment['PATH']}"}
+    workspace.write_file("second/model", "#!/bin/sh\necho 1\n", 0o755)
+    hold = workspace.write_file("hold", "")
+    process = workspace.start_command(python, script, environment=environment)
+    wait_until(lambda: "saved 2 " in workspace.run_metacomm("status", "output", expected_status=None).stdout)
+    shadow = workspace.write_file("first/model", "#!/bin/sh\necho 100\n", 0o755)
+    hold.unlink()
+    assert process.wait(DEFAULT_TIMEOUT) == 1 and "RefusedError" in process.log_path.read_text()
+    shadow.unlink()
+    assert workspace.run_command(python, script, environment=environment).stdout == "[1.0, 2.0, 3.0, 4.0]\n"
 
 
 def test_random_results_and_later_changes_of_the_script_are_no_difference(run_script):

@@ -28,8 +28,15 @@ bool CallClient::RefreshLog(bool tolerates_damage) {
   return reader_ && reader_->state().job;
 }
 
-bool CallClient::HasPendingRetries() {
-  return RefreshLog(true) && !ListPendingRetries(output_directory_, reader_->state()).empty();
+bool CallClient::HasProvisionalOutcomes() {
+  if (!RefreshLog(true)) return false;
+  const auto is_provisional = [](const auto& entry) {
+    const auto& [record, units] = entry.second;
+    // A pending context has a message once a master has found that it cannot be checked.
+    return !units.empty() && (record.verdict == ContextVerdict::kFailed || record.message.empty());
+  };
+  return std::ranges::any_of(reader_->state().contexts.contexts(), is_provisional) ||
+         !ListPendingRetries(output_directory_, reader_->state()).empty();
 }
 
 void CallClient::DiscardUnstartedCall() {

@@ -23,8 +23,9 @@ class CallClient {
   void CheckFirstCall(const StoredCall& call) const;
   // `has_ended` is whether each unit has its final outcome.
   Json GetProgress(uint64_t row_count, bool tolerates_damage);
-  // Of `metacomm retry`, which only a running master can apply.
-  bool HasPendingRetries();
+  // Whether a master may still discard or refuse saved outcomes: those of `metacomm retry`, or of a context
+  // that has failed its check or awaits it.
+  bool HasProvisionalOutcomes();
 
  private:
   // Returns whether the log has a job, after extending the snapshot.

@@ -42,6 +42,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     return {ReadRequestedSteering(client.output_directory).acceptance_id != 0};
   if (operation == "store_first_call")
     return {client.calls.StoreFirstCall(call, request.at("is_sequential"), request.at("accepts_changes"))};
+  if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
   if (operation == "begin_check")
     return client.check.Begin(client.output_directory, call, request.at("unit_id"), request.at("row_index"));
   if (operation == "continue_check") return client.check.AddExecution(parts);
@@ -53,7 +54,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     client.pool->matcher().AbandonCalls();
   } else if (operation == "open_pool") {
     client.pool.emplace(client.output_directory, request.at("accepts_changes"),
-                        client.calls.HasPendingRetries());
+                        client.calls.HasProvisionalOutcomes());
   } else if (operation == "check_first_call") {
     client.calls.CheckFirstCall(call);
   } else {

@@ -106,6 +106,11 @@ void ExperimentGuard::ResolveSavedResults() {
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
     BeginGeneration(PlanDiscard(state, std::move(units)));
+  for (auto& [record, units] : ListInterruptedChecks(state.contexts, ComputeMasterEnvironmentId(context_))) {
+    BeginGeneration(PlanDiscard(state, std::move(units)));
+    record.min_generation = state.generations.GetGeneration();
+    log_.AppendContext(record);
+  }
   if (!state.steering.recomputes || !revisions_.accepts_master_changes())
     RefuseDisputedResults(state.contexts);
   if (state.steering.acceptance_id != 0 &&

@@ -26,14 +26,15 @@ struct ContextRecord {
   bool is_resume = false;          // It follows the reference, as the configured workers of the same site.
   bool has_changed_files = false;  // Its units may find other files than before its verdict.
   bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
-  uint64_t min_generation = 0;     // If not 0, it has failed before, and results of earlier ones are stale.
+  bool is_being_checked = false;   // It has been since it became pending, so it has few results.
+  uint64_t min_generation = 0;     // If not 0, its results of earlier generations are stale.
   bool is_disputed = false;        // It has failed, and the user must decide on its results.
   double difference = 0;           // As in Reproduction::Outcome.
   Duration unit_time{};            // Of the reference.
   std::string message;             // Why it has failed, or what the user should know about its results.
   METACOMM_FIELDS(id, site, host, working_directory, environment, master_environment_id, epoch, verdict,
-                  is_resume, has_changed_files, has_replaced_file, min_generation, is_disputed, difference,
-                  unit_time, message)
+                  is_resume, has_changed_files, has_replaced_file, is_being_checked, min_generation,
+                  is_disputed, difference, unit_time, message)
 
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;

@@ -104,6 +104,8 @@ void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathC
         record.master_environment_id != master_environment_id_) {
       continue;
     }
+    record.is_being_checked |=
+        context.units.empty() && std::isfinite(job_.result_tolerance) && CanRepeatUnit(site);
     record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
     record.has_changed_files = true;
     record.has_replaced_file |= change.is_replacement;
@@ -254,7 +256,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task.unit_id);
   record.difference = outcome.difference;
   if (outcome.difference == 0) {
-    record.has_changed_files = record.has_replaced_file = false;
+    record.has_changed_files = record.has_replaced_file = record.is_being_checked = false;
     record.verdict = kAgreed;
     record.message = outcome.description.empty()
                          ? ""
@@ -334,6 +336,8 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     return false;
   }
   const auto give_up = [&](const std::string& reason) {
+    check.was_given_up = true;
+    if (std::exchange(record.is_being_checked, false)) log_.AppendContext(record);
     if (progress_.has_round_ended || record.verdict == kUnchecked) RecordUnchecked(record, check, reason);
     return false;
   };
@@ -344,6 +348,8 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     }
     if (!record.has_replaced_file && !IsAffordable(*site))
       return give_up("that would lengthen the run by more than 2% and 5 s");
+    if (record.epoch == log_.epoch() && !check.was_given_up && !std::exchange(record.is_being_checked, true))
+      log_.AppendContext(record);
     const RangeSet candidates = history().reference_units().Intersect(progress_.open_units);
     if (!reference_ && !is_loading_reference_ && !candidates.empty() && candidates != requested_units_) {
       is_loading_reference_ = true;

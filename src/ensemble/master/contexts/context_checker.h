@@ -61,6 +61,7 @@ class ContextChecker {
 
  private:
   struct Check {
+    bool was_given_up = false;
     std::vector<std::string> differences;  // From the trusted contexts.
     std::optional<Reproduction> reproduction;
     ContextTask task;

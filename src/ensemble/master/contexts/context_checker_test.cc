@@ -174,6 +174,38 @@ TEST_F(ContextCheckerTest, ReplacedFileIsRefusedIfTheSavedUnitFails) {
   EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
 }
 
+TEST_F(ContextCheckerTest, InterruptedCheckOfChangedFilesIsNotContinued) {
+  StartBothSites("1");
+  Update();
+  checker_->HandleChangedPath(kHome, {.description = "the new file model"});
+  Save(kHome, "1", {10, 12});
+  const ContextHistory& history = GetLog().state().contexts;
+  const auto contexts = ListInterruptedChecks(history, 0);
+  ASSERT_EQ(contexts.size(), 1);
+  EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
+
+  // A check that cannot be made would otherwise cost every result of a long run.
+  Update();
+  checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
+  Update();
+  EXPECT_TRUE(ListInterruptedChecks(history, 0).empty());
+}
+
+TEST_F(ContextCheckerTest, InterruptedCheckOfAResumeIsContinuedOnlyInItsEnvironment) {
+  Admit(kHome, "1");
+  Save(kHome, "1", {0, 5});
+  Update();
+  RestartMaster("2");
+  Admit(kHome, "2");
+  Update();
+  Save(kHome, "2", {10, 12});
+  const ContextHistory& history = GetLog().state().contexts;
+  const auto contexts = ListInterruptedChecks(history, 0);
+  ASSERT_EQ(contexts.size(), 1);
+  EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
+  EXPECT_TRUE(ListInterruptedChecks(history, contexts[0].record.master_environment_id).empty());
+}
+
 TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {
   StartBothSites("2");
   EXPECT_TRUE(Update(true));

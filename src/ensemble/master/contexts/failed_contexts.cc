@@ -48,6 +48,19 @@ RangeSet SelectRejectedResults(const ContextHistory& history) {
   return units;
 }
 
+std::vector<ContextHistory::Context> ListInterruptedChecks(const ContextHistory& history,
+                                                           uint32_t master_environment_id) {
+  std::vector<ContextHistory::Context> contexts;
+  for (const auto& [id, context] : history.contexts()) {
+    const ContextRecord& record = context.record;
+    const bool is_gone = record.is_resume && record.master_environment_id != master_environment_id;
+    if (record.verdict == kPending && record.is_being_checked && !context.units.empty() &&
+        (record.has_changed_files || is_gone))
+      contexts.push_back(context);
+  }
+  return contexts;
+}
+
 bool HasFailedResume(const ContextHistory& history, uint32_t master_environment_id) {
   return std::ranges::any_of(history.contexts() | std::views::values, [&](const auto& context) {
     const ContextRecord& record = context.record;
