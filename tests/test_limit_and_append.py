@@ -98,6 +98,16 @@ def test_rows_are_appended_without_a_stop(workspace, has_replicas):
         expected_status=2,
     )
     assert "the row of unit 2 has other values" in refused_job.read_output()
+    refused_job = run_table(
+        workspace,
+        longer_table,
+        *command,
+        "other",
+        configuration=configuration,
+        options=["--append"],
+        expected_status=2,
+    )
+    assert "has another command" in refused_job.read_output()
     appending_job = start_table(
         workspace, longer_table, *command, configuration=configuration, options=["--append"]
     )

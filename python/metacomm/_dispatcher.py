@@ -89,7 +89,7 @@ class Dispatcher:
         self.next_call_id = 1
         self.submitted_count = self.worker_count = self.start_count = 0
         self.recent_count, self.recent_time = 0.0, 0.0
-        self.must_start = session.is_detached or session.accepts_changes or session.is_enclosed
+        self.must_start = session.must_start
         self.may_match = True
         self.has_warned = self.has_failed = self.is_stopped = False
         self.closing_error: Exception | None = None

@@ -9,7 +9,7 @@ import sys
 import tempfile
 import threading
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 from ._library import COMMAND_PATH, ERROR_UNIT_FAILED, SUCCESS, check_status, library
 from .errors import Error, RefusedError, StoppedError
@@ -45,12 +45,12 @@ class LaunchedJob:
         self.process: subprocess.Popen[bytes] | None = None
         self.messages: IO[bytes]
 
-    def is_detached_job_running(self) -> bool:
+    def read_status(self) -> dict[str, Any]:
+        """Returns the document of `metacomm status --json`, or an empty one."""
         if not (self.output_directory / "job").exists():
-            return False
+            return {}
         command = [COMMAND_PATH, "status", str(self.output_directory), "--json"]
-        output = subprocess.run(command, capture_output=True).stdout
-        return bool(output and json.loads(output).get("processes"))
+        return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
 
     def start(self) -> None:
         command = [COMMAND_PATH, "run", "--quiet", "--output", str(self.output_directory), *self.options]

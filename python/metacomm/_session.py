@@ -110,11 +110,15 @@ class Session:
         self.output_directory = self.job.output_directory
         self.functions = FunctionCache(self.job.working_directory, list_strings(dict(self.shared or {})))
         self.client = Client(self.output_directory)
-        self.is_detached = isinstance(self.job, LaunchedJob) and self.job.is_detached_job_running()
+        status = self.job.read_status() if isinstance(self.job, LaunchedJob) else {}
+        self.is_detached = bool(status.get("processes"))
         is_accepted = bool(options.get("accept_changes") or options.get("recompute")) and not self.is_detached
         self.accepts_changes = (
             self.client.send_request("run_accepts_changes")[0] if self.is_enclosed else is_accepted
         )
+        # After a reboot of this host, a run without an exit status may still be waiting on other hosts.
+        is_unfinished = status.get("exit_status", 0) is None
+        self.must_start = self.is_detached or is_unfinished or self.accepts_changes or self.is_enclosed
         if not self.is_detached:
             self.client.send_request("discard_unstarted_call")
 

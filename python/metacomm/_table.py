@@ -99,8 +99,7 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
         session.job.options += ["--appended-row-count", str(columns[0].row_count)]
     check = ScriptCheck(session, function, call)
     try:
-        must_start = is_replaced or session.accepts_changes or session.is_enclosed
-        wait_for_rows(session, check, columns[0].row_count, must_start)
+        wait_for_rows(session, check, columns[0].row_count, is_replaced or session.must_start)
     finally:
         check.close()
         session.close()

@@ -121,8 +121,13 @@ void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const Checkpoi
   const uint64_t checksum = ComputeProgramChecksum(options.program), row_count = job->members.row_count();
   if (!IsExtendedTableJob(*job, *stored) ||
       (live_plan->program_checksum != checksum &&
-       live_plan->program_checksum != ComputeProgramChecksum(MakeRankProgram(*stored, checkpoint))))
-    return;
+       live_plan->program_checksum != ComputeProgramChecksum(MakeRankProgram(*stored, checkpoint)))) {
+    if (!may_append || row_count <= stored->members.row_count()) return;
+    RefuseUsage(fmt::format(
+        "--append: the job that is running in {0} has another command, other options or other versions of "
+        "its files; restore them, or end the job with `metacomm cancel {0}` and repeat this command",
+        directory.string()));
+  }
   // An earlier command may have been killed after it had stored the rows.
   if (row_count == stored->members.row_count() && (!may_append || HasRows(directory, row_count))) return;
   if (!may_append) RefuseAddedRows(*job, directory, stored->members.row_count());
