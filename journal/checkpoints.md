@@ -99,7 +99,9 @@ a model that stops early with status 0 cannot be told from one that has finished
 
 The key first had only the unit, the generation, the revision and the input. That left a hole: an attempt reads an edited
 file, saves a checkpoint and is killed; the file is restored; the next attempt continues, and no result shows the edit.
-A checkpoint now lists the observed digests of its inputs.
+A checkpoint now lists the observed digests of its inputs. Programs and shared inputs were at first left out, because a change
+of them was taken to start a revision. It does not while no saved result has used them: a stopped member then continued with the
+new version, and saved 14 where the two versions give 10 and 20.
 
 With the generation and the revision removed from the key, the history checker fails in four of four seeds.
 

@@ -98,6 +98,22 @@ def test_checkpoint_is_used_only_with_the_inputs_that_it_has_read(workspace, is_
     assert finish_members(start_members(workspace, script)) == ["" if is_restored else "changed"]
 
 
+@pytest.mark.parametrize("changed_path", [None, "rain.txt", "second/helper", "first/helper"])
+def test_checkpoint_is_used_only_with_its_shared_inputs_and_programs(workspace, changed_path):
+    workspace.write_file("rain.txt", "1")
+    workspace.write_file("second/helper", "#!/bin/sh\necho old\n", 0o755)
+    directory = workspace.directory
+    workspace.environment["PATH"] = f"{directory}/first:{directory}/second:{workspace.environment['PATH']}"
+    arguments = ["helper > state; cat rain.txt; mark written; idle", "--shared-input", "rain.txt"]
+    start_members(workspace, *arguments)
+    wait_for_checkpoint(workspace, b"old\n")
+    wait_for_trace(workspace, 1)
+    workspace.kill_live_processes()
+    if changed_path:
+        workspace.write_file(changed_path, "#!/bin/sh\necho new\n", 0o755)
+    assert finish_members(start_members(workspace, *arguments)) == ["" if changed_path else "old\n"]
+
+
 @pytest.mark.parametrize("end", ["time_limit", "worker_sigterm", "job_sigterm"])
 def test_signaled_member_writes_a_checkpoint_and_is_not_saved(workspace, end):
     script = "trap 'printf final > state; printf partial; exit 0' USR1 TERM; mark started; idle"

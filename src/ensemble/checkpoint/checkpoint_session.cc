@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "base/system/executable.h"
 #include "ensemble/checkpoint/checkpoint_context.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
@@ -33,13 +34,29 @@ constexpr Duration kMinReportedDelay = 2s;
 
 CheckpointSession* worker_session = nullptr;
 
-// The result will depend on what earlier attempts have read. Returns false if one of those files has changed.
+struct CheckpointInputs {
+  std::map<std::string, uint64_t> digests;
+  std::vector<std::string> program_paths;
+  std::vector<std::string> search_results;  // Of SearchPrograms.
+  METACOMM_FIELDS(digests, program_paths, search_results)
+};
+
+// Returns what PATH has under the names of these programs, where a new one may take the place of another.
+std::vector<std::string> SearchPrograms(std::vector<std::string> paths) {
+  for (std::string& path : paths) path = FindExecutable(path.substr(path.rfind('/') + 1)).value_or("");
+  return paths;
+}
+
+// The result will depend on what earlier attempts have used. Returns false if one of those files has changed.
 bool AdoptInputs(const SharedBytes& input_list) {
-  const auto digests = Deserialize<std::map<std::string, uint64_t>>(input_list);
-  const auto paths = std::views::keys(digests);
+  const auto inputs = Deserialize<CheckpointInputs>(input_list);
+  const auto paths = std::views::keys(inputs.digests);
   Observer& observer = Observer::GetInstance();
-  return !observer.is_active() ||
-         std::ranges::includes(observer.TakeSnapshot({paths.begin(), paths.end()}).input_digests, digests);
+  return SearchPrograms(inputs.program_paths) == inputs.search_results &&
+         (!observer.is_active() ||
+          std::ranges::includes(
+              observer.TakeSnapshot({paths.begin(), paths.end()}, inputs.program_paths).input_digests,
+              inputs.digests));
 }
 
 }  // namespace
@@ -283,7 +300,9 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
   const int outside_signal = observer.GetOutsideSignal();
   const bool is_disturbed =
       snapshot.is_disturbed || outside_signal == SIGKILL || (outside_signal != 0 && !WasTerminated());
-  CheckpointParts parts{Serialize(snapshot.input_digests), std::move(contents)};
+  CheckpointParts parts{Serialize(CheckpointInputs{snapshot.input_digests, snapshot.program_paths,
+                                                   SearchPrograms(snapshot.program_paths)}),
+                        std::move(contents)};
   const std::lock_guard lock(loop_.mutex());
   if (!is_running_) return;
   const TimePoint now = GetMonotonicTime();

@@ -418,7 +418,7 @@ bool FileRules::HasReport() const {
 AttemptSnapshot FileRules::TakeSnapshot() {
   AttemptSnapshot snapshot{.is_disturbed = !report_.interruption.empty() || !report_.conflict.empty()};
   for (const auto& [path, input] : inputs_) {
-    if (input.file.kind != Kind::kData || outputs_.contains(input.resolved_path)) continue;
+    if (!input.file.is_input() || outputs_.contains(input.resolved_path)) continue;
     // If the file has changed since it was read, no later attempt finds this digest unless it is restored.
     const FileState current = environment_.ReadState(input.resolved_path);
     const std::optional<uint64_t> digest = FindInputDigest(current);
@@ -426,6 +426,7 @@ AttemptSnapshot FileRules::TakeSnapshot() {
     if (!digest || (is_modified && input.may_be_written)) continue;
     snapshot.is_disturbed |= is_modified;
     snapshot.input_digests[path] = input.file.digest;
+    if (input.file.kind == Kind::kProgram) snapshot.program_paths.push_back(path);
   }
   return snapshot;
 }

@@ -60,11 +60,13 @@ struct AttemptReport {
 
 // What a checkpoint of the running attempt would depend on.
 struct AttemptSnapshot {
-  std::map<std::string, uint64_t> input_digests;  // Of the data files that it has read, by absolute path.
-  bool is_disturbed = false;                      // Its result will be discarded.
+  std::map<std::string, uint64_t>
+      input_digests;                       // Of the files that it has read or executed, by absolute path.
+  std::vector<std::string> program_paths;  // The latter.
+  bool is_disturbed = false;               // Its result will be discarded.
   // The files that a process still had open for writing when it was killed or failed.
   std::set<FileVersion> abandoned_versions;
-  METACOMM_FIELDS(input_digests, is_disturbed, abandoned_versions)
+  METACOMM_FIELDS(input_digests, program_paths, is_disturbed, abandoned_versions)
 };
 
 }  // namespace metacomm

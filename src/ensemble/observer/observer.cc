@@ -238,9 +238,11 @@ AttemptReport Observer::TakeReport() {
   return report;
 }
 
-AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths) {
+AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths,
+                                       const std::vector<std::string>& program_paths) {
   if (!is_active() || (!page_->has_report && read_paths.empty())) return {};
-  return Deserialize<AttemptSnapshot>(SendRequest(Serialize(ObserverRequest{true, read_paths})));
+  return Deserialize<AttemptSnapshot>(
+      SendRequest(Serialize(ObserverRequest{true, read_paths, program_paths})));
 }
 
 void Observer::RecordAbandonedFiles() {

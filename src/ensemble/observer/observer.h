@@ -44,8 +44,10 @@ class Observer {
   // Returns the files of TakeReport, prepared for the log.
   std::vector<ObservedFile> TakeLoggedFiles();
 
-  // Any one thread at a time may call this during an attempt. The files at `read_paths` then count as read.
-  AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths = {});
+  // Any one thread at a time may call this during an attempt. The files at `read_paths` then count as read,
+  // and those of them at `program_paths` as executed.
+  AttemptSnapshot TakeSnapshot(const std::vector<std::string>& read_paths = {},
+                               const std::vector<std::string>& program_paths = {});
   // For the programs that start from now on; see AttemptSnapshot.
   void RecordAbandonedFiles();
 

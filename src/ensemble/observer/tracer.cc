@@ -192,7 +192,8 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths] = Deserialize<ObserverRequest>(std::move(request));
+    auto [is_snapshot, paths, program_paths] = Deserialize<ObserverRequest>(std::move(request));
+    for (const std::string& path : program_paths) rules_.ExecuteFile(path);
     if (is_snapshot) return Serialize(TakeSnapshot(paths));
     rules_.SetPrivateDirectories(std::move(paths));
     return {};

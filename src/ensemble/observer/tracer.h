@@ -66,7 +66,8 @@ struct ObserverRequest {
   bool is_snapshot = false;
   std::vector<std::string>
       paths;  // For a snapshot, files that count as read; otherwise the private directories.
-  METACOMM_FIELDS(is_snapshot, paths)
+  std::vector<std::string> program_paths;  // Those of the former that count as executed.
+  METACOMM_FIELDS(is_snapshot, paths, program_paths)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

@@ -77,15 +77,14 @@ Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_
 }
 
 CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
-                                     std::filesystem::path scratch_path,
-                                     const std::string& executable_identity,
+                                     std::filesystem::path scratch_path, const std::string& model_identity,
                                      std::function<bool()> is_attempt_intact)
     : session_(session),
       options_(options),
       scratch_path_(std::move(scratch_path)),
       is_attempt_intact_(std::move(is_attempt_intact)) {
   Observer::GetInstance().RecordAbandonedFiles();
-  session_.SetFormat(fmt::format("{} {}", executable_identity, options_.patterns));
+  session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
   is_restored_ = !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
     UnpackCheckpointFiles(archive, scratch_path_);
   });

@@ -19,9 +19,9 @@ Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_
 class CheckpointWatcher {
  public:
   // Call when the member's files are staged. Puts the unit's checkpoint in their place, if it has one from
-  // the same `executable_identity`. `is_attempt_intact` tells whether the member's data can still be trusted.
+  // the same `model_identity`. `is_attempt_intact` tells whether the member's data can still be trusted.
   CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
-                    std::filesystem::path scratch_path, const std::string& executable_identity,
+                    std::filesystem::path scratch_path, const std::string& model_identity,
                     std::function<bool()> is_attempt_intact);
 
   // Call after at most GetPollInterval() while the command runs.

@@ -95,7 +95,12 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const std::
   const auto is_attempt_intact = [this, &scratch] {
     return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() && !scratch.HasModifiedLink();
   };
-  checkpoints_.emplace(*session, options_.checkpoint, scratch.path(), executable_identity, is_attempt_intact);
+  // A resume may replace these without a revision, if no saved result has used them.
+  std::string identity = executable_identity;
+  for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
+    for (const InputFile& file : *files) identity += file.target + file.sha256;
+  }
+  checkpoints_.emplace(*session, options_.checkpoint, scratch.path(), identity, is_attempt_intact);
 }
 
 void MemberRunner::PrepareHost() {
