@@ -124,3 +124,10 @@ in `./model input.txt summary.csv`.
 | The master logs and polls them, and the supervisor looks once more at the end | Chosen. It is the rule and the file of 0.2.0, so the separate code for that release's arguments went. |
 
 An edit during an unobserved run still only warns: nothing shows who wrote the file.
+
+## A copy that starts before the first write
+
+Side effects show only at a member's first write. A copy that had started before then appended to the same file as the original;
+both were repeated, and the third execution saved the sum of the doubled lines. That now ends the run with status 2. Killing the
+second writer before its write would keep the run going, but was not built: a mark does not show whether its attempt is alive, so
+re-issues after a host's death would be killed too.

@@ -215,11 +215,13 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
     if (!environment_.ReadMark(file.path)) environment_.WriteMark(file.path, {attempt_id_});
     return output;
   }
+  const bool was_appended = output.is_appended;
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.digest.reset();
   const std::optional<WriterMark> mark = environment_.WriteMark(file.path, {attempt_id_, *unit_id_, true});
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
+  if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
   if (mode == WriteMode::kAppend || (mode == WriteMode::kUpdate && IsInSharedMemory(file.path)))
     return output;
   // The directory that mkdtemp has created is an output of this attempt.
@@ -267,11 +269,20 @@ void FileRules::CheckConflict(const std::string& path, const Output& output) {
   // A lock on a file that is truncated, as HDF5 takes, ends before the file is read back. SQLite reads its
   // header before it takes the lock.
   if (!output.is_read_back || (!output.is_replaced && locked_files_.contains(path))) return;
+  // The file keeps the lines of both, so a repetition would read them too.
+  if (!output.is_overwritten &&
+      (output.has_other_execution || (output.read_writer && IsOtherExecution(*output.read_writer)))) {
+    report_.conflict = fmt::format(
+        "two executions of unit {} have both appended to {}, which it reads. Remove what they have written, "
+        "and let units keep such files in their scratch directory or a temporary directory",
+        unit_id_.value_or(0), path);
+    return;
+  }
   const bool is_certain = output.read_writer.has_value();
   const std::optional<WriterMark> other = is_certain ? output.read_writer : environment_.ReadMark(path);
   const bool has_other_writer = output.has_other_writer || (other && other->attempt_id != attempt_id_);
   if (!is_certain && (!has_other_writer || HasOwnContents(path, output))) return;
-  if (other && other->attempt_id != attempt_id_ && other->unit_id == unit_id_) {
+  if (other && IsOtherExecution(*other)) {
     report_.interruption = "another execution of this unit also wrote " + path;
   } else if (std::exchange(contended_path_, path) != path && !is_certain) {
     report_.interruption = "another unit also wrote " + path;

@@ -116,6 +116,7 @@ class FileRules {
     bool is_replaced = false;               // It is a new entry, was truncated, or is the target of a rename.
     bool is_read_back = false;              // Without a lock.
     bool has_other_writer = false;          // Its attempt was running when this one wrote.
+    bool has_other_execution = false;       // Of this unit. It wrote between two appends of this one.
     std::optional<WriterMark> read_writer;  // Another attempt, whose contents were read back.
     std::optional<uint64_t> digest;         // Of the contents that a rename or a link has put there.
   };
@@ -129,6 +130,9 @@ class FileRules {
   std::optional<std::string> ResolveSharedPath(const std::string& path, bool follows_link, bool is_read);
   // Returns the symbolic links that this attempt has written, and that the kernel follows to resolve `path`.
   std::vector<std::string> ListOwnLinks(const std::string& path);
+  bool IsOtherExecution(const WriterMark& mark) const {
+    return mark.attempt_id != attempt_id_ && mark.unit_id == unit_id_;
+  }
   bool HasOwnLink(const std::string& path);
   // Returns the resolved path if it is shared and does not exist yet.
   std::optional<std::string> CreateEntry(const std::string& path);

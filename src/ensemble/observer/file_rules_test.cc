@@ -134,6 +134,16 @@ class FileRulesTest : public testing::Test {
   Worker first_{files_, 0}, second_{files_, 1};
 };
 
+TEST_F(FileRulesTest, TwoExecutionsOfAUnitThatAppendToAFileAndReadItHaveAConflict) {
+  second_.SetRunningUnit(0);
+  for (Worker* worker : {&first_, &second_, &first_})
+    worker->Write("/flows", "1", O_WRONLY | O_CREAT | O_APPEND);
+  for (Worker* worker : {&first_, &second_}) {
+    worker->Read("/flows");
+    EXPECT_THAT(worker->TakeReport().conflict, HasSubstr("two executions of unit 0"));
+  }
+}
+
 TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
   for (const char* path :
        {"/data/rain", "/usr/lib/libc.so", "/home/.cache/fonts", "/scratch/own", "/env/model"})

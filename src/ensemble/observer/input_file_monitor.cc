@@ -154,7 +154,10 @@ std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
   for (const ObservedFile& file : record.files) {
     const auto entry = site.entries.find(ComputePathKey(file.path));
     if (entry == site.entries.end()) {
-      if (file.is_input() && file.change_time > std::max(site.start_time, site.change_time))
+      // LD_LIBRARY_PATH is no part of a context, so a resume may also select an old library.
+      const bool is_library = file.kind == Kind::kModule && !file.path.ends_with(".py");
+      const Duration time = std::max(file.change_time, is_library ? options_.start_time : 0s);
+      if (file.is_input() && time > std::max(site.start_time, site.change_time))
         return DescribeNewFile(file, false);
     } else if (file.kind == Kind::kRemoved && !options_.allows_changes_between_rounds &&
                !std::exchange(entry->second.is_removed, true)) {

@@ -133,6 +133,13 @@ TEST(InputFileMonitorTest, NamesARemovedInputOnceAndKeepsItsDigest) {
   EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
 }
 
+TEST(InputFileMonitorTest, NamesALibraryThatOnlyAResumeLoads) {
+  InputFileMonitor monitor({.start_time = 10s});
+  monitor.ApplyRecord(MakeRecord(1));
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "lazy.py", 1}, 11s), "");
+  EXPECT_EQ(FindChangedPath(monitor, {Kind::kModule, "libz.so", 1}, 11s), "libz.so");
+}
+
 // The record of a worker whose attempts, from `unit_id` on, have each read `files`.
 LoggedObservation MakeCommonRecord(uint64_t unit_id, std::vector<ObservedFile> files,
                                    bool has_several_units = true) {

@@ -23,8 +23,8 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 }
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                               MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
-                               DurableRunner run_when_durable, TimePoint now)
+                               MasterEnvironment& environment, EventScheduler& loop,
+                               const InputFileMonitor& files, DurableRunner run_when_durable, TimePoint now)
     : context_(context),
       log_(log),
       node_(node),
