@@ -38,7 +38,9 @@ TEST_F(InputReporterTest, EveryBatchHasTheProcessFilesUntilOneIsSaved) {
 }
 
 TEST_F(InputReporterTest, CommonInputsAreReportedForTheFirstTwoAttemptsAndWhenOneIsSkipped) {
-  const auto format_list = [](std::set<uint64_t> keys) { return std::string(AsText(Serialize(keys))); };
+  const auto format_list = [](const std::set<uint64_t>& keys) {
+    return std::string(AsText(Serialize(keys)));
+  };
   const ObservedFile terrain{Kind::kData, "terrain", 1};
   reporter_.TrackCommonInputs(1s);
   EXPECT_THAT(CloseBatch({terrain, {Kind::kData, "rain_0", 1}}),
