@@ -273,3 +273,30 @@ def test_table_run_outlives_the_only_host_with_its_input_files(workspace):
     assert [row["stdout"] for row in hosts.get_job(survivor).export_rows()] == [
         f"rain {x}\n{digest}  -\n" for x in range(row_count)
     ]
+
+
+def test_replicas_add_the_inputs_of_appended_rows_to_their_copy(workspace):
+    hold_path = hold_unit(workspace)
+    for x in range(20):
+        workspace.write_file(f"private/{x}.txt", f"rain {x}\n")
+    (workspace.directory / "inputs").symlink_to("/proc/self/cwd/private")
+    table = workspace.write_file("table.csv", format_numbered_table(10))
+    script = f"while test -e {hold_path}; do sleep 0.1; done; cat rain.txt"
+    options = ["--table", table, "--input", "inputs/{x}.txt:rain.txt", "--append"]
+    hosts = start_job(workspace, ["sh", "-c", script], options=options)
+    table.write_text(format_numbered_table(20))
+    hosts.start_command(ORIGIN)
+
+    # One batch has the earlier rows, and one the appended rows.
+    def has_both_batches(host):
+        return len(list(hosts.get_disk(host).rglob("member-inputs/*/*.inputs"))) == 2
+
+    wait_until(lambda: all(map(has_both_batches, HOSTS[-2:])), description="the copies of the inputs")
+    hosts.wait_for_status(ORIGIN, lambda status: status["unit_count"] == 20)
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    shutil.rmtree(workspace.directory / "private")
+    hold_path.unlink()
+    hosts.wait_for_exit(HOSTS[-1])
+    assert [row["stdout"] for row in hosts.get_job(HOSTS[-1]).export_rows()] == [
+        f"rain {x}\n" for x in range(20)
+    ]

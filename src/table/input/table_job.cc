@@ -138,8 +138,8 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   return job;
 }
 
-std::string FormatJobAttributes(const TableJob& job) {
-  return BuildAttributes(job, job.members.row_count()).dump();
+std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row_count) {
+  return BuildAttributes(job, row_count.value_or(job.members.row_count())).dump();
 }
 
 bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }

@@ -122,7 +122,8 @@ bool HasTableJob(const std::string& directory);
 std::optional<TableJob> LoadTableJob(const std::string& output_directory);
 
 // The job attributes for the result log: JSON with everything that determines the results.
-std::string FormatJobAttributes(const TableJob& job);
+// With `row_count`, those of the job before the later rows were appended.
+std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row_count = std::nullopt);
 bool AreTableJobAttributes(const std::string& attributes);
 
 struct AttributeComparison {

@@ -93,8 +93,11 @@ Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, doub
   return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : Serialize(input);
 }
 
-uint64_t ComputeInputVersion(const TableJob& job) {
-  return ComputeChecksum(Serialize(job.input_stamps), ComputeChecksum(AsBytes(FormatJobAttributes(job)))) | 1;
+uint64_t ComputeInputVersion(const TableJob& job, std::optional<uint64_t> row_count) {
+  std::vector<uint64_t> stamps = job.input_stamps;
+  if (row_count) stamps.resize(*row_count);
+  return ComputeChecksum(Serialize(stamps), ComputeChecksum(AsBytes(FormatJobAttributes(job, row_count)))) |
+         1;
 }
 
 MemberInputReader::MemberInputReader(const TableJob& job) : job_(job) {

@@ -18,8 +18,9 @@ MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packe
 // Multiplies the cells that are numbers with a decimal point or an exponent.
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor);
 
-// Returns a nonzero number that differs for other rows or other files of --input.
-uint64_t ComputeInputVersion(const TableJob& job);
+// Returns a nonzero number that differs for other rows or other files of --input. Only the first `row_count`
+// rows count.
+uint64_t ComputeInputVersion(const TableJob& job, std::optional<uint64_t> row_count = std::nullopt);
 
 // Reads the members' files on the master's host.
 class MemberInputReader {

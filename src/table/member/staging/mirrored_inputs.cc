@@ -45,8 +45,9 @@ TableJob LoadRequiredJob(const fs::path& directory) {
   return std::move(*job);
 }
 
-fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory) {
-  return directory / "member-inputs" / fmt::format("{:016x}", ComputeInputVersion(job));
+fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory,
+                          std::optional<uint64_t> row_count = std::nullopt) {
+  return directory / "member-inputs" / fmt::format("{:016x}", ComputeInputVersion(job, row_count));
 }
 
 std::set<uint64_t> ListBatchEnds(const fs::path& copy_directory) {
@@ -86,8 +87,23 @@ bool HasOriginalInputs(const TableJob& job, const fs::path& copy_directory) {
   }
 }
 
+// Returns the complete copy of the inputs as they were before rows were appended, if there is one.
+std::optional<fs::path> FindCopyOfEarlierRows(const TableJob& job, const fs::path& directory) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory / "member-inputs", ignored)) {
+    const std::set<uint64_t> ends = ListBatchEnds(entry.path());
+    if (!ends.empty() && *ends.rbegin() < job.members.row_count() &&
+        GetCopyDirectory(job, directory, *ends.rbegin()) == entry.path())
+      return entry.path();
+  }
+  return std::nullopt;
+}
+
 void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
   const fs::path copy_directory = GetCopyDirectory(job, directory);
+  if (const auto earlier_copy =
+          fs::exists(copy_directory) ? std::nullopt : FindCopyOfEarlierRows(job, directory))
+    fs::rename(*earlier_copy, copy_directory);
   if (!fs::exists(copy_directory)) {
     fs::remove_all(copy_directory.parent_path());
     GetPosixFileSystem().CreateDirectories(copy_directory);
