@@ -27,15 +27,6 @@ constexpr Duration kCommitTimeout = 10s;
 // After this time, a command that no other holder could overrule is left in the queue.
 constexpr Duration kSoleHolderTimeout = 2s;
 
-// Returns whether `condition` became true within `timeout`.
-bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
-  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();
-       std::this_thread::sleep_for(10ms)) {
-    if (GetMonotonicTime() > deadline) return false;
-  }
-  return true;
-}
-
 bool IsRunning(const Path& directory) {
   return FindLockHolder(directory / kSupervisorLock) || FindLivePlan(directory);
 }
@@ -49,6 +40,14 @@ bool LacksServingMaster(const Path& directory) {
 }
 
 }  // namespace
+
+bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
+  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();
+       std::this_thread::sleep_for(10ms)) {
+    if (GetMonotonicTime() > deadline) return false;
+  }
+  return true;
+}
 
 void CheckOutputDirectory(const Path& path) {
   if (!std::filesystem::exists(path / kJobDirectory / kJobFile)) {

@@ -14,6 +14,8 @@ namespace {
 
 // Attempts to reach an agent that span at least a minute.
 constexpr uint32_t kUnreachableFailureCount = 12;
+// The same for a worker under [mpi_reissue], whose loss is no failure: at least 12 s.
+constexpr uint32_t kUnreachableReissuedFailureCount = 8;
 constexpr uint32_t kMaximumWarningsPerGroup = 5;
 // After the last result, workers have nothing to deliver, and only those inside a duplicate unit are slow.
 constexpr Duration kFinalDrainTimeout = 300ms;
@@ -145,7 +147,8 @@ void JobMonitor::RecordAgentFailure(size_t agent_index, uint32_t failure_count, 
   bool has_reported = false;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
     has_reported |= entry.state.incarnation != 0;
-    entry.is_unreachable = failure_count >= kUnreachableFailureCount;
+    entry.is_unreachable = failure_count >= (entry.state.is_reissued ? kUnreachableReissuedFailureCount
+                                                                     : kUnreachableFailureCount);
   });
   if (has_reported) return;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
@@ -208,7 +211,7 @@ void JobMonitor::CheckRanks() {
       if (entry.state.has_ended) {
         has_ended_rank = true;
       } else if (is_mpi && entry.is_unreachable) {
-        lost_rank = &entry;
+        if (!entry.state.is_reissued) lost_rank = &entry;
       } else {
         return;
       }

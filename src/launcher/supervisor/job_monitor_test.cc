@@ -119,6 +119,17 @@ TEST_F(JobMonitorTest, MpiJobDoesNotWaitForEverForALostHost) {
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
 }
 
+TEST_F(JobMonitorTest, LostHostOfAReissuedRankDoesNotFailAFinishedJob) {
+  StartRanks(kMpi);
+  ReportState({.role = kWorker, .index = 2, .pid = 100, .mode = kMpi, .is_reissued = true});
+  monitor_.RecordAgentFailure(2, 8, "no route to host");
+  EndMpiRank(1, {});
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
+  EndMpiRank(0, {});
+  EXPECT_NE(UpdateDirective(), StopStage::kRunning);
+  EXPECT_EQ(monitor_.outcome()->exit_status, 0);
+}
+
 TEST_F(JobMonitorTest, MpiAbortEndsTheJobAtOnce) {
   StartRanks(kMpi);
   EndMpiRank(1, {.status = 7}, true);

@@ -28,6 +28,7 @@
 namespace metacomm {
 namespace {
 
+constexpr Duration kAgentExitTimeout = 10s;
 // Ends a run whose supervisor keeps dying.
 constexpr int kMaximumSupervisorRestarts = 10;
 // An active supervisor restarts the dead agent of a replica within this time, if the host is well.
@@ -276,6 +277,8 @@ int RunJob(RunOptions options) {
                     "`metacomm cancel {0}`, and repeat this command",
                     path.string()));
   }
+  // After a takeover, the agent here may outlive the supervisor of a run that has ended.
+  WaitUntil(kAgentExitTimeout, [&] { return !FindLivePlan(path) || !ReadRunStatus(path).exit_status; });
   // The launcher of an extension runs beside any that is attached, and excludes only other extensions.
   const std::optional<LaunchPlan> live_plan = FindLivePlan(path);
   if (IsExtension(live_plan, options))
