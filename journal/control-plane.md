@@ -82,6 +82,13 @@ effect. The bound of 25 executions now starts again when a generation gives a un
 
 The first 20,160 seeds on this code found one fault, in seeds 2006981 and 2007853. A master read its log just after the files
 were removed, and ended the run for corruption. It now treats that as a disk error, so that another holder takes over.
+The next 40,000 found three more:
+
+| Seed | Fault | Now |
+|---|---|---|
+| 2112013 | A master that had lost its log took the empty log for the one to catch up with, and later called a partial copy current. | An empty log is no target. |
+| 2124741 | An agent that had been frozen took a commit from before the pause for a new one, and called its copy current. | Only a commit after the pause counts. |
+| 2114373, 2137729 | The origin's log was damaged from its start, two replicas were empty, and the voters were away. The run ended with the advice to `recover`. | The master waits for every holder. |
 
 ## A refusal after a takeover
 

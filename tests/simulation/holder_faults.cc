@@ -1,5 +1,7 @@
 #include "holder_faults.h"
 
+#include "result_log/reader/result_reader.h"
+
 namespace metacomm::simulation {
 namespace {
 
@@ -260,6 +262,10 @@ size_t HolderFaults::FinishJob(Duration work_time) {
     if (hosts_.GetDirectory(index).ReadCommitPoint() > hosts_.GetDirectory(latest_index).ReadCommitPoint())
       latest_index = index;
   }
+  const ResultReader reader(hosts_.GetNode(latest_index).disk, "log");
+  REQUIRE(hosts_.final_exit_status == (reader.state().failed_units.empty() ? kExitSuccess : kExitFailure),
+          "the run has the exit status {} with {} failed units", *hosts_.final_exit_status,
+          reader.state().failed_units.size());
   return HolderHosts::GetLogNode(latest_index);
 }
 

@@ -238,6 +238,9 @@ void Leadership::FollowMasters() {
 void Leadership::UpdateCurrency(const HolderReport& master) {
   // The reports that have waited during a pause are outdated.
   if (clock_.GetTime() - resumption_time_ < kReportLifetime + 3 * kReportInterval) return;
+  // A commit that is noticed at the end of a pause may be as old as the pause.
+  if (clock_.GetTime() - master.idle_time <= resumption_time_) return;
+  if (master.synced_position == 0) return;  // It has lost its log.
   // A master that has finished commits nothing, so only a follower can show that it has no successor.
   const auto is_follower = [](const auto& peer) {
     return peer.second.report.is_voter && !peer.second.report.has_timed_out && !peer.second.report.IsMaster();

@@ -70,6 +70,9 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
   const bool is_never_committed = std::ranges::all_of(
       GetSummaries(), [](const LogSummary& summary) { return summary.commit.position == 0; });
   if (is_never_committed) return !has_latest_marker_ && !HaveAllAnswered(false);
+  // Damage at the start of the only log hides which holders vote.
+  if (holder_set.voters.empty() && !store_.GetHistory().Contains(store_.commit_point()))
+    return !HaveAllAnswered(false);
   const auto has_empty_majority = [&](const HolderTokens& voters) {
     const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
       if (voter.first == own_index_) return is_unproven_;
