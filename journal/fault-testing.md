@@ -140,3 +140,24 @@ Delaying every file system call with `strace -e inject` reproduced one race in s
 A `Pool` could not resume if its host was lost after a round had reached the replicas and before the call had. Waiting
 for the copies would add the mirror's interval to every call. The repeated script now writes the call again and retries
 that round.
+
+### Before 0.3.0
+
+About one CI run in eight failed. The suite ran in random order with 12 pytest workers on 8 cores, six times as many per
+core as CI then had. Each of the first 10 runs took about six minutes, and 7 had a failure.
+
+| Failure | Cause |
+|---|---|
+| A member that kills its own child was repeated | The product. The tracer learned of a child at its first stop, which can follow the parent's `kill`. It now adds the child at the fork. With 1,000 children per member, 5 of 5 runs failed before, and 0 of 3 after. |
+| The last holder never reported `stalled` | The product. The master was frozen before its first status had been mirrored. |
+| A group had 89 failures, not 90 | A worker took a copy of the held unit, and so could not confirm its last failure. The test now needs any 80 before it releases that unit. |
+| Two members built one program, and were not refused | The renames ran in the other order than their marks. One member was repeated alone, and both values were right. The test now orders them. |
+| No attempt loaded a checkpoint | The random faults need not cause one. The scenario now kills the ranks until one has. |
+| A measured bandwidth was out of range | It depends on the load. A simulated link now checks it, within 15%. That test did not compile at first: two types had the name `LinkProbe`. |
+| A result was missing after `limit` | The test waited for any four results, not for that one. |
+| A unit of `metacomm.map` ran twice | The script's own process repeats the fastest saved unit, which is only usually not unit 0. |
+| Retried units never ran | The only other worker was in a copy of the held unit. The tests now have eight workers. |
+| A job was refused for "the removed file hold" | The probe read the file that held its units, which made it an input. It now only takes its size. |
+
+Every pytest worker had compiled the codec for two architectures by itself, which was 697 of 3,742 test seconds in random
+order. The workers now share what they build.

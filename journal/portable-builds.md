@@ -57,3 +57,13 @@ compiling and clang-tidy, one stage after another. In processor seconds, on a lo
 | `-O2` | 92 s, but the tarballs are what users run. |
 | Unity builds | Not tried: names in anonymous namespaces would have to be unique across files. |
 | All builds side by side, then lint on half of the cores beside the tests | Chosen. Builds never run beside the tests. |
+
+With 0.3.0's code that took 1,418 s. The critical path after the builds was serial: unit tests 95 s, end-to-end tests 513 s
+with 8 pytest workers, s390x 23 s and the tarballs 37 s. The end-to-end tests need about 2,500 processor seconds.
+
+| Option | Outcome |
+|---|---|
+| One pytest session for all three, beside the unit tests | Chosen. It removes 155 s of waiting. |
+| A pytest worker for every two cores, not four | Chosen. 22 workers had taken 192 s on 32 cores. |
+| clang-tidy from the end of the native build, on all cores at the lowest priority | Chosen. On half of the cores, its 7,200 s alone would outlast the shorter tests. |
+| Fewer checks in clang-tidy | No check took more than 16% of the one file that was profiled, and it would test less. |

@@ -6,10 +6,14 @@ import pytest
 from launcher_support import hold_unit
 from revision_support import UNIT_COUNT, Probe, export_column
 
+# Copies of a held unit occupy further workers at doubling intervals. One must be left for the retried units.
+MANY_WORKERS = ["--workers", 8]
+
 
 @pytest.mark.parametrize("is_running", [False, True])
 def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
     probe = Probe(workspace, "external")
+    probe.options = MANY_WORKERS
     job = probe.start_held(UNIT_COUNT - 1) if is_running else probe.run()
     probe.change(100)
     output = workspace.run_metacomm("retry", "output", "--units", "1-3,11").stdout
@@ -31,6 +35,7 @@ def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
 @pytest.mark.parametrize("is_running", [False, True])
 def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(workspace, is_running):
     probe = Probe(workspace, "external", round_count=3)
+    probe.options = MANY_WORKERS
     job = probe.start_held(3 * UNIT_COUNT - 1) if is_running else probe.run()
     probe.change(2)
     refusal = workspace.run_metacomm("retry", "output", "--units", 0, expected_status=2)
