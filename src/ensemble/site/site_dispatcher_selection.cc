@@ -61,9 +61,10 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const uint64_t startable_count = leases[state].empty() ? 0 : CountStartableUnits(now);
   if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
   if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
-  // A copy may take as long as its late original, so the canary confirms the worker's failures first.
+  // A copy may take as long as its late original, so the canary confirms the worker's failures first. The
+  // units that it still has may also fail.
   if (state == kCopy && leases[kReissued].empty() && state_.canary() &&
-      !worker.breaker->unconfirmed_failures.empty())
+      (!worker.units.empty() || !worker.breaker->unconfirmed_failures.empty()))
     return true;
   const double max_seconds = GetAdmittedSeconds(worker, now);
   for (const UnitState source : {kReissued, state}) {
