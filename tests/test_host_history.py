@@ -54,7 +54,7 @@ def interrupt_job(history):
 
 def test_every_check_detects_a_doctored_history(tmp_path):
     for _ in range(2):
-        record_event(tmp_path, "status", host="a", state="running", saved_count=1)
+        record_event(tmp_path, "status", host="a", state="running", saved_count=1, message="")
     record_event(tmp_path, "command", name="exclude", arguments=["b"], exit_status=0)
     record_event(tmp_path, "command", name="pause", arguments=[], exit_status=0)
     record_event(tmp_path, "settled", state="paused", excluded_hosts=["b"])
