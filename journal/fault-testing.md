@@ -150,8 +150,8 @@ core as CI then had. Each of the first 10 runs took about six minutes, and 7 had
 |---|---|
 | A member that kills its own child was repeated | The product. The tracer learned of a child at its first stop, which can follow the parent's `kill`. It now adds the child at the fork. With 1,000 children per member, 5 of 5 runs failed before, and 0 of 3 after. |
 | The last holder never reported `stalled` | The product. The master was frozen before its first status had been mirrored. |
-| A group had 89 failures, not 90 | A worker took a copy of the held unit, and so could not confirm its last failure. The test now needs any 80 before it releases that unit. |
-| Two members built one program, and were not refused | The renames ran in the other order than their marks. One member was repeated alone, and both values were right. The test now orders them. |
+| A group had 89 failures, not 90 | The product. A worker took a copy of the held unit, and so could not confirm its last failure. It now confirms the failure first. |
+| Two members built one program, and were not refused | The renames ran in the other order than their marks. One member was repeated alone, and both values were right. One test now orders them, and another accepts both outcomes. |
 | No attempt loaded a checkpoint | The random faults need not cause one. The scenario now kills the ranks until one has. |
 | A measured bandwidth was out of range | It depends on the load. A simulated link now checks it, within 15%. That test did not compile at first: two types had the name `LinkProbe`. |
 | A result was missing after `limit` | The test waited for any four results, not for that one. |

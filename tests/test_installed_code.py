@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 MAIN_SOURCE = """
@@ -301,6 +301,20 @@ def test_members_that_build_one_program_are_refused(workspace, exists):
     script += format_build_script(path, f"touch {path}_{{x}}; until [ -e {path}_1 ]; do sleep 0.02; done")
     job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, expected_status=2)
     assert f"write {path} and read it back" in job.read_output()
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_members_that_build_one_program_at_once_save_no_wrong_value(workspace, exists):
+    path = workspace.directory / "model"
+    if exists:
+        workspace.write_file("model", "#!/bin/sh\n", 0o755)
+    pause = f"touch {path}_{{x}}; until [ -e {path}_0 -a -e {path}_1 ]; do sleep 0.02; done"
+    job = start_table(workspace, format_numbered_table(2), "sh", "-c", format_build_script(path, pause))
+    exit_status = job.process.wait(DEFAULT_TIMEOUT)
+    rows = job.export_rows("--status", "saved")
+    assert all(row["stdout"] == row["x"] + "\n" for row in rows)
+    is_refused = f"write {path} and read it back" in job.read_output()
+    assert exit_status == 2 if is_refused else (exit_status, len(rows)) == (0, 2)
 
 
 @pytest.mark.parametrize("name", ["model_{unit_id}", "model_$$"])

@@ -151,12 +151,11 @@ def test_open_group_of_failures_keeps_its_scroll_position(workspace, browser):
     options = ["--table", "members.csv"]
     marker = workspace.directory / "marker"
     job = workspace.start_job("sh", "-c", command, marker, configuration=configuration, options=options)
-    # A worker that runs a copy of unit 0 cannot confirm its last failure.
-    job.wait_for_status(lambda status: status["failed_count"] >= 80)
+    job.wait_for_saved_count(1)
     open_page(browser, start_server(workspace, job.output_directory)[1])
-    wait_for_text(browser, "summary", " units")
+    wait_for_text(browser, "summary", "90 units")
     browser.find_element("css selector", "summary").click()
-    wait_until(lambda: len(get_texts(browser, "details tbody tr")) >= 80)
+    wait_until(lambda: len(get_texts(browser, "details tbody tr")) == 90)
     browser.execute_script("document.querySelector('.members').scrollTop = 700")
     marker.touch()
     wait_until(lambda: get_texts(browser, "details td:nth-child(1)") == list(map(str, range(0, 182, 2))))
