@@ -37,6 +37,6 @@ grew by 10 MB/s, the rate of its link, from 185 to 352 MiB in 18 s. Only the por
 One arena has one lock. `gateway --scale 0.1` on 8 cores, alternating, gave 2.4 to 2.5 Gb/s through one gateway with it and 2.0 to 2.7 without; 2.8 to 3.2
 and 2.7 to 3.2 through two. It was not measured on 32 idle cores.
 
-A run at `--scale 0.35` peaked at 358 MB until it stalled at 65%, probably because its two logs in memory filled the machine's tmpfs, which also held the
-portals' spools. A portal then grew by its 128 MiB of batches to 435 MB, and stayed there. With all four histories full as well, the budgets
+A run at `--scale 0.35` peaked at 358 MB until it stalled at 65%, because its two logs in memory filled the machine's tmpfs, which also held the
+portals' spools ([lab-run.md](lab-run.md#the-stall-at---scale-035)). A portal then grew by its 128 MiB of batches to 435 MB, and stayed there. With all four histories full as well, the budgets
 add up to about 540 MB, so that combination can still miss the goal.
