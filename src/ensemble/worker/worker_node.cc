@@ -11,7 +11,7 @@ namespace metacomm {
 namespace {
 
 // A worker takes about this much work at a time, and holds back results for no longer. A batch takes the
-// processor time of about 10 units, so it grows to a share of the time since the worker was idle.
+// processor time of about 10 units, so it grows to a share of the time since the worker's last long wait.
 constexpr Duration kMinBatchDuration = 100ms, kMaxBatchDuration = 400ms;
 constexpr int kBusyTimePerBatch = 25;
 // A longer unit is requested only when the worker is idle: the round trip inside a site is under 1% of it.
@@ -120,7 +120,10 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                  [&](Assignment& assignment) {
                    if (dispatcher_ != gateway_index) return;
                    is_request_pending_ = false;
-                   if (queued_count_ == 0 && !running_unit_) busy_since_.reset();
+                   // The site had run out of units, as between rounds, which long batches would share
+                   // unevenly.
+                   if (was_assignment_short_ && queued_count_ == 0 && !running_unit_) end_time_ = {};
+                   const size_t earlier_count = queued_count_;
                    must_report_ = must_report_ || assignment.is_urgent;
                    if (assignment.earlier_attempt_count > 0 && !assignment.inputs.empty()) {
                      retried_unit_ = assignment.inputs.front().first_unit;
@@ -133,6 +136,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
                      undelivered_units_.Insert(first_unit, block.GetEndUnit());
                      position = std::next(queue_.insert(position, {std::move(block), first_unit}));
                    }
+                   was_assignment_short_ = queued_count_ - earlier_count < batch_unit_count_;
                    if (!CanTakeUnits()) ReturnQueuedUnits();
                  },
                  [&](const WorkerStop& stop) {
@@ -203,7 +207,7 @@ void WorkerNode::ReleaseSpooledBatches() {
   --queued_count_;
   running_unit_ = unit_id;
   start_time_ = now;
-  if (!busy_since_) busy_since_ = now;
+  if (now - end_time_ > kMinBatchDuration) busy_since_ = now;
   input_size_ = input.size();
   if (GetRequestCount() > 0) needs_flush_ = true;
   return Unit{unit_id, {input.data(), input.size()}};
@@ -220,6 +224,7 @@ uint64_t WorkerNode::EndExecution() {
 [[gnu::hot]] void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size) {
   if (!running_unit_) return;
   ++progress_.executed_count;
+  end_time_ = now;
   const uint32_t earlier_count = running_unit_ == retried_unit_ ? earlier_attempt_count_ : 0;
   const ResultCost cost{resumed_time_ + (now - start_time_), peak_memory_size,
                         1 + std::max(earlier_count, restart_count_), restart_count_};
@@ -413,8 +418,7 @@ void WorkerNode::Tick(TimePoint now) {
 }
 
 [[gnu::hot]] Duration WorkerNode::GetBatchDuration() const {
-  return std::clamp((start_time_ - busy_since_.value_or(start_time_)) / kBusyTimePerBatch, kMinBatchDuration,
-                    kMaxBatchDuration);
+  return std::clamp((start_time_ - busy_since_) / kBusyTimePerBatch, kMinBatchDuration, kMaxBatchDuration);
 }
 
 // Returns how many units to request now.

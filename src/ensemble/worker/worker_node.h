@@ -155,7 +155,7 @@ class WorkerNode {
   std::optional<uint64_t> running_unit_;
   SharedBytes running_payload_;  // Owns the running unit's input.
   TimePoint start_time_;
-  std::optional<TimePoint> busy_since_;
+  TimePoint end_time_, busy_since_;     // Of the latest success, and of the units that ran back to back.
   Duration running_time_{};             // As of the latest tick.
   std::optional<int> stop_tick_count_;  // Since a WorkerStop.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.
@@ -174,7 +174,8 @@ class WorkerNode {
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
   uint32_t batch_unit_count_ = 1;
   bool is_request_pending_ = false;
-  bool must_report_ = false;  // For example, an urgent assignment has arrived.
+  bool was_assignment_short_ = false;  // The latest one had fewer units than requested.
+  bool must_report_ = false;           // For example, an urgent assignment has arrived.
   WorkerProgress progress_;
 
   // The open batch has open_units_, and then the consecutive units [open_range_begin_, open_range_end_).
