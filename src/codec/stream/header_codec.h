@@ -26,16 +26,27 @@ class HeaderCodec {
     std::string host;
     uint64_t generation = 0;
     uint32_t context_id = 0;
-    bool has_cost = false;
     auto operator<=>(const Source&) const = default;
-    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation, context_id, has_cost)
+    METACOMM_FIELDS(type_id, site, rank, incarnation, host, generation, context_id)
+  };
+  // What a worker's consecutive batches usually share.
+  struct Shape {
+    uint32_t range_length = 0;  // Of the first range of units.
+    uint32_t duration_count = 0, peak_memory_mebibytes = 0, repeated_attempt_count = 0, restart_count = 0;
+    bool operator==(const Shape&) const = default;
+    METACOMM_FIELDS(range_length, duration_count, peak_memory_mebibytes, repeated_attempt_count,
+                    restart_count)
+  };
+  struct SourceState {
+    uint64_t next_unit = 0;  // The end of its previous batch's units.
+    Shape shape;
   };
 
   void ClearIfFull();
 
   std::map<Source, size_t> source_indices_;  // Writer.
   std::vector<Source> sources_;              // Reader.
-  std::vector<uint64_t> next_units_;         // By source index: the end of its previous batch's units.
+  std::vector<SourceState> states_;          // By source index.
   // Workers report the same files, so its window of 1 MiB spans several lists of a few thousand.
   ZstdStream observations_{1, size_t{8} << 20};
 };
