@@ -154,7 +154,8 @@ def test_open_group_of_failures_keeps_its_scroll_position(workspace, browser):
     job.wait_for_saved_count(1)
     open_page(browser, start_server(workspace, job.output_directory)[1])
     wait_for_text(browser, "summary", "90 units")
-    browser.find_element("css selector", "summary").click()
+    # The page of a running job may move between WebDriver's hit test and its mouse events.
+    browser.execute_script("document.querySelector('summary').click()")
     wait_until(lambda: len(get_texts(browser, "details tbody tr")) == 90)
     browser.execute_script("document.querySelector('.members').scrollTop = 700")
     marker.touch()
