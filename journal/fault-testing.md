@@ -150,7 +150,7 @@ core as CI then had. Each of the first 10 runs took about six minutes, and 7 had
 |---|---|
 | A member that kills its own child was repeated | The product. The tracer learned of a child at its first stop, which can follow the parent's `kill`. It now adds the child at the fork. With 1,000 children per member, 5 of 5 runs failed before, and 0 of 3 after. |
 | The last holder never reported `stalled` | The product. The master was frozen before its first status had been mirrored. |
-| A group had 89 failures, not 90 | The product. A worker took a copy of the held unit, and so could not confirm its last failure. It now confirms the failure first. |
+| A group had 89 failures, not 90 | The product. A worker took a copy of the held unit, and so could not confirm its last failure. It now confirms the failure first, and gets no copy while its units may still fail: without that, 4 of 20 runs on three loaded cores had 89, and with it none of 24. |
 | Two members built one program, and were not refused | The renames ran in the other order than their marks. One member was repeated alone, and both values were right. One test now orders them, and another accepts both outcomes. |
 | No attempt loaded a checkpoint | The random faults need not cause one. The scenario now kills the ranks until one has. |
 | A measured bandwidth was out of range | It depends on the load. A simulated link now checks it, within 15%. That test did not compile at first: two types had the name `LinkProbe`. |
@@ -158,6 +158,10 @@ core as CI then had. Each of the first 10 runs took about six minutes, and 7 had
 | A unit of `metacomm.map` ran twice | The script's own process repeats the fastest saved unit, which is only usually not unit 0. |
 | Retried units never ran | The only other worker was in a copy of the held unit. The tests now have eight workers. |
 | A job was refused for "the removed file hold" | The probe read the file that held its units, which made it an input. It now only takes its size. |
+
+A random delay of up to 2 s before each command of the tests exposed six failures in one run. Four had the cause of the
+retried units above. Two remain, and did not fail without the delay: the long cut of `test_field_faults.py` must begin before
+the home site reaches the held unit, and a takeover history's lost host must return before the job ends.
 
 Every pytest worker had compiled the codec for two architectures by itself, which was 697 of 3,742 test seconds in random
 order. The workers now share what they build.
