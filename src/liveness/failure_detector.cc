@@ -105,17 +105,19 @@ bool FailureDetector::IsIsolated(Connectivity connectivity) {
 }
 
 FailureDetector::TickOutcome FailureDetector::Tick(TimePoint now, Connectivity connectivity) {
-  // After a long pause the ranks have left this gateway, and get a full timeout to return.
+  // After a long pause the ranks have left this gateway, and get a full timeout to return. Those that were
+  // silent for most of the timeout before it do not: handling many deaths can itself cause such a pause.
   const bool was_paused = clock_.Update(now) > timing_.gateway_heartbeat_interval;
-  const bool restarts_timeouts = IsIsolated(connectivity) || was_paused;
+  const bool is_isolated = IsIsolated(connectivity);
   const TimePoint time = clock_.GetTime();
   TickOutcome outcome;
   outcome.report.members = std::exchange(new_members_, {});
   const Duration suspicion_timeout = timing_.client_heartbeat_interval * 3 / 2;
-  if (!restarts_timeouts && time - oldest_evidence_time_ < suspicion_timeout) return outcome;
+  if (!is_isolated && !was_paused && time - oldest_evidence_time_ < suspicion_timeout) return outcome;
   oldest_evidence_time_ = time;
   for (auto& [process, member] : members_) {
-    if (restarts_timeouts) member.evidence_time = time;
+    if (is_isolated || (was_paused && time - member.evidence_time < timing_.rank_timeout * 3 / 4))
+      member.evidence_time = time;
     oldest_evidence_time_ = std::min(oldest_evidence_time_, member.evidence_time);
     const Duration silence = time - member.evidence_time;
     if (silence >= timing_.rank_timeout) {

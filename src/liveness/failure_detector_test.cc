@@ -103,6 +103,17 @@ TEST_F(FailureDetectorTest, DeclaresNobodyDeadAfterItsOwnPauses) {
   EXPECT_EQ(CountDeaths(), 0U);
 }
 
+TEST_F(FailureDetectorTest, KeepsTheTimeoutOfARankThatWasLongSilentBeforeAPause) {
+  RunFor(10s);
+  SilenceVictim();
+  RunFor(kReissueTimeout / 2);
+  gateways_[0].is_running = false;
+  RunFor(500ms);
+  gateways_[0].is_running = true;
+  RunFor(kDetectionBound - kReissueTimeout / 2);
+  EXPECT_EQ(gateways_[0].dead, std::vector{kVictim});
+}
+
 TEST_F(FailureDetectorTest, DeclaresNobodyDeadWhileItIsIsolated) {
   are_gateways_connected_ = false;
   lone_connectivity_ = Connectivity::kNone;
