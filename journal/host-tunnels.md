@@ -17,8 +17,9 @@ load of 30 to 110.
 | A heartbeat every `reissue_timeout` / 10 (`experiments/rare_gateway_heartbeats.patch`) | 14.8% | 11.1% | Workers leave a silent gateway after 10 s instead of 1 s. The cost still grows with the workers |
 | Tunnels through the agent | 6.5% | 2.4% | One more hop |
 
-On eight idle cores, with the later dispatcher, the gateways take 5.5% and 3.8%. Each still exchanges three heartbeats a second with
-each agent, so that a host leaves a silent gateway within 1 s.
+On eight idle cores the gateways still took 5.2% and 3.5%, for three heartbeats a second to each agent. An agent that has sent
+nothing else for 5 s has no result at risk, so it now gets one per `reissue_timeout` / 10: 3.5% became 1.9%. The dispatcher's own
+share fell from 1.7% to 1.0% when it checked its workers once a second.
 
 Two more options were rejected on paper:
 
@@ -64,6 +65,12 @@ takes the late acknowledgements for the link's capacity and starts fewer units, 
 second send their backlog again. The tunnels remove the load. A relay now also discards an unsent result once another copy
 at its site is saved; that change's own gain was not measured.
 
+## A paused gateway
+
+With the dispatcher paused, a result waited up to 3.1 s. Most of the slow results came after the pause: workers returned to the
+gateway before its links were up. They now wait 5 s, and the 99th percentile fell from 2.7 s to 1.1 s. The worst, 2.3 s, is above the
+1.55 s that detection and the backlog on the link explain; results that cross the link twice are the likely rest.
+
 ## 102,400 workers
 
 The first run was 79% busy, with 269,000 copies leased. The first guess, that late acknowledgements had lowered the
@@ -78,18 +85,9 @@ With both fixes the run was 99.9% busy, and `status` took at most 0.18 s. Each o
 first run all computed after 20 s. In the second, which had the observer, half computed after 14 s, 99% after 24 s and the last after 32 s.
 Results took a median of 7 s to become durable even without a fault, since members that start together end in waves that exceed the link.
 
-## Processor time against earlier releases
+A third run had 2,560 workers on each four-core machine, and wrote to the machines' memory beforehand, because their host backs a page only
+at its first use. All workers computed after 25 s. That does not separate the code's gain from the set-up's.
 
-Seconds of the whole process tree, verification included, in alternating runs on 32 cores at a load of 80 to 300.
-
-| Scenario | 0.1.0 | 0.2.0 | Now |
-|---|---|---|---|
-| `main --scale 0.5`, before the change below | 99-103 | | 111-112 |
-| `tiny --scale 0.05`, before the change below | 42-44 | 51-60 | 82-95 |
-| The same after it, at a load of 100 | | 46-47 | 53-58 |
-| `dispatch --scale 0.15` | | 19-22 | 26-27 |
-| `ingest-20kb --scale 0.1` on tmpfs | | 16-17 | 14-16 |
-
-The goal, less than 0.1.0, is missed. The measurement of each unit's peak memory opened two files 20 times a second, each through
-the observer; it now does so only after a page fault. In `dispatch`, the profile shows the rest in the worker's work for each
-attempt: observation, checkpoints and accounting. [per-unit-cost.md](per-unit-cost.md) continues from here.
+One machine lost power. Half of its units ran again after 14 to 21 s, and the others after 38 to 44 s. The dispatcher declared those workers dead
+one whole timeout after a gap of 2 s in its re-issues. So it had stalled, and restarted every timeout as after a pause. A rank that was silent
+for three quarters of its timeout before a pause now keeps it. What caused the stall is not known.

@@ -177,4 +177,6 @@ These are means over the cycles of one run each, at a load of 50 to 100. The ses
 controller's alone. The first attempt ignored every echo while `EchoWindow` was closed. A light load in front of a deep FIFO
 then kept 3 s of queue, where the test allows 1 s. Echoes are now ignored only after a silence of 400 ms.
 
+Over a whole run the first row is 89.8%. Its limit is 90.0%: each cut repeats the 80 ms in transit, and framing takes 2.2%.
+
 The emulator holds its data through a cut. On a real link, each heal also costs three round trips and a slow start, which was not measured.

@@ -19,30 +19,34 @@ The observer, checkpoints and accounting added work to every attempt. `dispatch`
 | `StartUnit` returns its unit without a copy on the stack, whose reload stalled | 64% of that function's 888 |
 | The outcome is not moved; the per-unit functions have `gnu::hot`, which GNU ld puts together | Spread over many functions |
 
-The changes were timed together, not one by one. [performance.md](../docs/performance.md#against-earlier-releases) has the medians.
+The changes were timed together, not one by one.
 
-## Runs
+## Batches and wake-ups
 
-In this order on 32 virtual cores. The wait is the time for which the host withheld them during the round, which also ran MPI.
+That left `main` at 1.01 times and `tiny` at 1.23 times the processor time of 0.1.0. A batch costs about as much as 10 units, and
+an idle wake-up more than a unit, so the next changes made both rarer. Variants of `main --scale 0.3` ran side by side on 32 shared
+cores, with about 48,000 samples each.
 
-| Build | Wait (s) | `dispatch`, million/s | Its processor time (s) | `tiny`, processor time (s) | Ingest (MB/s) | The disk (MB/s) |
-|---|---|---|---|---|---|---|
-| 0.2.0 | 100 | 25.5 | 25.9 | 197 | 1,182 | 1,597 |
-| Now | 0.3 | 40.2 | 21.5 | 110 | 1,772 | 2,734 |
-| 0.2.0 | 42 | 30.2 | 23.3 | 151 | 1,699 | 2,566 |
-| Now | 296 | 15.3 | 24.6 | 271 | 734 | 2,198 |
-| 0.2.0 | 137 | 23.2 | 24.8 | 165 | 1,607 | 2,419 |
-| Now | 24 | 39.8 | 21.1 | 188 | 1,127 | 1,951 |
+| Change | Its own gain |
+|---|---|
+| A busy worker's batches grow from 100 ms to 400 ms of work | The gateways' time per unit of `tiny`: 19 us to 7 us |
+| Small inputs get no context mixing | 3% to 4% of `tiny` |
+| Rarer ticks in a worker | 2.9% of `main` |
+| A control acknowledgement waits 15 ms for a reply to carry it | 1.5% |
+| The gateways of a site share their changes every 10 ms, not 2 ms | 0.6% |
+| Fewer TLS handshakes at the start; at a heal | 1.1%; 1.4% |
+| The testbed's fault injector no longer parses the status 100 times a second | 2.9%, which no real job gains |
 
-The rate of `dispatch` follows the wait, so its 1.56x overstates the gain. Ingest had 0.70x in these runs, and
-1.01x in three later pairs with a wait under 0.4 s.
+[performance.md](../docs/performance.md#against-earlier-releases) has the totals.
+
+## What failed
+
+- **Constant batches of 250 ms.** Copies of late units started too late in two scheduling tests.
+- **Shrinking the batch whenever the worker is idle.** On a loaded host an assignment is often a few milliseconds late, so batches never grew.
+- **Shrinking it only after a wait of 100 ms.** Two workers then shared rounds of eight units unevenly. It now also shrinks when the site has run out of units.
+- **Releasing code pages with `madvise`.** It lowers the resident size, but the pages are shared, so the host gains nothing.
 
 ## What remains
 
-Less processor time than 0.1.0 is still missed. These shares of `tiny` were left, because removing them changes behaviour:
-
-| Cost | Share | Why it stays |
-|---|---|---|
-| The gateways' byte model | Up to 2.3% | It saves link bytes |
-| The seccomp filter and the observer's process | 1.6% | They find the files that a unit reads |
-| `dl_iterate_phdr` after each unit of 1 ms or more | 1.0% | A result must not be saved before a newly loaded library is admitted |
+A worker has more than 8 MB resident in `dispatch` and ingest, and starts in 10.9 ms, against 5.7 ms in 0.1.0. Both runs need its
+direct connection to the gateways, which therefore stays.

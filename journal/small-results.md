@@ -19,6 +19,9 @@ Half a checksum was dropped because it is the only guard against a fault of the 
 smaller. The longer units also paid for a report of each execution, and for probes, handshakes and heartbeats, which cost the same
 per second whatever is sent.
 
+Run times and peak memory then raised the first figure to 33. Longer batches gave 31.9, and omitting the counts and the memory
+when they equal those of the worker's previous batch gave 27.0.
+
 A delay in the router, as in Nagle's algorithm, would have been simpler, but it would also delay the last results of
 every round. The relay knows whether the site has queued units, and waits only then. Results that it holds do not count
 toward the backlog, because the dispatcher takes an acknowledgement that is 50 ms late for a full link.
