@@ -123,7 +123,8 @@ in `./model input.txt summary.csv`.
 | The master compares them when its ensemble ends | Not built. Programs write their summary afterwards, and stdio flushes after `atexit`. |
 | The master logs and polls them, and the supervisor looks once more at the end | Chosen. It is the rule and the file of 0.2.0, so the separate code for that release's arguments went. |
 
-An edit during an unobserved run still only warns: nothing shows who wrote the file.
+An edit during an unobserved run still only warns: nothing shows who wrote the file. Late units are also still copied there. Treating
+them as units with side effects would end all copies in a job that has one old site, and was not tried.
 
 ## A copy that starts before the first write
 
