@@ -12,6 +12,11 @@ TEST(TimeLimitTest, NoUnitStartsThatTheLimitWouldEnd) {
   EXPECT_TRUE(EndsWithin(model, 10 * (12.05 + kRestartSeconds), 80));
 }
 
+TEST(TimeLimitTest, NewHostStartsAUnitThatBarelyFits) {
+  JobModel model(MakeShape({{.worker_count = 2, .allocation_seconds = 20}}, 10, {19.4}));
+  EXPECT_TRUE(EndsWithin(model, 5 * (20 + kRestartSeconds), 10));
+}
+
 TEST(TimeLimitTest, UnitsLeaveASiteWhoseAllocationsTheyOutlast) {
   for (const bool is_known : {true, false}) {
     JobShape shape = MakeShape({{20}, MakeRemoteSite(10)}, 60, {6});
