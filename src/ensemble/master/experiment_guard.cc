@@ -106,7 +106,7 @@ void ExperimentGuard::ResolveSavedResults() {
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
     BeginGeneration(PlanDiscard(state, std::move(units)));
-  for (auto& [record, units] : ListInterruptedChecks(state.contexts, ComputeMasterEnvironmentId(context_))) {
+  for (auto& [record, units] : ListInterruptedChecks(state, ComputeMasterEnvironmentId(context_))) {
     BeginGeneration(PlanDiscard(state, std::move(units)));
     record.min_generation = state.generations.GetGeneration();
     log_.AppendContext(record);

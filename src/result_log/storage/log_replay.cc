@@ -242,9 +242,13 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       return;
     case RecordType::kContext:
       return state.contexts.ApplyRecord(Deserialize<ContextRecord>(record.body));
-    case RecordType::kSteering:
-      state.steering.Apply(Deserialize<SteeringCommand>(record.body));
+    case RecordType::kSteering: {
+      const auto command = Deserialize<SteeringCommand>(record.body);
+      if (command.kind == SteeringCommand::Kind::kLaunch && !state.epochs.empty())
+        state.launch_epoch = state.epochs.back().epoch;
+      state.steering.Apply(command);
       return RemoveAppliedRetries(state);
+    }
     case RecordType::kHeartbeat:
       return;
     case RecordType::kGap:

@@ -36,6 +36,13 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     StartMaster();
     StartChecker(value);
   }
+  void Relaunch(const std::string& value = "1") {
+    RestartMaster(value);
+    const SteeringCommand command{.kind = SteeringCommand::Kind::kLaunch, .id = GetLog().epoch()};
+    LogDirectory(GetDisk(), "log").QueueCommand(command);
+    RunFor(1s);
+    ASSERT_TRUE(GetLog().state().steering.Contains(command));
+  }
   bool Admit(SiteIndex site, const std::string& value) {
     return !checker_->AdmitContext(site, {.environment = {{"$SCALE", value}}});
   }
@@ -174,36 +181,48 @@ TEST_F(ContextCheckerTest, ReplacedFileIsRefusedIfTheSavedUnitFails) {
   EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
 }
 
-TEST_F(ContextCheckerTest, InterruptedCheckOfChangedFilesIsNotContinued) {
+TEST_F(ContextCheckerTest, CheckOfChangedFilesIsContinuedOnlyInItsLaunch) {
   StartBothSites("1");
   Update();
   checker_->HandleChangedPath(kHome, {.description = "the new file model"});
   Save(kHome, "1", {10, 12});
-  const ContextHistory& history = GetLog().state().contexts;
-  const auto contexts = ListInterruptedChecks(history, 0);
+  RestartMaster();
+  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
+  Relaunch();
+  const auto contexts = ListInterruptedChecks(GetLog().state(), 0);
   ASSERT_EQ(contexts.size(), 1);
   EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
+}
 
-  // A check that cannot be made would otherwise cost every result of a long run.
+// Otherwise the next launch would discard every result of a long run.
+TEST_F(ContextCheckerTest, CheckThatCannotBeMadeIsNotInterrupted) {
+  StartBothSites("1");
+  Update();
+  checker_->HandleChangedPath(kHome, {.description = "the new file model"});
+  Save(kHome, "1", {10, 12});
   Update();
   checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
   Update();
-  EXPECT_TRUE(ListInterruptedChecks(history, 0).empty());
+  Relaunch();
+  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
 }
 
-TEST_F(ContextCheckerTest, InterruptedCheckOfAResumeIsContinuedOnlyInItsEnvironment) {
+TEST_F(ContextCheckerTest, CheckOfAResumeIsContinuedInItsLaunchOrItsEnvironment) {
   Admit(kHome, "1");
   Save(kHome, "1", {0, 5});
   Update();
-  RestartMaster("2");
+  Relaunch("2");
   Admit(kHome, "2");
   Update();
   Save(kHome, "2", {10, 12});
-  const ContextHistory& history = GetLog().state().contexts;
-  const auto contexts = ListInterruptedChecks(history, 0);
+  // As after a takeover by a host with other variables.
+  RestartMaster("3");
+  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
+  Relaunch();
+  const auto contexts = ListInterruptedChecks(GetLog().state(), 0);
   ASSERT_EQ(contexts.size(), 1);
   EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
-  EXPECT_TRUE(ListInterruptedChecks(history, contexts[0].record.master_environment_id).empty());
+  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), contexts[0].record.master_environment_id).empty());
 }
 
 TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {

@@ -48,11 +48,13 @@ RangeSet SelectRejectedResults(const ContextHistory& history) {
   return units;
 }
 
-std::vector<ContextHistory::Context> ListInterruptedChecks(const ContextHistory& history,
+std::vector<ContextHistory::Context> ListInterruptedChecks(const LogState& state,
                                                            uint32_t master_environment_id) {
   std::vector<ContextHistory::Context> contexts;
-  for (const auto& [id, context] : history.contexts()) {
+  for (const auto& [id, context] : state.contexts.contexts()) {
     const ContextRecord& record = context.record;
+    // A master that restarts or takes over keeps the workers, and so continues the check.
+    if (record.epoch >= state.launch_epoch) continue;
     const bool is_gone = record.is_resume && record.master_environment_id != master_environment_id;
     if (record.verdict == kPending && record.is_being_checked && !context.units.empty() &&
         (record.has_changed_files || is_gone))

@@ -14,9 +14,9 @@ void ApplyTolerance(ResultLog& log, double tolerance);
 void RefuseDisputedResults(const ContextHistory& history);
 // The saved results of the other failed contexts.
 RangeSet SelectRejectedResults(const ContextHistory& history);
-// For a master that starts: the contexts with results whose check was interrupted, and cannot be continued.
-// Their files may have been restored since, or their environment is gone.
-std::vector<ContextHistory::Context> ListInterruptedChecks(const ContextHistory& history,
+// The contexts with results whose check was interrupted by the end of an earlier launch, and cannot be
+// continued. Their files may have been restored since, or their environment is gone.
+std::vector<ContextHistory::Context> ListInterruptedChecks(const LogState& state,
                                                            uint32_t master_environment_id);
 // Whether a resume with this environment has failed its check.
 bool HasFailedResume(const ContextHistory& history, uint32_t master_environment_id);
