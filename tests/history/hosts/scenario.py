@@ -1,6 +1,7 @@
 """Derives a job on up to eight hosts, its faults and its steering commands from a seed, and runs them."""
 
 import contextlib
+import glob
 import json
 import math
 import random
@@ -114,9 +115,11 @@ class HostScenario:
         if self.origin in self.commands and self.commands[self.origin].poll() == 0:
             return True
         # A fault may have ended the origin's command just after the run.
-        for path in self.workspace.directory.glob("disks/*/**/holders/*/run_status.json"):
-            with contextlib.suppress(OSError):
-                if json.loads(path.read_text()).get("exit_status") == 0:
+        for path in glob.glob(
+            f"{self.workspace.directory}/disks/*/**/holders/*/run_status.json", recursive=True
+        ):
+            with contextlib.suppress(OSError), open(path) as file:
+                if json.load(file).get("exit_status") == 0:
                     return True
         return False
 
