@@ -48,11 +48,14 @@ def check_steering(history):
 
 
 def check_exit_statuses(history):
-    """Each command that no fault has ended succeeds. A host that was away at the end may give up instead."""
+    """Each command that no fault has ended succeeds. A host that lacked the master at the end may give up."""
     last_faults = history.select("fault")[-1:]
     for command_exit in history.select("exit"):
         has_given_up = re.search("the run has (probably )?ended", command_exit.output)
-        was_away = any(fault.host == command_exit.host for fault in last_faults)
+        was_away = any(
+            fault.host == command_exit.host or (fault.action == "cut_off" and fault.host == fault.master_host)
+            for fault in last_faults
+        )
         if command_exit.exit_status != 0 and not (has_given_up and was_away):
             yield f"unexpected {command_exit}"
     for repetition in history.select("repetition"):
