@@ -103,3 +103,24 @@ Seeds 5910328 and 6010044 of release 0.2.0 failed with no known cause. In both, 
 the site of the copy, for 4 to 9 s. When its link heals, the channel first delivers a report from the beginning of the cut.
 The master takes the site for responsive, and ages that report's executions up to the present. The copy then looks hung,
 and a third execution is leased in the same instant, just before the next reports show that the copy has long ended.
+
+## 100,000 seeds and 1,000 histories
+
+At ae56b4e, all 38 seeded bugs are detected, and 100,315 of the 100,320 seeds from 3,000,000 pass. No failure loses a result.
+
+| Seed | Cause | State |
+|---|---|---|
+| 3074435 | The check took a handler that can add no unit for one that adds units. | The check is corrected. |
+| 3058800, 3094060 | The deadline for a re-issue allows for one death. Other workers were killed within 0.4 s. | Open, in the check |
+| 3053278 | A valid unit succeeded 25 times in 1.2 s, among 65 crashes of other units. Probably each result died with its worker. | Open: wasted executions |
+| 3015465 | A master that was cut off and replaced called its copy current while it committed a cancellation. | Open; not analysed further |
+
+Of the host-fault histories from 30,000, 499 of 504 pass there. At e3352ce, 503 of the 504 from 31,000 pass.
+
+| History | Cause | State |
+|---|---|---|
+| 30097, 30262 | The harness listed a directory that was being removed. | Corrected |
+| 30428 | The master was cut off at the end, so the origin exited without its results, as documented. | The check is corrected. |
+| 30085 | Saved results were computed again after two changes of master. This matches the fault that e3352ce corrects. | Not seen since |
+| 30229 | Under `[mpi_reissue]`, a host's files were removed while its rank restarted. `MPI_Init` failed, which ended the job. | Open |
+| 31488 | Both gateways of the only site had rebooted, and then the dispatcher's disk hung. After 3 s every worker stopped, and the job was `stalled` for the remaining 60 s. | Open; cause unknown |
