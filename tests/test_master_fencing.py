@@ -23,7 +23,9 @@ def start_job_with_held_unit(workspace, program, unit_id):
 
 def copy_output_directory(job, name):
     with job.pause_process("master"):
-        shutil.copytree(job.output_directory, job.output_directory.with_name(name))
+        # The supervisor goes on replacing its status files.
+        ignore = shutil.ignore_patterns("*.tmp*")
+        shutil.copytree(job.output_directory, job.output_directory.with_name(name), ignore=ignore)
 
 
 def test_moved_master_fences_the_old_one(workspace, compile_program):
