@@ -1,5 +1,6 @@
 """Disk faults of the master and the replicas in real jobs."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -61,7 +62,9 @@ def test_damage_is_repaired_from_replica(probe):
     probe.zero_block()
     report = job.verify_results(expected_status=1).stdout
     assert "0000000000000000.log at offset" in report
-    assert "affecting unit ids" in report
+    assert re.search(r"missing: \d+ \(unit ids \d", report)
+    # A master writes no final index while its last record is on its way to a replica.
+    assert ("affecting unit ids" in report) == (job.output_directory / "log/index").exists()
     probe.finish_job(2)
     assert probe.count_executions() == execution_count
 
