@@ -30,7 +30,7 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
-    checked_count = 0
+    checked_count, was_call_replaced = 0, False
     path = session.output_directory / "calls" / f"{0:016x}.call"
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
@@ -49,7 +49,7 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 except Error:
                     session.job.stop(keeps_job=True)
                     raise
-                stamp = current_stamp
+                stamp, was_call_replaced = current_stamp, True
             if progress_bar:
                 progress_bar.update(**progress | {"has_ended": progress["has_ended"] and not was_running})
             has_ended = not was_running and progress["has_ended"]
@@ -64,6 +64,9 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 checked_count = progress["saved_count"]
                 check.check_unit()
             if not was_running:
+                # That master's call may have fewer rows.
+                if was_call_replaced:
+                    session.store_first_call(check.call, is_sequential=True)
                 session.start_job(start_count)
                 start_count += 1
             # Polling delays the call by at most 0.5%, and takes at most a fifth of a processor.

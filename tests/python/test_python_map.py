@@ -215,6 +215,28 @@ def test_job_outlives_its_script_and_keeps_its_version(workspace, python):
     assert [int(row["value"]) for row in job.export_rows()] == [3 * index for index in range(1, 31)]
 
 
+def test_added_rows_run_if_a_takeover_restores_the_shorter_table(run_script):
+    completed = run_script("""
+        from pathlib import Path
+        from metacomm._job import LaunchedJob
+
+        def double(x):
+            return 2 * x
+
+        def restore_call_and_start(job):
+            LaunchedJob.start = start
+            Path("old.call").replace(path)
+            start(job)
+
+        metacomm.map(double, {"x": range(2)}, output="output", workers=1)
+        path = Path("output/calls/0000000000000000.call")
+        Path("old.call").write_bytes(path.read_bytes())
+        start, LaunchedJob.start = LaunchedJob.start, restore_call_and_start
+        print(metacomm.map(double, {"x": range(4)}, output="output", workers=1)["value"][:].tolist())
+        """)
+    assert completed.stdout == "[0, 2, 4, 6]\n"
+
+
 def test_changed_code_is_refused_or_becomes_a_revision(workspace, python):
     job = start_blocked_run(workspace, python)
     job.process.send_signal(signal.SIGINT)
