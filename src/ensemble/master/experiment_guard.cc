@@ -107,6 +107,10 @@ void ExperimentGuard::ResolveSavedResults() {
   if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
     BeginGeneration(PlanDiscard(state, std::move(units)));
   for (auto& [record, units] : ListInterruptedChecks(state, ComputeMasterEnvironmentId(context_))) {
+    LogMessage(
+        fmt::format("{} units of site {} run again, because the previous run ended before it had "
+                    "checked its changed files or environment",
+                    units.size(), record.site));
     BeginGeneration(PlanDiscard(state, std::move(units)));
     record.min_generation = state.generations.GetGeneration();
     log_.AppendContext(record);
