@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "base/checksum.h"
+#include "base/quantity.h"
 #include "ensemble/input/checked_record.h"
 
 namespace metacomm {
@@ -113,16 +114,34 @@ RangeSet InputSpool::GetFileUnits(uint64_t unit_id) const {
 
 void InputSpool::SetEnsemble(const EnsembleDescription& ensemble) {
   if (ensemble.hash == ensemble_hash_) return;
+  RemoveAllFiles();
+  ensemble_hash_ = ensemble.hash;
+  checkpoint_units_.reset();
+  is_ensemble_written_ = false;
+}
+
+void InputSpool::CheckReadTimeout(bool can_replace_inputs, TimePoint now) {
+  if (!can_replace_inputs ||
+      std::ranges::all_of(files_, [](const auto& file) { return file.second.readers.empty(); }))
+    return read_deadline_.reset();
+  if (!read_deadline_) read_deadline_ = now + kReadTimeout;
+  if (now < *read_deadline_) return;
+  LogMessage(fmt::format("a read in {} has not ended within {}; the master sends those inputs again",
+                         directory_, FormatDuration(kReadTimeout)));
+  store_.EraseSpooled(filed_units_);
+  RemoveAllFiles();
+  has_write_failed_ = true;
+}
+
+void InputSpool::RemoveAllFiles() {
   ++epoch_;
   for (auto file = files_.begin(); file != files_.end();) {
     for (const auto& reader : std::exchange(file->second.readers, {})) reader(std::nullopt);
     file = RemoveFile(file);
   }
-  ensemble_hash_ = ensemble.hash;
   resident_files_.clear();
   aged_units_ = {};
-  checkpoint_units_.reset();
-  is_ensemble_written_ = false;
+  read_deadline_.reset();
 }
 
 InputSpool::FileMap::iterator InputSpool::RemoveFile(FileMap::iterator file) {
@@ -187,6 +206,7 @@ void InputSpool::WriteFile(std::vector<InputBlock> blocks) {
     const bool is_written = WriteCheckedRecord(file_system, path, 0, key, Serialize(JoinBlocks(blocks)));
     return [this, first_unit, epoch, is_written] {
       has_write_failed_ = !is_written;
+      read_deadline_.reset();
       if (epoch != epoch_) return;
       if (!is_written) return static_cast<void>(RemoveFile(files_.find(first_unit)));
       files_.at(first_unit).is_written = true;
@@ -241,6 +261,7 @@ void InputSpool::ReadFile(FileMap::iterator file,
           LogMessage(path + " is damaged; the master sends those inputs again");
         }
         return [this, first_unit, epoch, block] {
+          read_deadline_.reset();
           if (epoch != epoch_) return;
           const auto read_file = files_.find(first_unit);
           const auto readers = std::exchange(read_file->second.readers, {});

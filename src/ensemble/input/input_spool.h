@@ -14,6 +14,7 @@ class InputSpool {
   static constexpr uint64_t kMemoryCapacity = uint64_t{96} << 20;
   // With the inputs that wait for the disk.
   static constexpr uint64_t kMaxResidentSize = 2 * kMemoryCapacity;
+  static constexpr Duration kReadTimeout = 20s;
 
   struct Recovery {
     EnsembleDescription ensemble;
@@ -30,6 +31,9 @@ class InputSpool {
   std::optional<Recovery> RecoverInputs(FileSystem& file_system);
   // Writes, evicts and removes inputs. `pending_units` are those that a restart would have to compute.
   void UpdateFiles(const EnsembleDescription& ensemble, const RangeSet& pending_units, TimePoint now);
+  // Drops the inputs that are only on disk if the disk has finished nothing for kReadTimeout while a read
+  // waited, and `can_replace_inputs` was true. Call it a few times a second.
+  void CheckReadTimeout(bool can_replace_inputs, TimePoint now);
   // Must be called as soon as the store was emptied for another description.
   void SetEnsemble(const EnsembleDescription& ensemble);
   // Replaces the placeholders among `inputs`, which come from InputStore::Select, and calls `handle_inputs`
@@ -57,6 +61,7 @@ class InputSpool {
   void WriteCheckpoint(const EnsembleDescription& ensemble, const RangeSet& pending_units);
   void ReadFile(FileMap::iterator file, std::function<void(const std::optional<InputBlock>&)> reader);
   FileMap::iterator RemoveFile(FileMap::iterator file);
+  void RemoveAllFiles();
   void EvictInputs();
 
   const std::string directory_;
@@ -65,13 +70,14 @@ class InputSpool {
   InputEnvironment& environment_;
 
   uint64_t ensemble_hash_ = 0;
-  uint64_t epoch_ = 0;  // Counts the descriptions, so that a late completion is ignored.
+  uint64_t epoch_ = 0;  // Counts the calls of RemoveAllFiles, so that a late completion is ignored.
   FileMap files_;
   RangeSet filed_units_;  // Those of files_.
   uint64_t total_size_ = 0, written_size_ = 0;
   uint64_t available_size_ = 0;  // Of the file system, at the latest checkpoint.
   bool has_write_failed_ = false;
-  std::list<uint64_t> resident_files_;  // Written and in memory. The last one is evicted first.
+  std::optional<TimePoint> read_deadline_;  // Each finished read or write of a file clears it.
+  std::list<uint64_t> resident_files_;      // Written and in memory. The last one is evicted first.
 
   RangeSet aged_units_;  // They were in memory alone at the previous checkpoint.
   TimePoint checkpoint_time_;

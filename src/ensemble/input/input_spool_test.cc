@@ -74,6 +74,28 @@ class InputSpoolTest : public testing::Test {
   size_t input_size_ = 100'000;
 };
 
+TEST_F(InputSpoolTest, DropsTheInputsOnAHungDiskOnlyIfTheyCanBeReplaced) {
+  InsertInputs({0, 30});
+  PassCheckpoints({0, 30});
+  ASSERT_TRUE(Restart());
+  std::optional<RangeSet> lost_units;
+  spool_->LoadInputs(store_.Select({0, 2}), [&](const auto&, const RangeSet& units) { lost_units = units; });
+  for (const bool can_replace_inputs : {false, false, true})
+    spool_->CheckReadTimeout(can_replace_inputs, now_ += InputSpool::kReadTimeout);
+  EXPECT_FALSE(lost_units);
+  spool_->CheckReadTimeout(true, now_ += InputSpool::kReadTimeout);
+  EXPECT_EQ(lost_units, RangeSet(0, 2));
+  EXPECT_TRUE(store_.units().empty());
+
+  // The disk works again.
+  environment_.FinishTasks();
+  InsertInputs({0, 30});
+  PassCheckpoints({0, 30});
+  PassCheckpoints({0, 30});
+  ASSERT_TRUE(Restart());
+  EXPECT_TRUE(LoadUnits({0, 30}).empty());
+}
+
 TEST_F(InputSpoolTest, HoldsMoreInputsThanMemory) {
   InsertInputs({0, 1200});
   spool_->UpdateFiles(ensemble_, {0, 1200}, now_);

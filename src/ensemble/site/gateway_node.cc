@@ -442,7 +442,7 @@ void GatewayNode::Tick(TimePoint now) {
   if (now >= prune_time_ + kPruneInterval) {
     prune_time_ = now;
     site_state_.Prune();
-    inputs_.UpdateSpool(now);
+    inputs_.UpdateSpool(has_master(), now);
   }
 }
 

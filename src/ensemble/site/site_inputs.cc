@@ -80,7 +80,8 @@ void SiteInputs::Flush(TimePoint now) {
   shared_files_.PrefetchChunks(now);
 }
 
-void SiteInputs::UpdateSpool(TimePoint now) {
+void SiteInputs::UpdateSpool(bool has_master, TimePoint now) {
+  spool_.CheckReadTimeout(has_master, now);
   spool_.UpdateFiles(state_.ensemble(), state_.SubtractHeld(state_.leases().units()), now);
   if (state_.inputs().resident_size() <= InputSpool::kMemoryCapacity) RequestMissingInputs();
 }

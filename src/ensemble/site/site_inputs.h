@@ -31,7 +31,7 @@ class SiteInputs : public DispatcherEnvironment {
   // Call after each group of other calls.
   void Flush(TimePoint now);
   // Call a few times a second, after SiteState::Prune.
-  void UpdateSpool(TimePoint now);
+  void UpdateSpool(bool has_master, TimePoint now);
 
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override;
   std::vector<LinkReport> GetLinkReports() override { return environment_.GetLinkReports(); }
