@@ -165,3 +165,14 @@ the home site reaches the held unit, and a takeover history's lost host must ret
 
 Every pytest worker had compiled the codec for two architectures by itself, which was 697 of 3,742 test seconds in random
 order. The workers now share what they build.
+
+Of 30 runs on the final code, 3 had one failure each. Their tests were then corrected, and 4 runs with those corrections
+passed. The 52 tests that need sshd, Slurm or the host histories' mock ssh server ran separately, and passed 6 of 6 times.
+
+| Failure | Cause |
+|---|---|
+| A copy of an output directory failed | The supervisor renamed a temporary file meanwhile. |
+| A rebuilt library was refused with another message | The worker's check of its repeated answer ended the job before rank 0 had compared the code. The test now turns that check off. |
+| `verify` named the damaged units only as missing | The master writes no final index while its last record is uncommitted. That is still so, and the test expects it. |
+
+At ae56b4e, all 38 seeded bugs and all 124 disabled rules were detected, two of the rules only by a crash.
