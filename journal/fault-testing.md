@@ -160,8 +160,9 @@ core as CI then had. Each of the first 10 runs took about six minutes, and 7 had
 | A job was refused for "the removed file hold" | The probe read the file that held its units, which made it an input. It now only takes its size. |
 
 A random delay of up to 2 s before each command of the tests exposed six failures in one run. Four had the cause of the
-retried units above. Two remain, and did not fail without the delay: the long cut of `test_field_faults.py` must begin before
+retried units above. Two remain: the long cut of `test_field_faults.py` must begin before
 the home site reaches the held unit, and a takeover history's lost host must return before the job ends.
+The second also failed once without the delay, at a load average of 140 to 210 on 32 cores.
 
 Every pytest worker had compiled the codec for two architectures by itself, which was 697 of 3,742 test seconds in random
 order. The workers now share what they build.
