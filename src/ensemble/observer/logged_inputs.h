@@ -30,7 +30,7 @@ constexpr size_t kMaxComparedPathCount = 500'000;
 // An upgraded environment changes thousands of files.
 constexpr size_t kMaxListedDifferenceCount = 5;
 
-// Such as "file rain.txt (modified in /home/ana/basin on host n001)".
+// Such as "file rain.txt (modified in /data/basin on host n001)".
 std::string DescribeChangedFile(const ObservedFile& file, const std::string& host,
                                 const std::string& working_directory);
 
