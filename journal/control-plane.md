@@ -113,7 +113,7 @@ At ae56b4e, all 38 seeded bugs are detected, and 100,315 of the 100,320 seeds fr
 | 3074435 | The check took a handler that can add no unit for one that adds units. | The check is corrected. |
 | 3058800, 3094060 | The deadline for a re-issue allows for one death. Other workers were killed within 0.4 s. | Open, in the check |
 | 3053278 | A valid unit succeeded 25 times in 1.2 s, among 65 crashes of other units. Probably each result died with its worker. | Open: wasted executions |
-| 3015465 | A master that was cut off and replaced called its copy current while it committed a cancellation. | Open; not analysed further |
+| 3015465 | A master that was cut off and replaced called its copy current while it committed a cancellation. | Corrected: it took the heartbeats of that attempt for commits. |
 
 Of the host-fault histories from 30,000, 499 of 504 pass there. At e3352ce, 503 of the 504 from 31,000 pass.
 

@@ -241,6 +241,8 @@ void Leadership::UpdateCurrency(const HolderReport& master) {
   // A commit that is noticed at the end of a pause may be as old as the pause.
   if (clock_.GetTime() - master.idle_time <= resumption_time_) return;
   if (master.synced_position == 0) return;  // It has lost its log.
+  // While it tries to commit the end in a new epoch, its heartbeats are no commits.
+  if (&master == &own_ && own_.synced_epoch < promised_epoch_) return;
   // A master that has finished commits nothing, so only a follower can show that it has no successor.
   const auto is_follower = [](const auto& peer) {
     return peer.second.report.is_voter && !peer.second.report.has_timed_out && !peer.second.report.IsMaster();

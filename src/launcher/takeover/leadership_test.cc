@@ -209,6 +209,15 @@ TEST_F(LeadershipTest, HolderIsCurrentOnlyWhileItKeepsUp) {
   EXPECT_TRUE(holders_[1].leadership->report().is_current);
 }
 
+TEST_F(LeadershipTest, MasterIsNotCurrentWhileItCannotBeginTheEpochOfTheEnd) {
+  RunFor(kTimeout);
+  EXPECT_TRUE(holders_[0].leadership->report().is_current);
+  cuts_ = {{0, 1}, {0, 2}};
+  holders_[0].memory.promised_epoch = 2;
+  RunFor(2 * kTimeout);
+  EXPECT_FALSE(holders_[0].leadership->report().is_current);
+}
+
 TEST_F(LeadershipTest, OriginThatLacksResultsDoesNotReportSuccess) {
   RunFor(kTimeout);
   holders_[0].leadership.reset();
