@@ -17,6 +17,7 @@ class SpoolTest : public testing::Test {
   std::vector<std::string> ReadRecoveredEntries() {
     Reopen();
     std::vector<std::string> entries;
+    entries.reserve(spool_->recovered_count());
     for (uint64_t id = 0; id < spool_->recovered_count(); ++id)
       entries.emplace_back(AsText(spool_->Read(id)));
     return entries;
