@@ -80,3 +80,15 @@ output began with a date. Both dominate the L2 norm. Two rules were rejected wit
 by itself refuses a slower site for its `elapsed 4 s`. Leaving out all equal elements makes one cell of rounding noise a
 difference of 100%. Instead, a field is compared a second time without its integers. The real models above were measured
 before this rule.
+
+## A check that is interrupted
+
+A run stopped during the check of a changed file, and the user restored that file. The next check agreed, and kept the
+results of the other file.
+
+| Option | Verdict |
+|---|---|
+| Keep those results, with a warning | Wrong numbers with status 0. |
+| Every new master discards them | Failed. A replica's host has another `PATH`, so two takeovers replaced saved results with nothing edited. |
+| Only a later launch discards them | Chosen. Within a launch the workers remain, so the check continues. A harmless change of a variable still costs those results. |
+| Repeat one of those units in the new context | Not built. It would keep the harmless ones. |

@@ -124,3 +124,11 @@ Of the host-fault histories from 30,000, 499 of 504 pass there. At e3352ce, 503 
 | 30085 | Saved results were computed again after two changes of master. This matches the fault that e3352ce corrects. | Not seen since |
 | 30229 | Under `[mpi_reissue]`, a host's files were removed while its rank restarted. `MPI_Init` failed, which ended the job. | Open |
 | 31488 | Both gateways of the only site had rebooted, and then the dispatcher's disk hung. After 3 s every worker stopped, and the job was `stalled` for the remaining 60 s. | A direct test reproduced such a stall: reads of the recovered inputs waited behind a blocked sync. The gateway now drops them after 20 s. |
+
+## A gateway's disk that hangs
+
+| Option | Verdict |
+|---|---|
+| The gateway exits | Not built. A site with one gateway, which otherwise works without its disk, would stop. |
+| The dispatcher resigns | Not built. The election prefers the latest term, so it would need a new rule. |
+| Treat the inputs on disk as damaged after 20 s | Chosen, only while the master can send them again. A job of 400 units stalled for that time, and then completed with the disk still hung. |
