@@ -16,7 +16,7 @@ PYTEST := METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX
   $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: all-end-to-end-tests build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
+.PHONY: all-end-to-end-tests bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -53,13 +53,16 @@ portable:
 demo: build
 	$(PYTHON) examples/flood_ensemble/demo.py --build-directory $(BUILD_DIRECTORY)
 
-test: unit-tests end-to-end-tests
+test: unit-tests end-to-end-tests bug-cases
 
 unit-tests: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 
 end-to-end-tests: build-tests build-cross
 	$(PYTEST)
+
+bug-cases: build-tests
+	$(PYTEST) tests/cases/test_bug_cases.py
 
 # Includes the tests of test-s390x and test-portable.
 all-end-to-end-tests: build-tests build-cross build-s390x build-portable

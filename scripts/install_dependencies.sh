@@ -127,6 +127,14 @@ install_latest_python() {
   fi
 }
 
+# For the Python scripts in tests/cases, which need NumPy 2 and pandas 3.
+install_case_python() {
+  if command -v micromamba >/dev/null && [[ ! -x $cache_directory/case-python/bin/python ]]; then
+    micromamba create --quiet --yes --prefix "$cache_directory/case-python" --channel conda-forge \
+      python=3.12 numpy=2 pandas=3 xarray netcdf4 scipy pip
+  fi
+}
+
 # Debian 12 does not package ruff. scripts/lint.sh adds tool_prefix to PATH.
 install_ruff() {
   local tool_prefix=$cache_directory/tools
@@ -163,6 +171,7 @@ done
 install_packages "${packages[@]}"
 if [[ " $* " == *" test "* ]]; then
   install_latest_python
+  install_case_python
 fi
 if [[ " $* " == *" lint "* ]]; then
   install_ruff

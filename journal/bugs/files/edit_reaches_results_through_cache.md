@@ -1,0 +1,28 @@
+# Edit reaches results through cache
+
+Class: wrong answer. Found by: tester, files of members.
+Test: `tests/cases/bugs/files/edit_reaches_results_through_cache.sh`.
+
+## Symptom
+
+Members share a cache that the first of them derives from forcing.txt and installs by a rename, as files.md allows. A
+member fills it again if it is older than forcing.txt. The user edits forcing.txt during the run, gets status 2,
+restores the file as the message says, and resumes.
+
+Expected: every result has the original forcing, or the resume is refused.
+
+Observed: the resume has status 0 and no warning. Members that ended before the one that had filled the cache are saved
+with the edited forcing.
+
+## Cause
+
+FileRules::FindInputDigest ignores a file with a writer mark, so the readers of the cache report no input. Only the
+member that has filled the cache reports forcing.txt, when it ends.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

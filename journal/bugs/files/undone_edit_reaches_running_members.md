@@ -1,0 +1,26 @@
+# Undone edit reaches running members
+
+Class: wrong answer. Found by: tester, files of members.
+Test: `tests/cases/bugs/files/undone_edit_reaches_running_members.sh`.
+
+## Symptom
+
+The model reads its forcing file step by step, as a long model does. The user overwrites the file, and restores it
+before any member has ended.
+
+Expected: status 2, or the members are repeated and have the sum of the original file.
+
+Observed: status 0 without a warning, and both members are saved with sums that include the edited values.
+
+## Cause
+
+FileRules::FinishInput sees that the file's stamp has changed under the same inode, but accepts the attempt because the
+digest at its end equals that at its start.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

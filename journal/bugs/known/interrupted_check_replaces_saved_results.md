@@ -1,0 +1,26 @@
+# Interrupted check replaces saved results
+
+Class: lost data. Found by: tester, known bugs.
+Test: `tests/cases/bugs/known/interrupted_check_replaces_saved_results.sh`.
+
+## Symptom
+
+A job is resumed with one more environment variable, which the model does not read, and is cancelled while its context
+is being checked. It is then resumed without the variable.
+
+Expected: every result that was exported after the cancellation is in the final export.
+
+Observed: status 0; the results of the second launch are discarded and computed again, with other random values.
+
+## Cause
+
+Results of a pending context are acknowledged before its verdict, and ListInterruptedChecks in
+ensemble/master/contexts/failed_contexts.cc selects them for removal at the next launch.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,24 @@
+# Slow python units lose compiled setting
+
+Class: wrong answer. Found by: tester, known bugs.
+Test: `tests/cases/bugs/known/slow_python_units_lose_compiled_setting.sh`.
+
+## Symptom
+
+The script sets a parameter of a compiled model through its setter, and maps the model. A unit takes 6 s.
+
+Expected: results for the parameter that was set, or a refusal.
+
+Observed: the results of the library's default, without an error.
+
+## Cause
+
+python/metacomm/_script_check.py repeats a saved unit only if it took under 5 s.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,25 @@
+# Stale output of previous unit is saved
+
+Class: wrong answer. Found by: tester, known bugs.
+Test: `tests/cases/bugs/known/stale_output_of_previous_unit_is_saved.sh`.
+
+## Symptom
+
+Members take turns in one project directory. For every fifth, the model stops early with status 0.
+
+Expected: no member is saved with another member's value, or the job has a nonzero status.
+
+Observed: status 0, and each such member saves the previous member's output.
+
+## Cause
+
+FileRules::ReadFile and FindInputDigest in ensemble/observer/file_rules.cc accept the read of a file whose writer mark
+names another unit, if the reader has not written it too.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

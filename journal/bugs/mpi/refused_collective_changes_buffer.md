@@ -1,0 +1,26 @@
+# Refused collective changes buffer
+
+Class: other. Found by: tester, MPI.
+Test: `tests/cases/bugs/mpi/refused_collective_changes_buffer.sh`.
+
+## Symptom
+
+Ranks 0 and 1 (x86-64) and rank 2 (ppc32) call MPI_Allgather with MPI_ERRORS_RETURN. Rank 1 contributes a long that
+ppc32 cannot hold.
+
+Expected: MPI_ERR_CONVERSION on rank 2, whose buffer still has -1 -1 -1.
+
+Observed: MPI_ERR_CONVERSION, and the buffer has 10 -1 -1.
+
+## Cause
+
+RunAllgather (src/mpi/collective/collectives.cc) checks and writes one part after the other. By their code, RunGather,
+RunAlltoall and RunExchange do the same; with MPI_IN_PLACE, MPI_Alltoall then loses a part of its input.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

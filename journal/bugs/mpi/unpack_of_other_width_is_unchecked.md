@@ -1,0 +1,27 @@
+# Unpack of other width is unchecked
+
+Class: wrong answer. Found by: tester, MPI.
+Test: `tests/cases/bugs/mpi/unpack_of_other_width_is_unchecked.sh`.
+
+## Symptom
+
+Rank 0 (x86-64) packs two size_t values and a double, and rank 1 (ppc32) unpacks them. Each site names size_t by the MPI
+datatype of its own width, as Boost.MPI does for the length of every std::vector. No fault is injected.
+
+Expected: "7 9 2.5", or an error.
+
+Observed: exit status 0 and "7 0 4.44659e-323". With Boost.MPI 1.74, portable_bytes = true and a real ppc32 rank, a
+struct with the vector {1.5, 2.5, 3.5} arrives as {0, 5.3024e-315, 5.30628e-315}, also with exit status 0.
+
+## Cause
+
+The portable form (src/mpi/datatype/portable_form.cc) widens only long and MPI_Aint, and has no types. PMPI_Unpack
+(src/bindings/mpi/packing.cc) so reads 4 bytes for a value that was packed as 8, and cannot notice.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,27 @@
+# Output directory deletes user files
+
+Class: lost data. Found by: tester, operator tools.
+Test: `tests/cases/bugs/operator/output_directory_deletes_user_files.sh`.
+
+## Symptom
+
+A table run uses the project directory as its output directory: `--output .`. The user keeps the members' common files
+in ./shared-inputs, passes that with --shared-input, and has a model setting in ./control.json.
+
+Expected: the user's files are unchanged, whether the run succeeds or the directory is refused.
+
+Observed: status 0 and no message. Every file in ./shared-inputs and ./control.json are deleted.
+
+## Cause
+
+OutputDirectoryLock in launcher/ownership/output_directory.cc accepts any existing directory. StoreInputFiles in
+table/member/staging/stored_inputs.cc removes each entry of OUTPUT/shared-inputs that is not one of its copies, and
+ImportControlFile in launcher/takeover/command_queue.cc removes any OUTPUT/control.json.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

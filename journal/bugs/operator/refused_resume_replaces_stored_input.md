@@ -1,0 +1,27 @@
+# Refused resume replaces stored input
+
+Class: wrong answer. Found by: tester, operator tools.
+Test: `tests/cases/bugs/operator/refused_resume_replaces_stored_input.sh`.
+
+## Symptom
+
+The user overwrites a shared input of a finished table run, and repeats the command, which is refused. The user then
+repeats a member with `rerun`, which uses the output directory's copy of the old version.
+
+Expected: the refused command changes nothing, so `rerun` says "identical", as it did just before.
+
+Observed: the refused command has deleted the old version from out/shared-inputs. `rerun` uses the new version, and
+reports "differences in stdout".
+
+## Cause
+
+The launcher calls InstallTableJob and StoreInputFiles (cli/launch/table_options.cc) before the master compares the
+shared inputs. They replace table.bin, and remove the copies that the new one does not name.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,25 @@
+# Cancel succeeds for executed call
+
+Class: other. Found by: tester, Python client.
+Test: `tests/cases/bugs/python/cancel_succeeds_for_executed_call.sh`.
+
+## Symptom
+
+A done callback takes 10 s, as a plot may. Before it ends, the script cancels its remaining futures.
+
+Expected: no call has run whose future was cancelled.
+
+Observed: cancel() returns True for calls that workers have already executed.
+
+## Cause
+
+Callbacks run on the dispatcher's thread, which also sends the heartbeat. After 5 s without one,
+CallServer::CheckTimeouts releases all calls, while their futures stay cancellable.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

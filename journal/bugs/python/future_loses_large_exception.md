@@ -1,0 +1,27 @@
+# Future loses large exception
+
+Class: other. Found by: tester, Python client.
+Test: `tests/cases/bugs/python/future_loses_large_exception.sh`.
+
+## Symptom
+
+A submitted function runs a model with subprocess.run(check=True, capture_output=True). The model prints 4 kB and fails.
+The script catches subprocess.CalledProcessError, as with a ProcessPoolExecutor.
+
+Expected: CalledProcessError with the model's exit status.
+
+Observed: UnitsFailedError, which ends the script. An exception that takes one argument keeps its type instead, but
+silently loses its attributes.
+
+## Cause
+
+format_exception_line in python/metacomm/_pickling.py drops a pickle of over 2,250 bytes, and falls back to
+type(error)(str(error)), which fails for other constructors.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,28 @@
+# Pool result detaches class from globals
+
+Class: wrong answer. Found by: tester, Python client.
+Test: `tests/cases/bugs/python/pool_result_detaches_class_from_globals.sh`.
+
+## Symptom
+
+A Pool's function returns an instance of a script's class that has a defaultdict(lambda: 0.0). The script changes a
+global variable, which a method of the class reads, between calls.
+
+Expected: the values of a serial loop, or a refusal.
+
+Observed: no error, but all calls after the first use the first value of the variable. So do direct calls in the script
+itself.
+
+## Cause
+
+pickle_result in python/metacomm/_pickling.py falls back to cloudpickle, which pickles the class by value. When
+make_result_decoder loads it, cloudpickle overwrites the methods of the script's own class with copies that have a
+frozen global namespace.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

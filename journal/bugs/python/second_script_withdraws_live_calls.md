@@ -1,0 +1,27 @@
+# Second script withdraws live calls
+
+Class: crash or hang. Found by: tester, Python client.
+Test: `tests/cases/bugs/python/second_script_withdraws_live_calls.sh`.
+
+## Symptom
+
+While a script waits for 60 submitted calls, a short script looks up the first call in the same output directory. It is
+started up to six times, and is refused each time.
+
+Expected: the first script gets all of its results, after about 15 s.
+
+Observed: the first script never ends, and the status shows a running job with all of its few units saved.
+
+## Cause
+
+Suspected: the second Pool connects to the master before its `metacomm run` is refused. When it closes,
+PoolClient::SendRequest withdraws all unfinished calls that it has not claimed, which are the first script's. That
+script restores withdrawn units only when it claims them, so it waits for ever.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

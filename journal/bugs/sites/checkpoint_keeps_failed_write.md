@@ -1,0 +1,29 @@
+# Checkpoint keeps failed write
+
+Class: wrong answer. Found by: tester, sites and checkpoints.
+Test: `tests/cases/bugs/sites/checkpoint_keeps_failed_write.sh`.
+
+## Symptom
+
+At each of five steps, a member writes a flux of 10 to a work file outside its scratch directory, and adds what it reads
+back to its total. That file system is full at step 3 of the first attempt; /dev/full stands for it. Like many models,
+the member prints the error and goes on.
+
+Expected: the total is 50, as it is without --checkpoint.
+
+Observed: the total is 40, with status 0. The first attempt is discarded for "No space left on device", but its last
+restart file is stored, and the second attempt only copies the wrong total from it.
+
+## Cause
+
+MemberRunner::RunAttempt (table/member/member_runner.cc) calls SaveFinalCheckpoint after any interruption, and keeps
+earlier checkpoints too. is_attempt_intact does not know what FindInterruption has found in standard error. Confirmed by
+the control, which has the same fault without --checkpoint.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,27 @@
+# Checkpoint keeps terminated step
+
+Class: wrong answer. Found by: tester, sites and checkpoints.
+Test: `tests/cases/bugs/sites/checkpoint_keeps_terminated_step.sh`.
+
+## Symptom
+
+Each of a C unit's five steps adds what a child process prints, and does not check that child's status. During step 3,
+the worker and its children get SIGTERM, as at the end of an allocation.
+
+Expected: the total is 50, as it is when the unit saves no checkpoints.
+
+Observed: the total is 40, with status 0. The state after the killed child is stored as the final checkpoint.
+
+## Cause
+
+CheckpointSession::SaveCheckpoint (ensemble/checkpoint/checkpoint_session.cc) ignores the observer's outside signal once
+the worker has got SIGTERM, even if a child has died of it. Confirmed by the control, which has the same signals and no
+call of mc_save_checkpoint.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,27 @@
+# Late gateway loses checkpoints
+
+Class: other. Found by: tester, sites and checkpoints.
+Test: `tests/cases/bugs/sites/late_gateway_loses_checkpoints.sh`.
+
+## Symptom
+
+Four units have 10 s of checkpointed work on the two gateways of a manual site. The job is stopped and resumed, and the
+second gateway is started 6 s after the first one and the workers.
+
+Expected: all four units are continued.
+
+Observed: the two whose checkpoints are on the second gateway start from step 0, and the intact files stay unused.
+
+## Cause
+
+CheckpointSession::FetchCheckpoint (ensemble/checkpoint/checkpoint_session.cc) waits for a missing gateway only for
+kConnectionSpread (1 s) after the worker's first connection, however much work is at stake. Suspected from the code; in
+the control, both gateways start together.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,14 @@
+#!/bin/bash
+# A unit reads every file of the directory `events`. The job is cancelled while the unit has a checkpoint, a missing
+# event file is added, and the job is resumed.
+# Expected: the sum of 100 steps with both events, or a refusal with status 2.
+# Expected failure: open
+source "$(dirname "$0")/../../common.sh"
+source "$case_directory/changed_input_common.sh"
+
+compile_event_model
+mkdir events
+echo 1 > events/first
+cancel_after_checkpoint .
+if ((${CONTROL:-0})); then echo 1000 > events/first; else echo 999 > events/second; fi
+report_resumed_value .
