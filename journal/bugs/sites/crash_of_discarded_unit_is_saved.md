@@ -21,8 +21,9 @@ control, in which the discarded unit returns an error instead of crashing.
 
 ## Fix
 
-Open.
+The dispatcher records which of a worker's units were discarded since their assignment, and charges no death to those.
+The master ignores attempts of units beyond the job's unit count.
 
 ## Cost
 
-Unknown.
+None known; not measured.

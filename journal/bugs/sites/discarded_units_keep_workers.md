@@ -20,8 +20,8 @@ control, the discarded units end after 5 s.
 
 ## Fix
 
-Open.
+A worker whose running unit a new description has discarded returns it and restarts, as after a WorkerStop.
 
 ## Cost
 
-Unknown.
+One restart of each such worker.

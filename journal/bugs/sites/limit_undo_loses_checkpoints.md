@@ -20,8 +20,10 @@ Suspected from the code; a `retry` of any other unit has the same effect.
 
 ## Fix
 
-Open.
+A checkpoint's key has the latest generation that discarded its unit, from the description's DiscardHistory. A gateway
+offers a checkpoint of that generation or a later one, so those of release 0.3.0 stay valid. Also tested by
+CheckpointIndexTest.
 
 ## Cost
 
-Unknown.
+Protocol version 4. A full store no longer frees the checkpoints of earlier generations at once.

@@ -20,8 +20,9 @@ needs the master. Suspected from the code; the control has no retry.
 
 ## Fix
 
-Open.
+A site keeps the inputs, spool files, leases and attempt counts of the units that no generation has discarded since.
+Also tested by InputSpoolTest and DiscardHistoryTest.
 
 ## Cost
 
-Unknown.
+Protocol version 4: the description lists the discarded ranges.

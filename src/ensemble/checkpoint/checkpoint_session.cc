@@ -142,7 +142,7 @@ void CheckpointSession::SetFormat(std::string_view format) {
 
 CheckpointKey CheckpointSession::GetKey() {
   if (!key_) {
-    key_ = {attempt_.unit_id, attempt_.generation,
+    key_ = {attempt_.unit_id, attempt_.min_generation,
             ComputeChecksum(attempt_.input, format_checksum_ + attempt_.revision)};
   }
   return *key_;
@@ -201,9 +201,18 @@ std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
   QueryGateways(lock, connected_gateways_, false);
   std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> headers;  // By progress.
   for (const auto& [gateway_index, offer] : offers_) {
-    if (offer.header && offer.header->key == key_)
+    if (!offer.header || !GetKey().Accepts(offer.header->key)) continue;
+    if (offer.header->key.generation <= attempt_.generation) {
       headers.emplace(offer.header->progress, std::pair(gateway_index, *offer.header));
+    } else if (connected_gateways_.contains(gateway_index)) {
+      // The log has lost that generation.
+      loop_.RunInline(
+          [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
+    }
   }
+  // A gateway takes no checkpoint of an earlier generation than the one that it has.
+  for (const auto& [progress, offer] : headers)
+    key_ = {attempt_.unit_id, std::max(GetKey().generation, offer.second.key.generation), GetKey().binding};
   for (const auto& [progress, offer] : headers) {
     const auto& [gateway_index, header] = offer;
     const CheckpointTransfer transfer =

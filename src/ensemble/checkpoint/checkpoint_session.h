@@ -23,7 +23,9 @@ class CheckpointSession {
     std::function<void()> abandon_attempt;
   };
   struct Attempt {
-    uint64_t unit_id = 0, generation = 0;
+    uint64_t unit_id = 0;
+    // Only a checkpoint from this range of generations is valid for the unit.
+    uint64_t min_generation = 0, generation = 0;
     uint32_t revision = 0;
     ByteView input;  // Must be valid until EndAttempt.
     TimePoint start_time;

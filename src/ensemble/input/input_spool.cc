@@ -16,13 +16,27 @@ namespace {
 // Inputs that are used within this time never reach the disk.
 constexpr Duration kCheckpointInterval = 2s;
 constexpr uint64_t kFileSize = 1 << 20;
-constexpr std::string_view kEnsembleFile = "ensemble", kCheckpointFile = "pending";
+constexpr std::string_view kEnsembleFile = "description", kCheckpointFile = "pending";
+constexpr std::string_view kLegacyEnsembleFile = "ensemble";  // Of releases up to 0.3.0.
 
 struct Checkpoint {
   uint64_t ensemble_hash = 0;
   RangeSet units;
   METACOMM_FIELDS(ensemble_hash, units)
 };
+
+// Those releases kept nothing of an earlier generation.
+EnsembleDescription ParseLegacyEnsemble(const SharedBytes& bytes) {
+  EnsembleDescription ensemble;
+  ByteReader reader(bytes);
+  reader.ReadVarint();  // The tag of the message.
+  const auto read = [&](auto&... fields) { (ReadValue(reader, bytes, fields), ...); };
+  read(ensemble.hash, ensemble.generation, ensemble.input_type, ensemble.shared_input_type,
+       ensemble.result_type, ensemble.shared_files);
+  ensemble.tail = bytes.Slice(reader.remaining());
+  if (ensemble.generation != 0) ensemble.discards.AddGeneration(ensemble.generation, {0, INT64_MAX});
+  return ensemble;
+}
 
 uint64_t GetFileKey(uint64_t owner_key, uint64_t ensemble_hash, uint64_t first_unit) {
   return ComputeChecksum(Serialize(std::pair(ensemble_hash, first_unit)), owner_key);
@@ -57,8 +71,8 @@ InputSpool::InputSpool(std::string directory, uint64_t owner_key, uint64_t size_
 
 // The name has everything that a restart must know, so it reads no input.
 std::string InputSpool::GetPath(const FileMap::value_type& file) const {
-  return fmt::format("{}/{:x}-{}-{}-{}", directory_, ensemble_hash_, file.first, file.second.end_unit,
-                     file.second.size);
+  return fmt::format("{}/{:x}-{}-{}-{}", directory_, file.second.ensemble_hash, file.first,
+                     file.second.end_unit, file.second.size);
 }
 
 std::optional<InputSpool::Recovery> InputSpool::RecoverInputs(FileSystem& file_system) {
@@ -70,22 +84,24 @@ std::optional<InputSpool::Recovery> InputSpool::RecoverInputs(FileSystem& file_s
     };
     const std::optional<SharedBytes> ensemble = read(kEnsembleFile), pending = read(kCheckpointFile);
     Checkpoint checkpoint;
-    if (ensemble && pending) {
+    const std::optional<SharedBytes> legacy_ensemble = ensemble ? std::nullopt : read(kLegacyEnsembleFile);
+    if ((ensemble || legacy_ensemble) && pending) {
       checkpoint = Deserialize<Checkpoint>(*pending);
-      Message message = DecodeMessage(*ensemble);
+      Message message = ensemble ? DecodeMessage(*ensemble) : ParseLegacyEnsemble(*legacy_ensemble);
       auto* description = std::get_if<EnsembleDescription>(&message);
       if (description != nullptr && description->hash == checkpoint.ensemble_hash)
         recovery = {std::move(*description)};
     }
     ensemble_hash_ = recovery ? checkpoint.ensemble_hash : 0;
-    is_ensemble_written_ = recovery.has_value();
+    is_ensemble_written_ = recovery && ensemble;
     for (const std::string& name : file_system.ListDirectory(directory_)) {
       uint64_t hash = 0, first_unit = 0, end_unit = 0, size = 0;
       const bool is_input = std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNu64 "-%" SCNu64, &hash,
                                         &first_unit, &end_unit, &size) == 4;
-      if (recovery && is_input && hash == ensemble_hash_ && first_unit < end_unit &&
+      if (recovery && is_input && first_unit < end_unit &&
+          recovery->ensemble.SelectOutdatedInputs({first_unit, end_unit}, hash).empty() &&
           RangeSet(first_unit, end_unit).Intersect(filed_units_).empty()) {
-        files_[first_unit] = {end_unit, size, true};
+        files_[first_unit] = {end_unit, size, hash, ++file_serial_, true};
         filed_units_.Insert(first_unit, end_unit);
         total_size_ += size;
         written_size_ += size;
@@ -114,7 +130,10 @@ RangeSet InputSpool::GetFileUnits(uint64_t unit_id) const {
 
 void InputSpool::SetEnsemble(const EnsembleDescription& ensemble) {
   if (ensemble.hash == ensemble_hash_) return;
-  RemoveAllFiles();
+  DropFiles([&](const FileMap::value_type& file) {
+    return !ensemble.SelectOutdatedInputs({file.first, file.second.end_unit}, file.second.ensemble_hash)
+                .empty();
+  });
   ensemble_hash_ = ensemble.hash;
   checkpoint_units_.reset();
   is_ensemble_written_ = false;
@@ -128,20 +147,29 @@ void InputSpool::CheckReadTimeout(bool can_replace_inputs, TimePoint now) {
   if (now < *read_deadline_) return;
   LogMessage(fmt::format("a read in {} has not ended within {}; the master sends those inputs again",
                          directory_, FormatDuration(kReadTimeout)));
-  store_.EraseSpooled(filed_units_);
-  RemoveAllFiles();
+  DropFiles([](const FileMap::value_type&) { return true; });
   has_write_failed_ = true;
 }
 
-void InputSpool::RemoveAllFiles() {
+void InputSpool::DropFiles(const std::function<bool(const FileMap::value_type&)>& is_dropped) {
   ++epoch_;
   for (auto file = files_.begin(); file != files_.end();) {
+    if (!is_dropped(*file)) {
+      ++file;
+      continue;
+    }
+    store_.EraseSpooled({file->first, file->second.end_unit});
     for (const auto& reader : std::exchange(file->second.readers, {})) reader(std::nullopt);
     file = RemoveFile(file);
   }
-  resident_files_.clear();
+  std::erase_if(resident_files_, [&](uint64_t first_unit) { return !files_.contains(first_unit); });
   aged_units_ = {};
   read_deadline_.reset();
+}
+
+InputSpool::FileMap::iterator InputSpool::FindFile(uint64_t first_unit, uint64_t serial) {
+  const auto file = files_.find(first_unit);
+  return file != files_.end() && file->second.serial == serial ? file : files_.end();
 }
 
 InputSpool::FileMap::iterator InputSpool::RemoveFile(FileMap::iterator file) {
@@ -196,18 +224,20 @@ void InputSpool::WriteInputs(const RangeSet& units) {
 
 void InputSpool::WriteFile(std::vector<InputBlock> blocks) {
   const uint64_t first_unit = blocks[0].first_unit;
-  SpoolFile& file = files_[first_unit] = {.end_unit = blocks.back().GetEndUnit()};
+  SpoolFile& file = files_[first_unit] = {
+      .end_unit = blocks.back().GetEndUnit(), .ensemble_hash = ensemble_hash_, .serial = ++file_serial_};
   for (const InputBlock& block : blocks) file.size += block.payload.size();
   filed_units_.Insert(first_unit, file.end_unit);
   total_size_ += file.size;
-  environment_.RunStorageTask([this, first_unit, epoch = epoch_, path = GetPath(*files_.find(first_unit)),
+  environment_.RunStorageTask([this, first_unit, serial = file.serial,
+                               path = GetPath(*files_.find(first_unit)),
                                key = GetFileKey(owner_key_, ensemble_hash_, first_unit),
                                blocks = std::move(blocks)](FileSystem& file_system) {
     const bool is_written = WriteCheckedRecord(file_system, path, 0, key, Serialize(JoinBlocks(blocks)));
-    return [this, first_unit, epoch, is_written] {
+    return [this, first_unit, serial, is_written] {
       has_write_failed_ = !is_written;
       read_deadline_.reset();
-      if (epoch != epoch_) return;
+      if (FindFile(first_unit, serial) == files_.end()) return;
       if (!is_written) return static_cast<void>(RemoveFile(files_.find(first_unit)));
       files_.at(first_unit).is_written = true;
       written_size_ += files_.at(first_unit).size;
@@ -252,18 +282,18 @@ void InputSpool::ReadFile(FileMap::iterator file,
   file->second.readers.push_back(std::move(reader));
   if (file->second.readers.size() > 1) return;
   environment_.RunStorageTask(
-      [this, first_unit = file->first, epoch = epoch_, path = GetPath(*file),
-       key = GetFileKey(owner_key_, ensemble_hash_, file->first)](FileSystem& file_system) {
+      [this, first_unit = file->first, serial = file->second.serial, path = GetPath(*file),
+       key = GetFileKey(owner_key_, file->second.ensemble_hash, file->first)](FileSystem& file_system) {
         std::optional<InputBlock> block;
         if (const std::optional<SharedBytes> body = ReadCheckedRecord(file_system, path, 0, key)) {
           block = Deserialize<InputBlock>(*body);
         } else {
           LogMessage(path + " is damaged; the master sends those inputs again");
         }
-        return [this, first_unit, epoch, block] {
+        return [this, first_unit, serial, block] {
           read_deadline_.reset();
-          if (epoch != epoch_) return;
-          const auto read_file = files_.find(first_unit);
+          const auto read_file = FindFile(first_unit, serial);
+          if (read_file == files_.end()) return;
           const auto readers = std::exchange(read_file->second.readers, {});
           if (block) {
             store_.Restore(*block);

@@ -34,7 +34,8 @@ class InputSpool {
   // Drops the inputs that are only on disk if the disk has finished nothing for kReadTimeout while a read
   // waited, and `can_replace_inputs` was true. Call it a few times a second.
   void CheckReadTimeout(bool can_replace_inputs, TimePoint now);
-  // Must be called as soon as the store was emptied for another description.
+  // Must be called as soon as the store has dropped the inputs that are not valid with `ensemble`. The other
+  // inputs of their files are lost too, unless they are resident.
   void SetEnsemble(const EnsembleDescription& ensemble);
   // Replaces the placeholders among `inputs`, which come from InputStore::Select, and calls `handle_inputs`
   // later. There must be one. If the description changes first, all units are lost.
@@ -50,6 +51,8 @@ class InputSpool {
   struct SpoolFile {
     uint64_t end_unit = 0;
     uint64_t size = 0;
+    uint64_t ensemble_hash = 0;  // Of the description when it was begun.
+    uint64_t serial = 0;         // Tells a late completion that the file was removed or replaced.
     bool is_written = false;
     std::vector<std::function<void(const std::optional<InputBlock>&)>> readers;  // Not empty during a read.
   };
@@ -61,7 +64,10 @@ class InputSpool {
   void WriteCheckpoint(const EnsembleDescription& ensemble, const RangeSet& pending_units);
   void ReadFile(FileMap::iterator file, std::function<void(const std::optional<InputBlock>&)> reader);
   FileMap::iterator RemoveFile(FileMap::iterator file);
-  void RemoveAllFiles();
+  // Also ends their reads.
+  void DropFiles(const std::function<bool(const FileMap::value_type&)>& is_dropped);
+  // Returns files_.end() unless the file has this serial.
+  FileMap::iterator FindFile(uint64_t first_unit, uint64_t serial);
   void EvictInputs();
 
   const std::string directory_;
@@ -70,7 +76,8 @@ class InputSpool {
   InputEnvironment& environment_;
 
   uint64_t ensemble_hash_ = 0;
-  uint64_t epoch_ = 0;  // Counts the calls of RemoveAllFiles, so that a late completion is ignored.
+  uint64_t epoch_ = 0;  // Counts the calls of DropFiles. A load that spans one loses its units.
+  uint64_t file_serial_ = 0;
   FileMap files_;
   RangeSet filed_units_;  // Those of files_.
   uint64_t total_size_ = 0, written_size_ = 0;

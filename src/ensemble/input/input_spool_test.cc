@@ -158,6 +158,19 @@ TEST_F(InputSpoolTest, FullDiskKeepsInputsInMemory) {
   EXPECT_EQ(Restart()->units, RangeSet(0, 40));
 }
 
+TEST_F(InputSpoolTest, NewGenerationDropsOnlyTheFilesWithDiscardedUnits) {
+  InsertInputs({0, 40});
+  PassCheckpoints({0, 40});
+  Restart();
+  ensemble_.SetGeneration(9);
+  ensemble_.discards.AddGeneration(9, RangeSet::Of(3));
+  store_.Erase(RangeSet::Of(3));
+  PassCheckpoints({0, 40});
+  EXPECT_EQ(store_.units(), RangeSet(11, 40));
+  EXPECT_EQ(Restart()->units, RangeSet(11, 40));
+  EXPECT_TRUE(LoadUnits({11, 40}).empty());
+}
+
 TEST_F(InputSpoolTest, NewDescriptionDiscardsInputsThatAreBeingRead) {
   InsertInputs({0, 40});
   PassCheckpoints({0, 40});

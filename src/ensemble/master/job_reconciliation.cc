@@ -90,7 +90,10 @@ EnsembleDescription DescribeEnsemble(const EnsembleDefinition& ensemble) {
   for (const auto& [digest, file] : ensemble.shared_files) {
     if (file.is_prefetched) description.shared_files[digest] = file.size;
   }
-  description.hash = ComputeChecksum(description.tail, ComputeChecksum(Serialize(description))) | 1;
+  // The discards belong to the generation. The inputs that gateways have stored depend on this hash.
+  Bytes fields = Serialize(description);
+  fields.resize(fields.size() - Serialize(description.discards).size());
+  description.hash = ComputeChecksum(description.tail, ComputeChecksum(fields)) | 1;
   return description;
 }
 

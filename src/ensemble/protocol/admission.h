@@ -18,9 +18,10 @@ struct AdmissionRequest {
   bool is_admitted = false;  // Tells a gateway the verdict that another one has passed on.
   Fingerprint environment;   // From DescribeEnvironment.
   std::string working_directory;
-  bool is_added = false;  // The worker is not one of the configured ones.
+  bool is_added = false;        // The worker is not one of the configured ones.
+  uint64_t min_generation = 0;  // Of the verdict, if is_admitted.
   METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted, environment,
-                  working_directory, is_added)
+                  working_directory, is_added, min_generation)
 
   // Equal for requests that get the same verdict at one site.
   uint64_t ComputeId() const;
@@ -38,7 +39,9 @@ struct AdmissionVerdict {
   Kind kind = Kind::kAdmitted;
   uint32_t revision = 0;
   std::string message;
-  METACOMM_FIELDS(request_id, kind, revision, message)
+  // The highest ContextRecord::min_generation of the site. Earlier checkpoints may be from a failed context.
+  uint64_t min_generation = 0;
+  METACOMM_FIELDS(request_id, kind, revision, message, min_generation)
 };
 
 }  // namespace metacomm

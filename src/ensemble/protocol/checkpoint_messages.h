@@ -5,13 +5,19 @@
 
 namespace metacomm {
 
-// An attempt gets only a checkpoint with its own key.
 struct CheckpointKey {
   uint64_t unit_id = 0;
+  // The latest that has discarded the unit, or a later one: release 0.3.0 stored the job's.
   uint64_t generation = 0;
   uint64_t binding = 0;  // A checksum of the revision, the unit's input and the format of the checkpoint.
   bool operator==(const CheckpointKey&) const = default;
   METACOMM_FIELDS(unit_id, generation, binding)
+
+  // Whether an attempt with this key may continue a checkpoint with `stored_key`.
+  bool Accepts(const CheckpointKey& stored_key) const {
+    return unit_id == stored_key.unit_id && binding == stored_key.binding &&
+           generation <= stored_key.generation;
+  }
 };
 
 struct CheckpointHeader {

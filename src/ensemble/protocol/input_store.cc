@@ -87,6 +87,11 @@ std::vector<InputBlock> InputStore::Select(const RangeSet& units) const {
   return selection;
 }
 
+void InputStore::Erase(const RangeSet& units) {
+  for (const auto& [begin, end] : units.ranges()) Evict(begin, end);
+  units_.Erase(units);
+}
+
 void InputStore::Prune(const RangeSet& live_units) {
   for (auto block = blocks_.begin(); block != blocks_.end();) {
     const bool is_live = !RangeSet(block->first, block->second.GetEndUnit()).Intersect(live_units).empty();

@@ -70,6 +70,7 @@ class InputStore {
   // Returns the stored inputs of `units`, in ascending order, with placeholders for those that are not
   // resident.
   std::vector<InputBlock> Select(const RangeSet& units) const;
+  void Erase(const RangeSet& units);
   // Frees the blocks that have none of `live_units`.
   void Prune(const RangeSet& live_units);
 

@@ -88,6 +88,12 @@ void AttemptRecord::Merge(const AttemptRecord& other) {
   has_silent_copy = has_silent_copy || other.has_silent_copy;
 }
 
+// With other contents, the difference of the hashes is no known generation.
+RangeSet EnsembleDescription::SelectOutdatedInputs(const RangeSet& units, uint64_t earlier_hash) const {
+  const uint64_t difference = earlier_hash - GetContentHash();
+  return earlier_hash == 0 || difference % 2 != 0 ? units : SelectDiscardedUnits(units, difference / 2);
+}
+
 uint64_t Lease::GetSize() const {
   uint64_t size = 0;
   for (const InputBlock& block : inputs) size += 8 + block.payload.size() + 3 * block.end_offsets.size();

@@ -10,6 +10,7 @@
 #include "ensemble/protocol/admission.h"
 #include "ensemble/protocol/checkpoint_messages.h"
 #include "ensemble/protocol/context_messages.h"
+#include "ensemble/protocol/discard_history.h"
 #include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
@@ -67,7 +68,8 @@ struct WorkerAttach {
   RangeSet delivered_units;  // Their results are sent and not yet acknowledged.
   RangeSet saved_units;      // The latest whose results were acknowledged.
   Duration running_time{};   // Of the running unit.
-  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time)
+  uint64_t generation = 0;   // In which that has started, or else of the description.
+  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation)
 };
 
 struct CheckpointReport {
@@ -123,19 +125,21 @@ struct UnitReturn {
   RangeSet units;
   ReturnReason reason = ReturnReason::kUnstarted;
   std::string message;
-  uint64_t generation = 0;  // In which the units ran. With another generation, the reason is kUnstarted.
+  uint64_t generation = 0;  // In which the units ran. If they were discarded since, the reason is kUnstarted.
   METACOMM_FIELDS(units, reason, message, generation)
 };
 
 // What a worker needs before its first unit. From the master through the dispatcher. An input is valid only
-// with the description that preceded it, and so belongs to its generation.
+// with the description that preceded it, and with those of later generations that have not discarded its
+// unit.
 struct EnsembleDescription {
   uint64_t hash = 0;        // Of the other fields. Not zero.
   uint64_t generation = 0;  // Changes with each retry and revision.
   SharedBytes input_type, shared_input_type, result_type;
   SharedBytes tail;              // The packed shared input.
   SharedFileSizes shared_files;  // Every host needs them before its first unit.
-  METACOMM_FIELDS(hash, generation, input_type, shared_input_type, result_type, shared_files)
+  DiscardHistory discards;       // Up to `generation`.
+  METACOMM_FIELDS(hash, generation, input_type, shared_input_type, result_type, shared_files, discards)
 
   // The hash of everything except the generation.
   uint64_t GetContentHash() const { return hash - 2 * generation; }
@@ -143,6 +147,14 @@ struct EnsembleDescription {
     hash = GetContentHash() + 2 * new_generation;
     generation = new_generation;
   }
+  // Returns those of `units` for which nothing that began in `earlier_generation` counts any longer.
+  RangeSet SelectDiscardedUnits(const RangeSet& units, uint64_t earlier_generation) const {
+    return earlier_generation == generation ? RangeSet()
+                                            : discards.SelectDiscardedAfter(units, earlier_generation);
+  }
+  // Returns those of `units` whose inputs from the description with `earlier_hash` are not valid with this
+  // one.
+  RangeSet SelectOutdatedInputs(const RangeSet& units, uint64_t earlier_hash) const;
 };
 
 // ---- Between a dispatcher and the master, inside a SiteEnvelope. ----

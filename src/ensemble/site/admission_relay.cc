@@ -1,24 +1,27 @@
 #include "ensemble/site/admission_relay.h"
 
 #include "ensemble/input/checked_record.h"
+#include "wire/frame_type.h"
 
 namespace metacomm {
 
 AdmissionRelay::AdmissionRelay(const ProcessContext& context, GatewayEnvironment& environment,
                                std::function<void(const AdmissionRequest&)> send_to_master)
     : path_(context.data_directory + "/admissions"),
-      run_id_(context.run.id),
+      record_key_(context.run.id + kProtocolVersion),
       environment_(environment),
       send_to_master_(std::move(send_to_master)) {}
 
 void AdmissionRelay::RecoverAdmissions(FileSystem& file_system) {
-  if (const std::optional<SharedBytes> body = ReadCheckedRecord(file_system, path_, 0, run_id_))
+  if (const std::optional<SharedBytes> body = ReadCheckedRecord(file_system, path_, 0, record_key_))
     admissions_ = Deserialize<decltype(admissions_)>(*body);
 }
 
 void AdmissionRelay::HandleRequest(uint64_t connection, const AdmissionRequest& request) {
   const uint64_t id = request.ComputeId();
-  if (request.is_admitted) return HandleVerdict({.request_id = id, .revision = request.pinned_revision});
+  if (request.is_admitted)
+    return HandleVerdict(
+        {.request_id = id, .revision = request.pinned_revision, .min_generation = request.min_generation});
   if (const auto admission = admissions_.find(id); admission != admissions_.end())
     return environment_.Send(connection, TrafficClass::kControl, admission->second);
   const auto [pending, is_new] = pending_requests_.try_emplace(id, PendingRequest{request});
@@ -30,7 +33,7 @@ void AdmissionRelay::HandleVerdict(const AdmissionVerdict& verdict) {
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted &&
       admissions_.insert_or_assign(verdict.request_id, verdict).second) {
     environment_.RunStorageTask([this, body = Serialize(admissions_)](FileSystem& file_system) {
-      ReplaceCheckedRecord(file_system, path_, run_id_, body);
+      ReplaceCheckedRecord(file_system, path_, record_key_, body);
       return std::function<void()>();
     });
   }

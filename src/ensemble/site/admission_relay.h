@@ -29,7 +29,7 @@ class AdmissionRelay {
   };
 
   const std::string path_;
-  const uint64_t run_id_;
+  const uint64_t record_key_;  // A file of another run or protocol version is ignored.
   GatewayEnvironment& environment_;
   std::function<void(const AdmissionRequest&)> send_to_master_;
   // By request id.

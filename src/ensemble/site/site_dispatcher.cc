@@ -63,6 +63,7 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
 // The workers know what they have done since this gateway's mirror was last current.
 void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now) {
   worker.units = attach.units;
+  worker.discarded_units = state_.ensemble().SelectDiscardedUnits(attach.units, attach.generation);
   // It ignores a WorkerStop while it follows another dispatcher. If it drains, it reports that again.
   worker.is_draining = false;
   pool_.SetStartTime(worker, now - attach.running_time);
@@ -195,16 +196,20 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   session_.RecordTransfer(ensemble.tail.size());
   is_check_due_ = true;
   if (ensemble.hash == state_.ensemble().hash) return;
-  const bool is_new_generation =
-      state_.ensemble().hash != 0 && ensemble.generation != state_.ensemble().generation;
+  const uint64_t previous_generation = state_.ensemble().generation;
+  const bool is_new_generation = state_.ensemble().hash != 0 && ensemble.generation != previous_generation;
   state_.SetEnsemble(std::move(ensemble));
-  for (const auto& [id, worker] : pool_.workers()) {
+  for (auto& [id, worker] : pool_.workers()) {
+    if (is_new_generation)
+      worker.discarded_units.Insert(
+          state_.ensemble().SelectDiscardedUnits(worker.units, previous_generation));
     if (worker.connection) environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
   }
   if (!is_new_generation) return;
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
-  state_.RemoveLease(state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits()));
+  const RangeSet units = state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits());
+  state_.RemoveLease(units.Subtract(state_.GetWaitingUnits()));
   ResetSession(true, now);
 }
 
@@ -291,6 +296,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
   worker.requested_count = 0;
   worker.units.Insert(units);
+  worker.discarded_units.Erase(units);
   worker.unconfirmed_units = worker.urgent_units = is_urgent ? units : RangeSet();
   worker.assignment_time = now;
   worker.resumed_unit.reset();

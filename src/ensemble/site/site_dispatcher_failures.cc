@@ -39,8 +39,8 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   is_check_due_ = true;
   if (unit_return.reason != ReturnReason::kUnstarted || (worker.is_draining && worker.units.empty()))
     session_.pending_report().lost_time += now - worker.start_time;
-  if (unit_return.generation != state_.ensemble().generation ||
-      unit_return.reason == ReturnReason::kUnstarted) {
+  if (unit_return.reason == ReturnReason::kUnstarted ||
+      !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
     RequeueUnits(SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
   } else if (unit_return.reason == ReturnReason::kPreemption) {
     RecordPreemption(worker, units.front(), now);
@@ -90,7 +90,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   // Without a notice, the running unit is most likely the first one.
   std::optional<uint64_t> running_unit = notice ? notice->running_unit : std::nullopt;
   if (!notice && !units.empty()) running_unit = units.front();
-  if (running_unit && units.Contains(*running_unit)) {
+  if (running_unit && units.Contains(*running_unit) && !worker->discarded_units.Contains(*running_unit)) {
     units.Erase(*running_unit);
     if (is_orderly) {
       RecordPreemption(*worker, *running_unit, now);

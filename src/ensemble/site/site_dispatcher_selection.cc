@@ -105,7 +105,7 @@ void SiteDispatcher::HandleCheckpoint(Worker& worker, const CheckpointReport& ch
     checkpoint_warning_time_ = now;
   }
   if (checkpoint.kind == CheckpointReport::kLimited || !worker.units.Contains(unit_id) ||
-      !state_.leases().units().Contains(unit_id))
+      worker.discarded_units.Contains(unit_id) || !state_.leases().units().Contains(unit_id))
     return;
   has_checkpoints_ = true;
   worker.checkpoint_progress = checkpoint.progress;

@@ -8,15 +8,19 @@ using enum UnitState;
 
 void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   if (ensemble.hash == ensemble_.hash) return;
-  if (ensemble.generation != ensemble_.generation) attempts_ = pending_mirror_.attempts = {};
-  // A master with another ABI packs its inputs differently.
+  const auto is_discarded = [&](const auto& entry) {
+    return !ensemble.SelectDiscardedUnits(RangeSet::Of(entry.first), ensemble_.generation).empty();
+  };
+  std::erase_if(attempts_, is_discarded);
+  std::erase_if(pending_mirror_.attempts, is_discarded);
+  // That includes all inputs of a master with another ABI, which packs them differently.
+  inputs_.Erase(ensemble.SelectOutdatedInputs(inputs_.units(), ensemble_.hash));
   ensemble_ = std::move(ensemble);
-  inputs_ = {};
   shared_size_ = 0;
   for (const auto& [digest, size] : ensemble_.shared_files) shared_size_ += size;
   canary_.reset();
   pending_mirror_.inputs.clear();
-  SetState(GetWaitingUnits(), kReturning);
+  SetState(GetWaitingUnits().Subtract(inputs_.units()), kReturning);
 }
 
 void SiteState::AddInputs(const std::vector<InputBlock>& inputs) {

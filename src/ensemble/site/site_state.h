@@ -26,7 +26,7 @@ enum class UnitState : uint8_t {
 class SiteState {
  public:
   // ---- Changes by the dispatcher. ----
-  // Drops all inputs, which belong to one description, and with another generation the attempts.
+  // Drops the inputs and attempts that are not valid with `ensemble`.
   void SetEnsemble(EnsembleDescription ensemble);
   void AddInputs(const std::vector<InputBlock>& inputs);
   // Adds a lease on `units`, or changes their state. A unit that waits for a worker and has no input is

@@ -15,7 +15,8 @@ class WorkerPool {
     std::string host;
     CircuitBreaker* breaker = nullptr;
     std::optional<uint64_t> connection;
-    RangeSet units;  // Assigned and not yet delivered or returned.
+    RangeSet units;            // Assigned and not yet delivered or returned.
+    RangeSet discarded_units;  // By a generation since their assignment. Their failures do not count.
     uint32_t requested_count = 0;
     uint64_t execution_id = 0;  // Changes with start_time.
     TimePoint start_time;       // Of its running unit, that unit's latest checkpoint, or its idle time.

@@ -36,6 +36,7 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
   verdict_ = *verdict;
   request_.is_admitted = verdict->kind == AdmissionVerdict::Kind::kAdmitted;
   if (request_.is_admitted) request_.pinned_revision = verdict->revision;
+  request_.min_generation = verdict->min_generation;
   return true;
 }
 

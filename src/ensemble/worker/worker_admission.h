@@ -26,6 +26,7 @@ class WorkerAdmission {
     return ensemble_hash != 0 && (ensemble_hash != request_.ensemble_hash || !request_.is_admitted);
   }
   uint32_t pinned_revision() const { return request_.pinned_revision; }
+  uint64_t min_generation() const { return request_.min_generation; }
 
   uint32_t context_id() const { return context_id_; }
   const std::optional<ContextTask>& task() const { return task_; }

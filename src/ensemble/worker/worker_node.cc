@@ -80,7 +80,9 @@ void WorkerNode::SelectDispatcher() {
   progress_.delivered_units = {};
   progress_.is_draining = is_draining_;
   if (!dispatcher_) return;
-  WorkerAttach attach{ensemble_.hash, undelivered_units_, {}, saved_units_, GetRunningTime()};
+  WorkerAttach attach{
+      ensemble_.hash, undelivered_units_, {},
+      saved_units_,   GetRunningTime(),   running_unit_ ? batch_prototype_.generation : ensemble_.generation};
   for (const auto& [batch_id, entry] : outbox_.entries()) attach.delivered_units.Insert(entry.units);
   environment_.Send(*dispatcher_, attach);
 }
@@ -105,59 +107,64 @@ void WorkerNode::SelectRelay() {
 
 void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
   needs_flush_ = true;
-  std::visit(Overloaded{
-                 [&](const GatewayState& state) {
-                   gateways_.at(gateway_index).state = state;
-                   is_finished_ = is_finished_ || state.is_finished;
-                   is_aborted_ = is_aborted_ || (state.is_finished && state.is_aborted);
-                   SelectDispatcher();
-                 },
-                 [&](EnsembleDescription& ensemble) {
-                   if (dispatcher_ != gateway_index) return;
-                   ReturnQueuedUnits();
-                   ensemble_ = std::move(ensemble);
-                 },
-                 [&](Assignment& assignment) {
-                   if (dispatcher_ != gateway_index) return;
-                   is_request_pending_ = false;
-                   // The site had run out of units, as between rounds, which long batches would share
-                   // unevenly.
-                   if (was_assignment_short_ && queued_count_ == 0 && !running_unit_) end_time_ = {};
-                   const size_t earlier_count = queued_count_;
-                   must_report_ = must_report_ || assignment.is_urgent;
-                   if (assignment.earlier_attempt_count > 0 && !assignment.inputs.empty()) {
-                     retried_unit_ = assignment.inputs.front().first_unit;
-                     earlier_attempt_count_ = assignment.earlier_attempt_count;
-                   }
-                   auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
-                   for (InputBlock& block : assignment.inputs) {
-                     const uint64_t first_unit = block.first_unit;
-                     queued_count_ += block.unit_count;
-                     undelivered_units_.Insert(first_unit, block.GetEndUnit());
-                     position = std::next(queue_.insert(position, {std::move(block), first_unit}));
-                   }
-                   was_assignment_short_ = queued_count_ - earlier_count < batch_unit_count_;
-                   if (!CanTakeUnits()) ReturnQueuedUnits();
-                 },
-                 [&](const WorkerStop& stop) {
-                   if (dispatcher_ != gateway_index) return;
-                   if (stop.idle_timeout > 0s) {
-                     if (running_unit_)
-                       hang_check_ = {stop.idle_timeout, environment_.MeasureProcessorTime(),
-                                      environment_.GetTime()};
-                     return;
-                   }
-                   is_released_ = is_released_ || stop.releases_host;
-                   BeginDrain();
-                   stop_tick_count_ = 0;
-                 },
-                 [&](const CreditGrant& grant) {
-                   if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
-                 },
-                 [&](const BatchAcknowledgement& acknowledgement) { HandleAcknowledgement(acknowledgement); },
-                 [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const GatewayState& state) {
+            gateways_.at(gateway_index).state = state;
+            is_finished_ = is_finished_ || state.is_finished;
+            is_aborted_ = is_aborted_ || (state.is_finished && state.is_aborted);
+            SelectDispatcher();
+          },
+          [&](EnsembleDescription& ensemble) {
+            if (dispatcher_ != gateway_index) return;
+            ReturnQueuedUnits();
+            ensemble_ = std::move(ensemble);
+            if (running_unit_ &&
+                !ensemble_.SelectDiscardedUnits(RangeSet::Of(*running_unit_), batch_prototype_.generation)
+                     .empty())
+              stop_tick_count_ = stop_tick_count_.value_or(0);
+          },
+          [&](Assignment& assignment) {
+            if (dispatcher_ != gateway_index) return;
+            is_request_pending_ = false;
+            // The site had run out of units, as between rounds, which long batches would share
+            // unevenly.
+            if (was_assignment_short_ && queued_count_ == 0 && !running_unit_) end_time_ = {};
+            const size_t earlier_count = queued_count_;
+            must_report_ = must_report_ || assignment.is_urgent;
+            if (assignment.earlier_attempt_count > 0 && !assignment.inputs.empty()) {
+              retried_unit_ = assignment.inputs.front().first_unit;
+              earlier_attempt_count_ = assignment.earlier_attempt_count;
+            }
+            auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
+            for (InputBlock& block : assignment.inputs) {
+              const uint64_t first_unit = block.first_unit;
+              queued_count_ += block.unit_count;
+              undelivered_units_.Insert(first_unit, block.GetEndUnit());
+              position = std::next(queue_.insert(position, {std::move(block), first_unit}));
+            }
+            was_assignment_short_ = queued_count_ - earlier_count < batch_unit_count_;
+            if (!CanTakeUnits()) ReturnQueuedUnits();
+          },
+          [&](const WorkerStop& stop) {
+            if (dispatcher_ != gateway_index) return;
+            if (stop.idle_timeout > 0s) {
+              if (running_unit_)
+                hang_check_ = {stop.idle_timeout, environment_.MeasureProcessorTime(),
+                               environment_.GetTime()};
+              return;
+            }
+            is_released_ = is_released_ || stop.releases_host;
+            BeginDrain();
+            stop_tick_count_ = 0;
+          },
+          [&](const CreditGrant& grant) {
+            if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
+          },
+          [&](const BatchAcknowledgement& acknowledgement) { HandleAcknowledgement(acknowledgement); },
+          [&](const auto&) { ThrowUnexpectedMessage(message, "a gateway"); },
+      },
+      message);
 }
 
 void WorkerNode::HandleAcknowledgement(const BatchAcknowledgement& acknowledgement) {
@@ -218,6 +225,7 @@ uint64_t WorkerNode::EndExecution() {
   running_time_ = resumed_time_ = {};
   restart_count_ = 0;
   hang_check_.reset();
+  stop_tick_count_.reset();
   return *std::exchange(running_unit_, std::nullopt);
 }
 
@@ -400,7 +408,10 @@ void WorkerNode::Tick(TimePoint now) {
   running_time_ = now - start_time_;
   if (now - open_time_ >= 2 * GetBatchDuration()) CloseBatch();
   // Nothing but the end of the process can interrupt the program's code.
-  if (stop_tick_count_ && ++*stop_tick_count_ > 1) return FailUnit(ReturnReason::kUnstarted, "");
+  if (stop_tick_count_ && ++*stop_tick_count_ > 1) {
+    BeginDrain();
+    return FailUnit(ReturnReason::kUnstarted, "");
+  }
   if (unit_timeout_ && running_time_ > *unit_timeout_) {
     FailUnit(ReturnReason::kFailure,
              fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));

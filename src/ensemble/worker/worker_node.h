@@ -157,7 +157,7 @@ class WorkerNode {
   TimePoint start_time_;
   TimePoint end_time_, busy_since_;     // Of the latest success, and of the units that ran back to back.
   Duration running_time_{};             // As of the latest tick.
-  std::optional<int> stop_tick_count_;  // Since a WorkerStop.
+  std::optional<int> stop_tick_count_;  // Since a WorkerStop, or the discard of the running unit.
   bool is_stalled_ = false;             // The running unit has taken far longer than expected.
   Duration resumed_time_{};             // The progress of the checkpoint from which it started.
   uint32_t restart_count_ = 0;

@@ -358,7 +358,10 @@ class WorkerProcess : private WorkerEnvironment {
         continue;
       }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
-      checkpoints_.BeginAttempt({unit.id, node_.ensemble().generation, revision_, unit.input, now});
+      const uint64_t min_generation =
+          std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
+      checkpoints_.BeginAttempt(
+          {unit.id, min_generation, node_.ensemble().generation, revision_, unit.input, now});
       FlushFromComputeThread();
       is_computing_ = true;
       lock.unlock();

@@ -13,7 +13,7 @@ uint64_t CheckpointIndex::GetFileSize(const CheckpointHeader& header) { return h
 
 const CheckpointIndex::Entry* CheckpointIndex::FindEntry(const CheckpointKey& key, TimePoint now) {
   const auto entry = entries_.find(key.unit_id);
-  if (entry == entries_.end() || entry->second.header.key != key) return nullptr;
+  if (entry == entries_.end() || !key.Accepts(entry->second.header.key)) return nullptr;
   entry->second.use_time = now;
   return &entry->second;
 }
@@ -22,8 +22,7 @@ bool CheckpointIndex::IsSuperseded(const CheckpointHeader& header) const {
   const auto entry = entries_.find(header.key.unit_id);
   if (entry == entries_.end()) return false;
   const CheckpointHeader& stored = entry->second.header;
-  return stored.key == header.key ? stored.progress > header.progress
-                                  : stored.key.generation > header.key.generation;
+  return stored.key == header.key ? stored.progress > header.progress : header.key.Accepts(stored.key);
 }
 
 CheckpointReply CheckpointIndex::ReserveSpace(const CheckpointHeader& header, uint64_t size_limit,
@@ -33,7 +32,7 @@ CheckpointReply CheckpointIndex::ReserveSpace(const CheckpointHeader& header, ui
   // A unit's first checkpoint leaves space for a replacement, which is written before the old one is removed.
   const bool is_first = !entries_.contains(header.key.unit_id);
   const uint64_t needed_size = GetFileSize(header) * (is_first ? 2 : 1);
-  if (stored_size_ + needed_size > size_limit) RemoveAbandonedEntries(header.key.generation, now);
+  if (stored_size_ + needed_size > size_limit) RemoveAbandonedEntries(now);
   if (is_first) is_full_ = stored_size_ + needed_size > size_limit;
   if (stored_size_ + needed_size > size_limit) return CheckpointReply::kNoSpace;
   if (stored_size_ + reserved_size_ + needed_size > size_limit) return CheckpointReply::kBusy;
@@ -62,14 +61,11 @@ void CheckpointIndex::RemoveUnits(const RangeSet& units) {
 }
 
 // Such entries are kept while there is space: their site may be waiting in a batch queue.
-void CheckpointIndex::RemoveAbandonedEntries(uint64_t generation, TimePoint now) {
+void CheckpointIndex::RemoveAbandonedEntries(TimePoint now) {
   if (now < next_search_time_) return;
   next_search_time_ = now + 1s;
-  for (auto entry = entries_.begin(); entry != entries_.end();) {
-    const bool is_abandoned =
-        entry->second.header.key.generation < generation || now - entry->second.use_time > kAbandonmentAge;
-    entry = is_abandoned ? RemoveEntry(entry) : std::next(entry);
-  }
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = now - entry->second.use_time > kAbandonmentAge ? RemoveEntry(entry) : std::next(entry);
 }
 
 }  // namespace metacomm

@@ -17,7 +17,7 @@ class CheckpointIndex {
     TimePoint use_time;
   };
 
-  // Returns null unless a stored checkpoint has this key.
+  // Returns null unless `key` accepts a stored checkpoint.
   const Entry* FindEntry(const CheckpointKey& key, TimePoint now);
   // Whether the unit would need space of its own, which the latest such upload has not found.
   bool IsFullFor(uint64_t unit_id) const { return is_full_ && !entries_.contains(unit_id); }
@@ -40,7 +40,7 @@ class CheckpointIndex {
   static uint64_t GetFileSize(const CheckpointHeader& header);
   bool IsSuperseded(const CheckpointHeader& header) const;
   Iterator RemoveEntry(Iterator entry);
-  void RemoveAbandonedEntries(uint64_t generation, TimePoint now);
+  void RemoveAbandonedEntries(TimePoint now);
 
   std::map<uint64_t, Entry> entries_;  // By unit.
   std::vector<uint64_t> obsolete_files_;

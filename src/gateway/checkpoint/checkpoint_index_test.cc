@@ -68,8 +68,15 @@ TEST_F(CheckpointIndexTest, AbandonedCheckpointsMakeSpace) {
   EXPECT_EQ(Store(MakeHeader(2)), kAccepted);
   EXPECT_THAT(index_.TakeObsoleteFiles(), testing::ElementsAre(1));
   now_ += 1min;
-  EXPECT_EQ(Store(MakeHeader(3, 1min, 2)), kAccepted);
-  EXPECT_THAT(index_.TakeObsoleteFiles(), testing::ElementsAre(2, 3));
+  // A retry of unit 3 leaves the other checkpoints valid.
+  EXPECT_EQ(Store(MakeHeader(3, 1min, 2)), kNoSpace);
+  EXPECT_FALSE(index_.has_obsolete_files());
+}
+
+TEST_F(CheckpointIndexTest, FindsACheckpointFromAfterTheUnitsLatestDiscard) {
+  Store(MakeHeader(3, 1min, 5));
+  EXPECT_NE(index_.FindEntry({3, 0, 7}, now_), nullptr);
+  EXPECT_EQ(index_.FindEntry({3, 6, 7}, now_), nullptr);
 }
 
 TEST(CheckpointServerTest, RecoversOnlyTheCompleteFilesOfItsRun) {

@@ -10,6 +10,19 @@ namespace {
 
 bool IsWaiting(const SiteRecord& site) { return site.contact == SiteContact::kWaiting; }
 
+// A new revision accepts no result of an earlier one.
+void SetCurrentGeneration(EnsembleDescription& ensemble, const GenerationHistory& history) {
+  ensemble.SetGeneration(history.GetGeneration());
+  ensemble.discards = {};
+  uint32_t revision = 1;
+  for (const Generation& generation : history.generations()) {
+    const GenerationRecord& record = generation.record;
+    const bool is_new_revision = std::exchange(revision, record.revision) != record.revision;
+    ensemble.discards.AddGeneration(record.id,
+                                    is_new_revision ? RangeSet(0, INT64_MAX) : record.discarded_units);
+  }
+}
+
 }  // namespace
 
 using enum LeaseState;
@@ -27,7 +40,7 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       planner_(sites_, predictor_, timings_, job.keeps_id_order),
       attempts_(job, log, sites_) {
   timings_.Validate();
-  ensemble_.SetGeneration(log.generations.GetGeneration());
+  SetCurrentGeneration(ensemble_, log.generations);
   for (SiteRecord& site : sites_) site.contact_time = now;
   sites_.at(job.master_site).is_remote = false;
 }
@@ -52,7 +65,7 @@ void LeaseScheduler::OpenUnits(uint64_t unit_count) {
 }
 
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
-  ensemble_.SetGeneration(log_.generations.GetGeneration());
+  SetCurrentGeneration(ensemble_, log_.generations);
   outage_ = {round_start_time_ = plan_time_};
   attempts_.EraseRecords(units);
   for (SiteRecord& site : sites_) {

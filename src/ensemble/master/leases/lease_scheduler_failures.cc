@@ -14,6 +14,7 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
   SiteRecord& site = sites_[index];
   for (const auto& [unit_id, record] : report.attempts) {
     if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
+    if (log_.job && unit_id >= log_.job->unit_count) continue;  // A retry has removed its round.
     const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
     if (counts) environment_.AppendAttempts(unit_id, *counts);
   }

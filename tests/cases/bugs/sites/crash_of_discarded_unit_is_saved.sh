@@ -2,7 +2,6 @@
 # A calibration has two rounds of one unit. Unit 0 returns a bad value once, from which unit 1 gets an input that makes
 # it crash after 8 s. Meanwhile unit 0 is retried, which discards round 2. max_attempts is 1.
 # Expected: both units run again and are saved, and the job ends with status 0.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

@@ -2,7 +2,6 @@
 # A calibration has a round of one unit and a round of two. Unit 0 returns a bad value once, with which both later units
 # never converge, and they occupy both workers. The user retries unit 0, which discards the second round.
 # Expected: the discarded executions are ended, like copies that have lost, and the job completes.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

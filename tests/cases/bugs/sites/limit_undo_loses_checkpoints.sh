@@ -2,7 +2,6 @@
 # While unit 0 runs, `metacomm limit 1` is given and undone. The unit stores checkpoints for 4 s more, and its worker is
 # then killed.
 # Expected: the next attempt continues unit 0.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 

@@ -2,7 +2,6 @@
 # A long unit runs at the remote site s1 when another, saved unit is retried. Later s1 is cut off, and the long unit's
 # worker is killed. reissue_timeout is 4 s.
 # Expected: the unit starts again at s1, ahead of its queue.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'
