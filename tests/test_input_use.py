@@ -58,6 +58,18 @@ def test_make_rebuilds_from_a_filled_template(workspace, model_directory):
     assert list_column(job, "stdout") == ["0", "1"]
 
 
+def test_resume_in_which_make_rebuilds_from_an_edited_source_is_refused(workspace):
+    workspace.write_file("model/Makefile", "grid: dem\n\tcp dem grid\n")
+    for name in ("dem", "grid"):
+        workspace.write_file(f"model/{name}", "1")
+    command, options = ["sh", "-c", "make -s; cat grid; : {x}"], ["--shared-input", "model:.", "--append"]
+    run_table(workspace, format_numbered_table(2), *command, options=options)
+    workspace.write_file("model/dem", "2")
+    run_table(workspace, format_numbered_table(4), *command, options=options, expected_status=2)
+    job = run_table(workspace, format_numbered_table(4), *command, options=[*options, "--recompute"])
+    assert list_column(job, "stdout") == ["2"] * 4
+
+
 def test_input_below_an_output_directory_is_reported(workspace, model_directory):
     options = ["--shared-input", model_directory.name, "--output-file", "model"]
     job = run_table(workspace, "x\n1\n", "sh", "-c", "mkdir -p model; echo {x} > model/out", options=options)

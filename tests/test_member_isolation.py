@@ -144,13 +144,51 @@ def test_used_model_directory(workspace):
     assert list_column(job, "error")[2] == "output result is missing"
 
 
-def test_large_input_is_stored_once_until_a_member_writes_it(workspace):
-    workspace.write_file("forcing", "x" * 100_000)
-    script = "if [ {x} = 2 ]; then echo >> forcing; fi; stat -c '%h %s' forcing"
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_staged_files_are_like_copies(workspace, is_observed):
+    model = workspace.write_file("model/cases/wet/rain", "x" * 100_000, 0o640).parents[2]
+    workspace.write_file("model/tool", "1", 0o750)
+    os.utime(model / "tool", ns=(0, 1_500_000_000_123_456_789))
+    for link, destination in {"case": "cases/wet", "cases/up": "..", "later": "missing"}.items():
+        (model / link).symlink_to(destination)
+    script = "echo 1 > later; echo 2 >> case/rain; touch -r tool missing case/rain; "
+    script += "find . -type f -printf '%p %m %n %s %T@\\n' -o -type l -printf '%p %l\\n' | sort"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], observe=is_observed)
+    settings = {"options": ["--shared-input", "model:."], "configuration": configuration}
+    job = run_table(workspace, format_numbered_table(3), "sh", "-c", script, **settings)
+    expected_output = workspace.run_command("sh", "-c", f"cp -a model copy; cd copy; {script}").stdout
+    assert list_column(job, "stdout") == [expected_output] * 3
+
+
+def test_absolute_link_into_a_shared_directory_reaches_the_filled_template(workspace):
+    path = workspace.write_file("model/input", "base")
+    (path.parent / "fort.10").symlink_to(path)
+    workspace.write_file("input.tpl", "{x}")
+    options = ["--shared-input", "model:.", "--template", "input.tpl"]
+    job = run_table(workspace, format_numbered_table(2), "cat", "fort.10", options=options)
+    assert list_column(job, "stdout") == ["0", "1"]
+
+
+def test_old_output_behind_a_staged_link_is_not_saved(workspace):
+    workspace.write_file("model/results/flow", "42")
+    (workspace.directory / "model/output").symlink_to("results")
+    options = ["--shared-input", "model:.", "--output-column", "flow=output/flow"]
+    job = run_table(workspace, "x\n1\n", "true", options=options, expected_status=1)
+    assert list_column(job, "status") == ["failed"]
+
+
+def test_large_input_is_stored_once_and_copied_for_the_member_that_writes_it(workspace):
+    size = 257 << 20
+    with (workspace.directory / "forcing").open("wb") as file:
+        file.truncate(size)
+    script = f"echo >> {workspace.directory}/executions; ln -s forcing link; "
+    script += "case {x} in 1) echo >> link;; 2) echo > forcing;; esac; stat -c '%h %s' forcing"
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
     settings = {"options": ["--shared-input", "forcing"], "configuration": configuration}
     job = run_table(workspace, format_numbered_table(4), "sh", "-c", script, **settings)
-    assert list_column(job, "stdout") == ["2 100000\n", "2 100000\n", "1 100001\n", "1 100000\n"]
+    assert list_column(job, "stdout") == [f"2 {size}\n", f"1 {size + 1}\n", "1 1\n", f"2 {size}\n"]
+    assert (workspace.directory / "executions").read_text() == "\n" * 4
+    shutil.rmtree(job.output_directory)
 
 
 @pytest.mark.parametrize("kind", ["script", "module", "installed"])

@@ -19,8 +19,9 @@ first worker started. Nothing compares the contents during a run.
 
 ## Fix
 
-Open.
+Each copied file of a cell that the member has read is reported as an ordinary input, so the master compares its
+contents.
 
 ## Cost
 
-Unknown.
+One record in the log for each such file.

@@ -20,8 +20,11 @@ HasIntactTime, which any cached file's modification time satisfies, and cp -p co
 
 ## Fix
 
-Open.
+A member gets real copies. Only files beyond 256 MiB per attempt share an inode, one for each target, and the observer
+replaces such a link by a copy before an open for writing. Where it cannot (no observer or O_RDWR, and no space for a
+copy per processor), the shared inode has a time that depends on its contents, and a change repeats every attempt that
+had it. Copies that earlier releases have cached are verified once.
 
 ## Cost
 
-Unknown.
+One copy of up to 256 MiB for each attempt; without the observer, of all inputs if the disk has the space.

@@ -19,8 +19,9 @@ SelectMemberFiles stages the directory around it. MemberRunner::CheckInputUse re
 
 ## Fix
 
-Open.
+Each copied file of a cell that the member has read is reported as an ordinary input, with the digest of what was
+copied.
 
 ## Cost
 
-Unknown.
+One record in the log for each such file.

@@ -20,8 +20,8 @@ records the staged path, and InputUse::WasRead takes the file for unread.
 
 ## Fix
 
-Open.
+Files are copied, up to 256 MiB per attempt. One that is still staged as a symbolic link to the cache counts as read.
 
 ## Cost
 
-Unknown.
+An edit of such a file needs a revision even if no member reads it.

@@ -20,8 +20,9 @@ ScratchDirectory::PlaceInputFile makes hard links to FileCache, which is keyed b
 
 ## Fix
 
-Open.
+A member gets real copies. Only files beyond 256 MiB per attempt share an inode, one for each target, and the observer
+replaces such a link by a copy before an open for writing. Compressed files are always copied.
 
 ## Cost
 
-Unknown.
+One copy of up to 256 MiB for each attempt; without the observer, of all inputs if the disk has the space.

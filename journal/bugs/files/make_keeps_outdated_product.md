@@ -19,8 +19,10 @@ their size, or gives all the same time, so make takes the outdated product for c
 
 ## Fix
 
-Open.
+Staged files keep the modification times and modes of their sources. `table.bin` version 4 stores them after the fields
+of version 3, so they are no part of the job's identity. The files of `--input` still have the time of staging: their
+bytes are hashed in the log, and a time there would recompute old runs.
 
 ## Cost
 
-Unknown.
+A new version of `table.bin`.

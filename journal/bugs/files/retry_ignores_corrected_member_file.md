@@ -20,8 +20,9 @@ PinnedFiles::IsModified and MemberInputReader::PackInput keep the time and the s
 
 ## Fix
 
-Open.
+A resume is refused only for the changed files of rows that have a saved result. A retry in a running job still fails
+the member again, since that job keeps the versions of its start.
 
 ## Cost
 
-Unknown.
+None.

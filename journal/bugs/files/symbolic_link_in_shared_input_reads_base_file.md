@@ -20,8 +20,10 @@ contents. InputUse::FindWrongTarget accepts that, since another of the member's 
 
 ## Fix
 
-Open.
+A symbolic link that stays in its source directory, or leads to a template, an `--input` or an output, is staged as a
+link. What it leads to is still listed under its name, so the log's attributes are unchanged. Links inside a directory
+of `--input` are still followed.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ not the member reads it.
 
 ## Fix
 
-Open.
+Only what the cell itself names is tested before staging. The files around it are compared only if the member reads
+them.
 
 ## Cost
 
-Unknown.
+None.

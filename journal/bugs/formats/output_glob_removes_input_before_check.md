@@ -19,8 +19,8 @@ they are not saved, before RunCheckCommand. Confirmed by the control.
 
 ## Fix
 
-Open.
+Unchanged inputs that match an output's glob stay in place, and the collector leaves them out.
 
 ## Cost
 
-Unknown.
+None.

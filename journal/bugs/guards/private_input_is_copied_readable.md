@@ -19,8 +19,9 @@ inline contents with the default mode.
 
 ## Fix
 
-Open.
+A stored copy has at most the read permissions of its source, within the umask. `table.bin` has those that the sources
+of all its contents share; a replica's copy is private.
 
 ## Cost
 
-Unknown.
+Other users cannot export a run that has a small private input or template.

@@ -18,8 +18,8 @@ MemberRunner::CheckInputUse in table/member/member_runner.cc stops checking afte
 
 ## Fix
 
-Open.
+Every successful attempt is checked for a file of the same name as an unread template.
 
 ## Cost
 
-Unknown.
+A few set lookups for each member.

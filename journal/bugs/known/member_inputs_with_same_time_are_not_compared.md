@@ -18,8 +18,9 @@ The master compares only the size and modification time of such a file before it
 
 ## Fix
 
-Open.
+The stamp of an `--input` has the contents of each file of up to 64 KiB, and the change time of a larger one. A master
+that starts from an older `table.bin` keeps the old stamps.
 
 ## Cost
 
-Unknown.
+Each start reads the small files. A chmod of a larger one during a run fails its members, which a retry computes.

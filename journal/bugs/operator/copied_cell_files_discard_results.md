@@ -20,8 +20,8 @@ FindRowsWithChangedFiles in table/member/table_resume.cc takes another checksum 
 
 ## Fix
 
-Open.
+`table.bin` version 4 has checksums of the contents alone. An older table is compared by its own rule once.
 
 ## Cost
 
-Unknown.
+Each start reads the large files that cells name.

@@ -20,8 +20,8 @@ FileCache::StoreFile never compares the contents of a copy with another time aga
 
 ## Fix
 
-Open.
+A stored copy with another time or mode is compared with its SHA-256 before it is replaced.
 
 ## Cost
 
-Unknown.
+One read of such a copy.

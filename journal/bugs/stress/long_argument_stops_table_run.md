@@ -19,8 +19,8 @@ ENAMETOOLONG is thrown instead of meaning "no such file". Confirmed by the limit
 
 ## Fix
 
-Open.
+`SelectTree` takes a word that is no valid path for no file.
 
 ## Cost
 
-Unknown.
+None.

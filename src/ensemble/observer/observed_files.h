@@ -58,6 +58,13 @@ struct AttemptReport {
   METACOMM_FIELDS(files, private_reads, has_side_effects, interruption, conflict, unobservable_reason)
 };
 
+// The files to which the staged files of a member are links.
+struct SharedInodes {
+  std::vector<std::string> paths;
+  bool copies_for_update = false;  // Also for O_RDWR, with which Fortran opens the files that it only reads.
+  METACOMM_FIELDS(paths, copies_for_update)
+};
+
 // What a checkpoint of the running attempt would depend on.
 struct AttemptSnapshot {
   std::map<std::string, uint64_t>

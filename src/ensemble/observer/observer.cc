@@ -214,6 +214,10 @@ void Observer::SetPrivateDirectories(const std::vector<std::string>& directories
   if (is_active()) SendRequest(Serialize(ObserverRequest{.paths = directories}));
 }
 
+void Observer::SetSharedInodes(SharedInodes inodes) {
+  if (is_active()) SendRequest(Serialize(ObserverRequest{.shared_inodes = std::move(inodes)}));
+}
+
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
   if (!is_active()) return;
   constexpr auto kOrder = std::memory_order_relaxed;

@@ -33,6 +33,8 @@ class Observer {
 
   // Each is absolute, and ends with a slash.
   void SetPrivateDirectories(const std::vector<std::string>& directories);
+  // See CopyOnWrite.
+  void SetSharedInodes(SharedInodes inodes);
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();

@@ -22,6 +22,7 @@
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/mount_table.h"
 #include "ensemble/observer/processor_binding.h"
@@ -192,7 +193,12 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths] = Deserialize<ObserverRequest>(std::move(request));
+    auto [is_snapshot, paths, program_paths, shared_inodes] =
+        Deserialize<ObserverRequest>(std::move(request));
+    if (shared_inodes) {
+      copy_on_write_.SetSharedInodes(*shared_inodes);
+      return {};
+    }
     for (const std::string& path : program_paths) rules_.ExecuteFile(path);
     if (is_snapshot) return Serialize(TakeSnapshot(paths));
     rules_.SetPrivateDirectories(std::move(paths));
@@ -203,7 +209,7 @@ class Tracer {
     for (const std::string& path : read_paths) rules_.OpenFile(path, O_RDONLY);
     if (rules_.HasReport()) page_.has_report = true;
     AttemptSnapshot snapshot = rules_.TakeSnapshot();
-    snapshot.is_disturbed |= !fork_failure_.empty() || !unobservable_reason_.empty();
+    snapshot.is_disturbed |= !interruption_.empty() || !unobservable_reason_.empty();
     snapshot.abandoned_versions = abandoned_versions_;
     return snapshot;
   }
@@ -227,7 +233,7 @@ class Tracer {
     UpdateRunningUnit();
     for (auto& [thread_id, tracee] : tracees_) LoseDescriptors(tracee);
     AttemptReport report = rules_.TakeReport();
-    if (!fork_failure_.empty()) report.interruption = std::exchange(fork_failure_, {});
+    if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     step_count_ = 0;
     abandoned_versions_.clear();
@@ -272,7 +278,7 @@ class Tracer {
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
     if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
-    if (rules_.HasReport() || !fork_failure_.empty()) page_.has_report = true;
+    if (rules_.HasReport() || !interruption_.empty()) page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
     if (binding == Binding::kNone || signal_number != 0)
       return ContinueTracee(thread_id, tracee, signal_number);
@@ -362,6 +368,14 @@ class Tracer {
     }
   }
 
+  void CopySharedInode(const std::string& path, int flags) {
+    try {
+      copy_on_write_.PrepareOpen(path, flags);
+    } catch (const std::filesystem::filesystem_error& error) {
+      interruption_ = error.what();
+    }
+  }
+
   void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call,
                       const std::string& path) {
     uint64_t flags = stop.arguments[call.argument_index + 1];
@@ -370,9 +384,12 @@ class Tracer {
         if (!ReadTraceeMemory(thread_id, flags, &flags, sizeof flags)) return;
         [[fallthrough]];
       case Operation::kOpen:
+        CopySharedInode(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
         return;
       case Operation::kTruncate:
+        // truncate(2) may keep a part of the contents.
+        CopySharedInode(path, O_WRONLY);
         return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
       case Operation::kExecute:
         return rules_.ExecuteFile(path);
@@ -402,7 +419,7 @@ class Tracer {
     } else {
       const auto result = static_cast<int>(stop.number_or_result);
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
-        fork_failure_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
+        interruption_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
                                     ReadProcessLink(thread_id, "exe").native(), std::strerror(-result));
       }
       if (std::optional<std::string> path = std::exchange(tracee.opening_path, {}); path && result >= 0)
@@ -514,6 +531,7 @@ class Tracer {
   ObserverPage& page_;
   HostFiles files_;
   FileRules rules_;
+  CopyOnWrite copy_on_write_;
   ProcessorBinding binding_;
   std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
   std::map<pid_t, Tracee> tracees_;       // By thread id.
@@ -524,7 +542,7 @@ class Tracer {
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
-  std::string fork_failure_, unobservable_reason_;
+  std::string interruption_, unobservable_reason_;
 };
 
 }  // namespace

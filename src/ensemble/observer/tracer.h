@@ -66,8 +66,9 @@ struct ObserverRequest {
   bool is_snapshot = false;
   std::vector<std::string>
       paths;  // For a snapshot, files that count as read; otherwise the private directories.
-  std::vector<std::string> program_paths;  // Those of the former that count as executed.
-  METACOMM_FIELDS(is_snapshot, paths, program_paths)
+  std::vector<std::string> program_paths;     // Those of the former that count as executed.
+  std::optional<SharedInodes> shared_inodes;  // If it is set, the other members are not.
+  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

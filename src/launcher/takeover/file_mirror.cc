@@ -181,10 +181,16 @@ void FileMirror::StoreFile(const std::string& name, const std::string& contents)
   const bool is_input = name == kTableFile || IsCallFile(name);
   try {
     if (IsCallFile(name)) GetPosixFileSystem().CreateDirectories(directory_ / kCallDirectory);
+    // The table has the contents of input files, whose permissions only the origin knows.
+    struct stat status{};
+    const bool is_private_table = name == kTableFile && (stat((directory_ / name).c_str(), &status) != 0 ||
+                                                         (status.st_mode & S_IROTH) == 0);
     // A script at the origin compares its call again whenever the file is replaced.
     if (!IsCallFile(name) || ReadFileIfExists(directory_ / name) != contents)
-      ReplaceFile(directory_ / name, contents,
-                  {.is_durable = is_input, .is_private = name.starts_with("run/")});
+      ReplaceFile(
+          directory_ / name, contents,
+          {.is_durable = is_input,
+           .is_private = name.starts_with("run/") || name.ends_with(".function") || is_private_table});
     failed_writes_.erase(name);
   } catch (const std::exception& error) {
     if (!is_input) return;  // The next version replaces it.

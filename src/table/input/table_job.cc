@@ -15,7 +15,8 @@ namespace metacomm {
 namespace {
 
 // The file is this signature, the serialized TableJob, and the checksum of both (8 bytes).
-constexpr std::string_view kSignature = "metacomm table 3\n";
+constexpr std::string_view kSignature = "metacomm table 4\n";
+constexpr std::string_view kVersion3Signature = "metacomm table 3\n";
 constexpr std::string_view kVersion2Signature = "metacomm table 2\n";
 constexpr std::string_view kVersion1Signature = "metacomm table 1\n";
 constexpr std::string_view kAttributePrefix = R"({"table_version":1,)";
@@ -24,6 +25,35 @@ using Json = nlohmann::ordered_json;
 
 std::string GetTableJobPath(const std::string& output_directory) {
   return output_directory + "/" + kTableFile;
+}
+
+// Passes the members of a MemberDefinition or CommandFiles that METACOMM_FIELDS omits to `visit`.
+template <typename T>
+void VisitMetadata(T& value, const auto& visit) {
+  if constexpr (std::is_same_v<std::remove_const_t<T>, CommandFiles>) {
+    for (auto& file : value.staged) visit(file.metadata);
+    visit(value.links);
+  } else {
+    for (auto* files : {&value.templates, &value.shared_inputs}) {
+      for (auto& file : *files) visit(file.metadata);
+    }
+    for (auto& [source_path, input] : value.repeated_inputs) visit(input.file.metadata);
+    visit(value.shared_links);
+    VisitMetadata(value.command_files, visit);
+  }
+}
+
+// Returns the permissions that the sources of all contents in `definition` grant.
+std::filesystem::perms IntersectPermissions(const MemberDefinition& definition) {
+  auto permissions = std::filesystem::perms::all;
+  for (const auto* files :
+       {&definition.templates, &definition.shared_inputs, &definition.command_files.staged}) {
+    for (const InputFile& file : *files) {
+      if (!file.contents.empty() && file.metadata.mode != 0)
+        permissions &= static_cast<std::filesystem::perms>(file.metadata.mode);
+    }
+  }
+  return permissions;
 }
 
 // Version 1 has the contents of every file, and ends MemberDefinition and TableJob earlier.
@@ -92,13 +122,44 @@ const InputFile* MemberDefinition::FindInputFile(const std::string& path) const 
   return nullptr;
 }
 
+template <typename T>
+Bytes SerializeWithMetadata(const T& value) {
+  ByteWriter writer;
+  WriteValue(writer, value);
+  VisitMetadata(value, [&](const auto& field) { WriteValue(writer, field); });
+  return writer.TakeBytes();
+}
+
+template <typename T>
+T DeserializeWithMetadata(const SharedBytes& bytes) {
+  ByteReader reader(bytes);
+  T value;
+  ReadValue(reader, bytes, value);
+  VisitMetadata(value, [&](auto& field) { ReadValue(reader, bytes, field); });
+  return value;
+}
+
+template Bytes SerializeWithMetadata(const MemberDefinition&);
+template Bytes SerializeWithMetadata(const CommandFiles&);
+template MemberDefinition DeserializeWithMetadata(const SharedBytes&);
+template CommandFiles DeserializeWithMetadata(const SharedBytes&);
+
 void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   ByteWriter writer;
   writer.WriteRaw(AsBytes(kSignature));
   WriteValue(writer, job);
   WriteValue(writer, job.members.text_columns());
+  VisitMetadata(job.definition, [&](const auto& field) { WriteValue(writer, field); });
+  WriteValue(writer, job.cell_content_checksums);
+  WriteValue(writer, job.has_time_stamps);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
-  ReplaceFile(GetTableJobPath(output_directory), AsText(writer.bytes()));
+  namespace fs = std::filesystem;
+  const std::string path = GetTableJobPath(output_directory);
+  const fs::perms permissions = IntersectPermissions(job.definition);
+  const bool is_private = (permissions & fs::perms::others_read) == fs::perms::none;
+  ReplaceFile(path, AsText(writer.bytes()), {.is_private = is_private});
+  if (std::error_code error; is_private)
+    fs::permissions(path, permissions & fs::perms::group_read, fs::perm_options::add, error);
 }
 
 bool HasTableJob(const std::string& directory) {
@@ -120,7 +181,8 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   const size_t checksum_offset = bytes.size() - sizeof(uint64_t);
   const bool is_version_1 = owner->starts_with(kVersion1Signature);
   if (bytes.size() < kSignature.size() + sizeof(uint64_t) ||
-      !(is_version_1 || owner->starts_with(kVersion2Signature) || owner->starts_with(kSignature)) ||
+      !(is_version_1 || owner->starts_with(kVersion2Signature) || owner->starts_with(kVersion3Signature) ||
+        owner->starts_with(kSignature)) ||
       ComputeChecksum(bytes.first(checksum_offset)) != LoadBigEndian<uint64_t>(&bytes[checksum_offset])) {
     throw Error(
         ErrorCode::kCorruption,
@@ -128,13 +190,18 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   }
   const SharedBytes body(owner, bytes.first(checksum_offset).subspan(kSignature.size()));
   if (is_version_1) return ParseVersion1Job(body);
-  if (owner->starts_with(kVersion2Signature)) return Deserialize<TableJob>(body);
   ByteReader reader(body);
-  TableJob job;
+  const auto read = [&](auto& field) { ReadValue(reader, body, field); };
+  TableJob job{.has_time_stamps = true};
+  read(job);
+  if (owner->starts_with(kVersion2Signature)) return job;
   std::set<uint64_t> text_columns;
-  ReadValue(reader, body, job);
-  ReadValue(reader, body, text_columns);
+  read(text_columns);
   for (const uint64_t column : text_columns) job.members.DeclareTextColumn(column);
+  if (owner->starts_with(kVersion3Signature)) return job;
+  VisitMetadata(job.definition, read);
+  read(job.cell_content_checksums);
+  read(job.has_time_stamps);
   return job;
 }
 

@@ -13,6 +13,23 @@
 
 namespace metacomm {
 
+// What a copy keeps of its source besides the contents. It is no part of a job's identity, since `cp -r`
+// changes it, and so only the functions named ...WithMetadata serialize it.
+struct FileMetadata {
+  uint32_t mode = 0;             // The permission bits, or 0 if they are unknown.
+  Duration modification_time{};  // Since the Unix epoch.
+  METACOMM_FIELDS(mode, modification_time)
+};
+
+// A symbolic link among the staged files. What it leads to is also listed as files at or below its target,
+// which are staged if the link is not.
+struct InputLink {
+  std::string destination;   // Relative to the scratch directory.
+  bool is_internal = false;  // The destination is in the same source directory.
+  METACOMM_FIELDS(destination, is_internal)
+};
+using InputLinks = std::map<std::string, InputLink>;  // By target. They are serialized as metadata.
+
 // A template, or a file that every member gets.
 struct InputFile {
   std::string target;  // Relative to the scratch directory.
@@ -22,6 +39,7 @@ struct InputFile {
   uint64_t size = 0;
   std::string source_path;  // Where a large file was found.
   METACOMM_FIELDS(target, is_executable, sha256, contents, size, source_path)
+  FileMetadata metadata;
 
   bool is_inline() const { return contents.size() == size; }
 };
@@ -62,6 +80,7 @@ struct CommandFiles {
   std::vector<InstalledFile> installed;
   METACOMM_FIELDS(directory_identity, program, staged, directories, replaced_words, executable,
                   is_executable_found, installed)
+  InputLinks links;
 };
 
 enum class OutputKind : uint8_t { kFile, kArray, kColumn };
@@ -95,6 +114,7 @@ struct MemberDefinition {
   METACOMM_FIELDS(column_names, command, site_programs, output_abis, templates, shared_inputs, outputs,
                   failure_files, check_command, timeout, requires_finite_values, discards_standard_output,
                   scratch_directory, shared_directories, member_inputs, command_files, repeated_inputs)
+  InputLinks shared_links;
 
   // Returns the template or shared input whose target is `path`, or null.
   const InputFile* FindInputFile(const std::string& path) const;
@@ -112,7 +132,17 @@ struct TableJob {
   std::vector<uint64_t> cell_file_checksums;  // See ComputeCellFileChecksums.
   METACOMM_FIELDS(table_path, table_sha256, working_directory, definition, members, input_stamps,
                   replaced_row_checksum, cell_file_checksums)
+  // Since version 4.
+  std::vector<uint64_t> cell_content_checksums;
+  bool has_time_stamps =
+      false;  // `input_stamps` are from an earlier version, and cover only sizes and times.
 };
+
+// T is MemberDefinition or CommandFiles.
+template <typename T>
+Bytes SerializeWithMetadata(const T& value);
+template <typename T>
+T DeserializeWithMetadata(const SharedBytes& bytes);
 
 // Replaces `output_directory`/table.bin durably.
 void StoreTableJob(const TableJob& job, const std::string& output_directory);

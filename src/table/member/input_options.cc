@@ -52,17 +52,21 @@ class InputOptionReader {
                                      access(source.c_str(), X_OK) == 0,
                                      Sha256Digest(AsBytes(contents)).FormatDigest(),
                                      SharedBytes::Copy(AsBytes(contents)), contents.size()});
+    definition_.templates.back().metadata = ReadFileMetadata(source);
     ClaimTarget("--template", source, definition_.templates.back().target);
     template_targets_.insert(definition_.templates.back().target);
   }
 
   void ReadSharedInput(const std::string& text) {
     const auto [source, target] = SplitOption(text);
-    if (!fs::is_directory(source)) return AddSharedFile(source, target);
-    NormalizeScratchPath((target / "*").string(), "--shared-input");
     FileSelection tree;
+    const bool is_directory = fs::is_directory(source);
+    if (!is_directory) AddSharedFile(source, target);
+    NormalizeScratchPath((target / "*").string(), "--shared-input");
     if (!SelectTree(source, target, kMaxSharedEntryCount, tree))
       RefuseOption("--shared-input", text, fmt::format("it has more than {} entries", kMaxSharedEntryCount));
+    definition_.shared_links.merge(tree.links);
+    if (!is_directory) return;
     if (tree.source_paths.empty()) RefuseOption("--shared-input", text, "the directory has no files");
     definition_.shared_directories.merge(tree.directories);
     std::vector<std::string> withheld_paths;

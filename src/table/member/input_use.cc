@@ -11,6 +11,7 @@ namespace metacomm {
 namespace fs = std::filesystem;
 
 bool InputUse::WasRead(const std::string& target) const {
+  if (scratch_.IsLinkToCache(target)) return true;
   for (std::string path = scratch_prefix_ + target; path.size() > scratch_prefix_.size();
        path.resize(path.rfind('/'))) {
     if (report_.private_reads.contains(path)) return true;
@@ -26,7 +27,8 @@ std::optional<std::string> InputUse::FindWrongTarget(std::span<const std::string
                        [&](const std::string& target) { return !WasRead(target); });
   if (unread_targets.empty()) return std::nullopt;
   std::ranges::copy_if(scratch_.files(), std::back_inserter(other_paths), [&](const std::string& target) {
-    return !own_targets.contains(target) && report_.private_reads.contains(scratch_prefix_ + target);
+    return !own_targets.contains(scratch_.ResolveTarget(target)) &&
+           report_.private_reads.contains(scratch_prefix_ + target);
   });
   std::ranges::copy_if(arguments, std::back_inserter(other_paths), [&](const std::string& word) {
     return std::ranges::count(report_.files, fs::path(word).lexically_normal().native(),

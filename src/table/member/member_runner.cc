@@ -44,8 +44,9 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     : definition_(std::move(definition)),
       options_(std::move(options)),
       collector_(definition_, options_.site_name),
-      stager_(definition_, options_.site_name, options_.working_directory,
-              options_.cache ? &*options_.cache : nullptr, options_.revision_key),
+      stager_(definition_,
+              {options_.site_name, options_.working_directory, options_.scratch_root,
+               options_.cache ? &*options_.cache : nullptr, options_.table_directory, options_.revision_key}),
       directories_(options_.scratch_root),
       storage_monitor_(directories_,
                        options_.cache ? options_.cache->directory() + "/storage-fault@" + GetHostName() : ""),
@@ -93,7 +94,7 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const std::
   if (session == nullptr || options_.checkpoint.patterns.empty()) return;
   // Many models ignore a write that fails for lack of space.
   const auto is_attempt_intact = [this, &scratch] {
-    return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() && !scratch.HasModifiedLink();
+    return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() && !scratch.FindModifiedFile();
   };
   // A resume may replace these without a revision, if no saved result has used them.
   std::string identity = executable_identity;
@@ -173,7 +174,9 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
-  if (scratch.HasOnlyExecutable() && !checkpoints_) directories_.MarkStaged();
+  // With nothing else to write to, any write changes the time of the directory.
+  if (!checkpoints_ && scratch.HasOnlyFile(fs::path(process.executable).lexically_normal()))
+    directories_.MarkStaged();
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
                                          .cells = cells,
@@ -190,20 +193,29 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
   if (!report_.conflict.empty() || !report_.unobservable_reason.empty()) return result;
-  if (scratch.HasModifiedLink()) return std::nullopt;
-  if (result.kind == Kind::kSuccess) CheckInputUse(scratch, result);
+  if (const std::optional<std::string> target = scratch.FindModifiedFile()) {
+    stager_.StopSharing(*target);
+    return std::nullopt;
+  }
+  if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   return CheckCode(std::move(result));
 }
 
-void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, ExecutionOutcome& result) {
+void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberStager::CommandLine& line,
+                                 ExecutionOutcome& result) {
   // Only an earlier attempt may have read a file.
   const bool is_observed =
       Observer::GetInstance().is_active() && !(checkpoints_ && checkpoints_->is_restored());
   const InputUse use(scratch, scratch_prefix_, report_);
-  if (is_observed && !is_input_use_shown_) {
-    const auto problem = use.FindWrongTarget(command_.process.arguments, stager_.HasArgumentPlaceholders());
+  if (is_observed) {
+    // A row may select a run that needs none of the member's own files.
+    const auto problem = use.FindWrongTarget(command_.process.arguments,
+                                             stager_.HasArgumentPlaceholders() || has_read_own_file_);
     if (problem) result = {Kind::kFailure, *problem};
-    is_input_use_shown_ = !problem;
+    has_read_own_file_ |= !problem;
+  }
+  for (const auto& [target, file] : line.cell_files) {
+    if (!is_observed || use.WasRead(target)) report_.files.push_back(file);
   }
   ObservedFile names{
       Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
@@ -211,8 +223,9 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, ExecutionOutco
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) {
       if (file.target.find("__pycache__/") == std::string::npos) names.digest += ComputePathKey(file.target);
-      if (!scratch.own_files().contains(file.target) && scratch.files().contains(file.target) &&
-          (!is_observed || use.WasRead(file.target)))
+      const std::string destination = scratch.ResolveTarget(file.target);
+      if (!scratch.own_files().contains(destination) && scratch.files().contains(destination) &&
+          (!is_observed || use.WasRead(destination)))
         report_.files.push_back(DescribeStagedFile(file, files == &definition_.shared_inputs));
     }
   }
@@ -272,7 +285,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
     return false;
   };
   if (check_outcome("", outcome_)) {
-    scratch.RemoveUnchangedOutputs();
+    attempt.unchanged_inputs = scratch.ListUnchangedOutputs();
     ExecutionOutcome collected = collector_.CollectOutputs(attempt, output);
     collected.peak_memory_size = outcome_.peak_memory_size;
     if (collected.kind == Kind::kFailure) {

@@ -50,7 +50,8 @@ class MemberRunner {
   std::optional<ExecutionOutcome> CheckCode(ExecutionOutcome result);
   // Checks the targets of a successful attempt's own files, and adds the other files that it has read to the
   // report.
-  void CheckInputUse(const ScratchDirectory& scratch, ExecutionOutcome& result);
+  void CheckInputUse(const ScratchDirectory& scratch, const MemberStager::CommandLine& line,
+                     ExecutionOutcome& result);
   // Runs the command and the check, and collects the outputs.
   ExecutionOutcome RunCommands(FinishedAttempt attempt, const ScratchDirectory& scratch, Bytes& output);
   // Returns the outcome of an attempt that a full file system may have damaged.
@@ -71,8 +72,8 @@ class MemberRunner {
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
   InstalledCode installed_code_;
-  std::string scratch_prefix_;       // See InputUse.
-  bool is_input_use_shown_ = false;  // By one successful attempt.
+  std::string scratch_prefix_;      // See InputUse.
+  bool has_read_own_file_ = false;  // In a successful attempt.
   Command command_;
   // Of the latest attempt.
   std::optional<CheckpointWatcher> checkpoints_;

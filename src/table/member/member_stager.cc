@@ -1,31 +1,42 @@
 #include "table/member/member_stager.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+
+#include "ensemble/observer/observer.h"
 
 namespace metacomm {
 namespace {
 
+namespace fs = std::filesystem;
+
 SharedBytes ReadRepeatedInput(const MemberInput::File& reference, const FileCache& cache) {
-  const InputFile file{reference.target, reference.is_executable, reference.sha256, {}, reference.size};
-  const std::string path = cache.StoreFile(file).path;
-  Bytes contents;
-  contents.reserve(file.size);
-  ReadBlocks(path, 0, [&](ByteView block) { contents.insert(contents.end(), block.begin(), block.end()); });
-  // A shared input with the same contents is a link to this copy.
-  if (!FileCache::IsIntact(file, path))
-    throw Error(ErrorCode::kSystem, path + " was modified while it was read");
-  return contents;
+  return MapFile(cache.StoreFile({reference.target,
+                                  reference.is_executable,
+                                  reference.sha256,
+                                  {},
+                                  reference.size,
+                                  "",
+                                  {.mode = S_IRUSR}}));
+}
+
+// Whether `target` is a path in `word`, or below one, and not only in the directory around it.
+bool IsNamedBy(const std::string& word, const fs::path& target) {
+  return std::ranges::any_of(ListPathCandidates(word), [&](const fs::path& path) {
+    const fs::path relative_path = target.lexically_relative(path.lexically_normal());
+    return relative_path == "." || IsBelow(relative_path);
+  });
 }
 
 }  // namespace
 
-MemberStager::MemberStager(const MemberDefinition& definition, const std::string& site_name,
-                           std::filesystem::path working_directory, const FileCache* cache,
-                           uint64_t revision_key)
+MemberStager::MemberStager(const MemberDefinition& definition, Options options)
     : definition_(definition),
-      working_directory_(std::move(working_directory)),
-      cache_(cache),
-      pinned_files_(definition, site_name, working_directory_, cache, revision_key) {
+      options_(std::move(options)),
+      host_files_(options_.table_directory, 0),
+      pinned_files_(definition, options_.site_name, options_.working_directory, options_.cache,
+                    options_.revision_key) {
   const NameIndex columns(definition.column_names);
   argument_templates_ = ParseCommandTemplate(definition.command, columns);
   argument_templates_.erase(argument_templates_.begin());
@@ -38,16 +49,58 @@ bool MemberStager::HasArgumentPlaceholders() const {
   return std::ranges::any_of(argument_templates_, &TextTemplate::has_placeholders);
 }
 
-void MemberStager::StoreCommonFiles() {
+void MemberStager::PinFiles() {
   pinned_files_.PinFiles();
-  for (const InputFile& file : definition_.shared_inputs) {
-    if (!file.is_inline()) cache_->StoreFile(file);
+  if (options_.cache == nullptr || std::exchange(has_chosen_sharing_, true)) return;
+  std::vector<const InputFile*> files;
+  for (const auto* common_files : {&definition_.shared_inputs, &command_files().staged}) {
+    for (const InputFile& file : *common_files) files.push_back(&file);
   }
+  sharing_ = ChooseSharedInodes(std::move(files), options_.scratch_root, Observer::GetInstance().is_active());
+}
+
+void MemberStager::StoreCommonFiles() {
+  PinFiles();
+  for (const InputFile& file : definition_.shared_inputs) {
+    if (sharing_.targets.contains(file.target)) {
+      options_.cache->StoreLinkedFile(file);
+    } else if (!file.is_inline()) {
+      options_.cache->StoreFile(file);
+    }
+  }
+}
+
+void MemberStager::StopSharing(const std::string& target) {
+  sharing_.targets.erase(target);
+  LogMessage("a member modified " + target + "; from now on, each member gets a copy of it");
+}
+
+void MemberStager::StageCellFiles(const std::string& word, ScratchDirectory& scratch, CommandLine& command) {
+  FileSelection selection;
+  SelectMemberFiles(word, options_.working_directory, selection);
+  scratch.AddLinks(selection.links);
+  for (const auto& [target, source_path] : selection.source_paths) {
+    const std::string resolved_path = host_files_.ResolvePath(source_path, true);
+    const FileState source = host_files_.ReadState(resolved_path);
+    if (!scratch.AddCopy(target, source_path)) continue;
+    if (IsNamedBy(word, target) && pinned_files_.IsModified(source_path)) {
+      // The master records a site's latest refusal for all refused units, so it must hold for any of them.
+      throw ModifiedFileError("files that cells name were modified after the run started, such as " + target +
+                              "; restart the run to use the new versions");
+    }
+    // The digest is that of the copy, unless the source has provably stayed the same.
+    uint64_t digest = host_files_.ComputeDigest(source);
+    if (host_files_.ReadState(resolved_path).stamp != source.stamp)
+      digest = host_files_.ComputeDigest(host_files_.ReadState(scratch.path() + '/' + target));
+    command.cell_files[target] = {ObservedFile::Kind::kData, fs::path(source_path).lexically_normal(), digest,
+                                  source.stamp};
+  }
+  for (const std::string& target : selection.directories) scratch.AddDirectory(target);
 }
 
 MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
                                                     const MemberInput& input, ScratchDirectory& scratch) {
-  pinned_files_.PinFiles();
+  PinFiles();
   const CommandFiles& files = command_files();
   // The more specific a file is to the member, the earlier it takes its target.
   for (size_t index = 0; index < file_templates_.size(); ++index) {
@@ -56,7 +109,8 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
                         file.is_executable);
   }
   for (const MemberInput::File& file : input.files) {
-    const SharedBytes contents = file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *cache_);
+    const SharedBytes contents =
+        file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);
     // A file that --input names itself may be an output too, which the model updates in place.
     if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0) {
       scratch.AddContents(file.target, contents, file.is_executable);
@@ -64,16 +118,13 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
       scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
-  const std::string executable_target = std::filesystem::path(files.executable).lexically_normal();
+  for (const InputLinks* links : {&definition_.shared_links, &files.links}) scratch.AddLinks(*links);
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
-    for (const InputFile& file : *common_files) {
-      if (file.target == executable_target) {
-        scratch.AddExecutable(file);
-      } else {
-        scratch.AddInputFile(file);
-      }
-    }
+    for (const InputFile& file : *common_files)
+      scratch.AddInputFile(file, sharing_.targets.contains(file.target));
   }
+  if (std::vector<std::string> paths = scratch.ListSharedPaths(); !paths.empty())
+    Observer::GetInstance().SetSharedInodes({std::move(paths), sharing_.has_space});
   for (const auto* directories : {&input.directories, &definition_.shared_directories, &files.directories}) {
     for (const std::string& target : *directories) scratch.AddDirectory(target);
   }
@@ -81,18 +132,9 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
   CommandLine command{files.executable, files.program};
   for (const TextTemplate& argument : argument_templates_) {
     const std::string& word = command.arguments.emplace_back(argument.Render(unit_id, cells));
-    if (!argument.has_placeholders() || scratch.HasTarget(word)) continue;
-    FileSelection selection;
-    SelectMemberFiles(word, working_directory_, selection);
-    for (const auto& [target, source_path] : selection.source_paths) {
-      if (scratch.AddCopy(target, source_path) && pinned_files_.IsModified(source_path)) {
-        // The master records a site's latest refusal for all refused units, so it must hold for any of them.
-        throw ModifiedFileError("files that cells name were modified after the run started, such as " +
-                                target + "; restart the run to use the new versions");
-      }
-    }
-    for (const std::string& target : selection.directories) scratch.AddDirectory(target);
+    if (argument.has_placeholders() && !scratch.HasTarget(word)) StageCellFiles(word, scratch, command);
   }
+  scratch.DateOwnFiles();
   for (size_t index = 0; index < command.arguments.size(); ++index) {
     if (index >= files.program.size() && argument_templates_[index - files.program.size()].has_placeholders())
       continue;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "ensemble/observer/host_files.h"
 #include "table/member/pinning/pinned_files.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/staging/scratch_directory.h"
+#include "table/member/staging/shared_inodes.h"
 
 namespace metacomm {
 
@@ -17,12 +19,21 @@ class MemberStager {
   struct CommandLine {
     std::string executable;  // Absolute, or relative to the scratch directory.
     std::vector<std::string> arguments;
-    std::string executable_digest;  // The SHA-256, if the file is readable.
+    std::string executable_digest;                   // The SHA-256, if the file is readable.
+    std::map<std::string, ObservedFile> cell_files;  // The sources of what the cells name, by target.
   };
 
-  // `definition` and `cache` must outlive this object. See PinnedFiles for the other parameters.
-  MemberStager(const MemberDefinition& definition, const std::string& site_name,
-               std::filesystem::path working_directory, const FileCache* cache, uint64_t revision_key);
+  struct Options {
+    std::string site_name;
+    std::filesystem::path working_directory;  // Relative paths in the command refer to it.
+    std::filesystem::path scratch_root;
+    const FileCache* cache = nullptr;
+    std::string table_directory;  // See HostFiles.
+    uint64_t revision_key = 0;    // See PinnedFiles.
+  };
+
+  // `definition` and the cache must outlive this object.
+  MemberStager(const MemberDefinition& definition, Options options);
 
   // Puts the files that all members get into the cache, unless they are there. Throws kSystem.
   void StoreCommonFiles();
@@ -33,13 +44,19 @@ class MemberStager {
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
                           ScratchDirectory& scratch);
   bool HasArgumentPlaceholders() const;
+  // Later members get a copy of the file, since one has modified its shared inode.
+  void StopSharing(const std::string& target);
 
  private:
   std::string FindExecutableDigest() const;
+  void PinFiles();
+  void StageCellFiles(const std::string& word, ScratchDirectory& scratch, CommandLine& command);
 
   const MemberDefinition& definition_;
-  const std::filesystem::path working_directory_;
-  const FileCache* cache_;
+  const Options options_;
+  HostFiles host_files_;
+  bool has_chosen_sharing_ = false;
+  InodeSharing sharing_;
   PinnedFiles pinned_files_;
   std::vector<TextTemplate> argument_templates_, file_templates_;
 };

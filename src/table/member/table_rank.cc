@@ -82,7 +82,7 @@ int RunTableMaster(const ProcessContext& context) {
     MemberDefinition worker_definition = job->definition;
     for (InputFile& file : worker_definition.shared_inputs) file.source_path.clear();
     worker_definition.repeated_inputs.clear();
-    const Bytes definition = Serialize(worker_definition);
+    const Bytes definition = SerializeWithMetadata(worker_definition);
     PackVariableArray(definition.size(), definition, output);
   };
   ensemble.shared_files = ListSharedFiles(job->definition, context.output_directory);
@@ -147,7 +147,8 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
     };
   };
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
-    auto definition = Deserialize<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
+    auto definition =
+        DeserializeWithMetadata<MemberDefinition>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)));
     MemberRunner::Options options{
         .site_name = site_name,
         .working_directory = fs::current_path(),
@@ -195,6 +196,7 @@ std::string FormatTableRankArgument(const TableJob& job, const CheckpointOptions
   // A site that is added to a running job may bring its own program.
   MemberDefinition definition = job.definition;
   definition.site_programs.clear();
+  definition.command_files.directory_identity.clear();
   const RankArgument argument{ComputeChecksum(Serialize(std::pair(definition, job.input_stamps)),
                                               ComputeChecksum(AsBytes(FormatJobAttributes(job)))),
                               {.output_abis = definition.output_abis,

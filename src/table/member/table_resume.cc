@@ -11,6 +11,7 @@
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
 #include "table/member/pinning/pinned_files.h"
+#include "table/member/staging/cell_files.h"
 #include "table/member/staging/file_cache.h"
 
 namespace metacomm {
@@ -78,7 +79,7 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous)
   if (previous.definition.command != job.definition.command) return rows;
   for (uint64_t row = 0; row < std::min(job.cell_file_checksums.size(), previous.cell_file_checksums.size());
        ++row) {
-    if (job.cell_file_checksums[row] != previous.cell_file_checksums[row] &&
+    if (HaveDifferentCellFiles(job, previous, row) &&
         job.members.GetPackedRow(row) == previous.members.GetPackedRow(row))
       rows.Insert(row);
   }
@@ -119,9 +120,12 @@ Fingerprint DescribeTableCode(const TableJob& job) {
 
 ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input) {
   constexpr size_t kDigitCount = 16;
+  // Members may begin to read a file because it is newer, as make does. A time in the future shows nothing.
+  const Duration time = file.metadata.modification_time;
   return {ObservedFile::Kind::kStaged,
           std::string(is_shared_input ? kSharedInputPrefix : "file ") + file.target,
-          std::stoull(file.sha256.substr(0, kDigitCount), nullptr, 16)};
+          std::stoull(file.sha256.substr(0, kDigitCount), nullptr, 16), 0,
+          time < std::chrono::system_clock::now().time_since_epoch() ? time : 0s};
 }
 
 std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job) {
@@ -170,13 +174,14 @@ bool IsExtendedTableJob(const TableJob& job, const TableJob& stored) {
   // A site that is added to a running job may bring its own program.
   MemberDefinition definition = job.definition;
   definition.site_programs = stored.definition.site_programs;
+  definition.command_files.directory_identity = stored.definition.command_files.directory_identity;
   definition.repeated_inputs = stored.definition.repeated_inputs;
   const uint64_t row_count = stored.members.row_count();
   return job.members.row_count() >= row_count &&
          job.members.ComputeRowChecksum(row_count) == stored.members.ComputeRowChecksum(row_count) &&
          Serialize(definition) == Serialize(stored.definition) &&
          begins_with(job.input_stamps, stored.input_stamps) &&
-         begins_with(job.cell_file_checksums, stored.cell_file_checksums);
+         begins_with(job.cell_content_checksums, stored.cell_content_checksums);
 }
 
 void InstallTableJob(const TableJob& job, const std::string& output_directory,
@@ -192,6 +197,8 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
     std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
                       std::back_inserter(differences));
   RangeSet rows = previous ? FindRowsWithChangedFiles(job, *previous).Intersect({0, row_count}) : RangeSet();
+  // The observer reports the files of results that are still on their way.
+  if (!options.accepts_changes) rows = rows.Intersect(state->saved_units);
   if (!rows.empty())
     differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
   if (!differences.empty() && !options.accepts_changes) {

@@ -86,7 +86,7 @@ TableJob BuildTableJob(const TableRequest& request) {
     job.input_stamps = reader.ComputeAllStamps();
     definition.repeated_inputs = reader.FindRepeatedInputs();
   }
-  job.cell_file_checksums = ComputeCellFileChecksums(job);
+  ComputeCellFileChecksums(job);
   return job;
 }
 

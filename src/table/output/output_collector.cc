@@ -95,7 +95,8 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
   std::string file_contents;
   std::string_view contents = attempt.standard_output;
   if (declaration.file != OutputDeclaration::kStandardOutputFile) {
-    const std::vector<std::string> paths = ListMatchingFiles(attempt.scratch_path, path);
+    std::vector<std::string> paths = ListMatchingFiles(attempt.scratch_path, path);
+    std::erase_if(paths, [&](const std::string& file) { return attempt.unchanged_inputs.contains(file); });
     if (paths.empty())
       throw InvalidOutput(fs::is_directory(attempt.scratch_path / path) ? "is a directory without files"
                                                                         : "is missing");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <span>
 
 #include "datatype/field_attributes.h"
@@ -26,7 +27,8 @@ struct FinishedAttempt {
   std::string_view standard_output;
   std::string_view executable;  // Absolute, or relative to scratch_path.
   std::span<const std::string> arguments;
-  std::string_view executable_digest;  // Of kExecutableDigestSize bytes.
+  std::string_view executable_digest;      // Of kExecutableDigestSize bytes.
+  std::set<std::string> unchanged_inputs;  // They match the glob of an output, but are not part of it.
 };
 
 class OutputCollector {

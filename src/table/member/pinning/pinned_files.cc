@@ -121,7 +121,7 @@ void PinnedFiles::PinFiles() {
       fmt::format("{}/pinned/{:016x}-{}@{}", cache_->directory(), key_, site_name_, GetHostName());
   const FileDescriptor lock = LockDirectory(fs::path(path).parent_path());
   if (const std::optional<std::string> contents = ReadFileIfExists(path)) {
-    files_ = Deserialize<CommandFiles>(SharedBytes::Copy(AsBytes(*contents)));
+    files_ = DeserializeWithMetadata<CommandFiles>(SharedBytes::Copy(AsBytes(*contents)));
   } else {
     DescribeStagedFiles();
     if (!files_.is_executable_found) return;
@@ -129,7 +129,7 @@ void PinnedFiles::PinFiles() {
     for (const InputFile& file : files_.staged) {
       if (!file.is_inline()) cache_->StoreFile(file);
     }
-    ReplaceFile(path, AsText(Serialize(files_)));
+    ReplaceFile(path, AsText(SerializeWithMetadata(files_)), {.is_private = true});
   }
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);

@@ -5,8 +5,10 @@
 
 namespace metacomm {
 
-// Returns for each row a checksum of what its filled arguments name, or nothing if the first rows name no
-// file. Throws kSystem or filesystem_error.
-std::vector<uint64_t> ComputeCellFileChecksums(const TableJob& job);
+// Sets for each row the checksums of what its filled arguments name, or none if the first rows name no file.
+// Throws kSystem or filesystem_error.
+void ComputeCellFileChecksums(TableJob& job);
+// Whether the files that `row` names differ between the jobs, as far as both have checksums for it.
+bool HaveDifferentCellFiles(const TableJob& job, const TableJob& previous, uint64_t row);
 
 }  // namespace metacomm

@@ -59,6 +59,12 @@ void CopyToNewFile(const FileDescriptor& source, const std::string& path, bool i
   CloseChecked(std::move(file), path);
 }
 
+void SetModificationTime(const std::string& path, Duration time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  const timespec times[] = {{0, UTIME_NOW}, {seconds.count(), (time - seconds).count()}};
+  if (utimensat(AT_FDCWD, path.c_str(), times, 0) != 0) ThrowSystemError("set the time of " + path);
+}
+
 void ReadBlocks(const std::string& path, uint64_t offset, const BlockConsumer& consume) {
   constexpr size_t kBlockSize = 256 << 10;
   const FileDescriptor file = OpenForReading(path);

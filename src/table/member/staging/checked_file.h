@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/system/file_descriptor.h"
 
 namespace metacomm {
@@ -24,6 +25,8 @@ void CloseChecked(FileDescriptor file, const std::string& path);
 void WriteNewFile(const std::string& path, ByteView contents, bool is_executable);
 // Shares the data blocks where the file system can.
 void CopyToNewFile(const FileDescriptor& source, const std::string& path, bool is_executable);
+// `time` is since the Unix epoch.
+void SetModificationTime(const std::string& path, Duration time);
 // Passes the file from `offset` to its end to `consume`, in blocks.
 void ReadBlocks(const std::string& path, uint64_t offset, const BlockConsumer& consume);
 // Returns the contents as a read-only mapping. The file must not shrink while that exists.

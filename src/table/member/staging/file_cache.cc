@@ -6,9 +6,10 @@
 
 #include <filesystem>
 
+#include "base/checksum.h"
+#include "base/files/file_version.h"
 #include "base/files/process_lock.h"
 #include "table/input/sha256_digest.h"
-#include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
 namespace {
@@ -30,7 +31,42 @@ bool HasIntactTime(const struct stat& status) {
          status.st_mtim.tv_sec + kSecondsPerHour <= status.st_ctim.tv_sec;
 }
 
-mode_t GetMode(const InputFile& file) { return file.is_executable ? 0755 : 0644; }
+// Unlike stat, open makes NFS ask the server for the attributes.
+std::optional<struct stat> ReadStatus(const InputFile& file, const std::string& path) {
+  const FileDescriptor copy(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (!copy || fstat(copy.get(), &status) != 0 || std::cmp_not_equal(status.st_size, file.size))
+    return std::nullopt;
+  return status;
+}
+
+// The permission bits that a stored copy may have. Members of releases up to 0.3.0 could modify their
+// writable copies unnoticed, so those do not pass for intact.
+mode_t GetAllowedMode(const InputFile& file) {
+  return (file.metadata.mode == 0 ? 0444 : file.metadata.mode & 0444) | S_IRUSR;
+}
+
+// Returns false after an error.
+bool MarkIntact(const InputFile& file, const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return false;
+  const timespec times[] = {{0, UTIME_NOW}, ChooseIntactTime(status)};
+  return chmod(path.c_str(), status.st_mode & GetAllowedMode(file)) == 0 &&
+         utimensat(AT_FDCWD, path.c_str(), times, 0) == 0;
+}
+
+bool HasContents(const InputFile& file, const std::string& path) {
+  if (!ReadStatus(file, path)) return false;
+  Sha256Digest digest;
+  ReadBlocks(path, 0, [&](ByteView block) { digest.AddBlock(block); });
+  return digest.FormatDigest() == file.sha256;
+}
+
+// The microseconds depend on the contents, so that `cp -p` from another input of the same time shows.
+Duration GetLinkedTime(const InputFile& file) {
+  return std::chrono::floor<std::chrono::milliseconds>(file.metadata.modification_time) +
+         std::chrono::microseconds(ComputeChecksum(AsBytes(file.sha256)) % 999 + 1);
+}
 
 void ReadSourcePath(const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
   ReadBlocks(file.source_path, offset, consume);
@@ -38,7 +74,8 @@ void ReadSourcePath(const InputFile& file, uint64_t offset, const BlockConsumer&
 
 // Completes the file at `path` from `source`. Returns whether it then has the digest of `file`.
 bool CompleteCopy(const InputFile& file, const std::string& path, const FileCache::Source& source) {
-  const FileDescriptor copy(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const FileDescriptor copy(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, GetAllowedMode(file) | S_IWUSR));
   if (!copy) ThrowSystemError("create " + path);
   Sha256Digest digest;
   uint64_t size = 0;
@@ -63,20 +100,26 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
     errno = error_number;
     ThrowSystemError("write " + path);
   }
-  struct stat status{};
-  if (fchmod(copy.get(), GetMode(file)) != 0 || fstat(copy.get(), &status) != 0)
-    ThrowSystemError("write " + path);
-  const timespec times[] = {{0, UTIME_NOW}, ChooseIntactTime(status)};
-  if (futimens(copy.get(), times) != 0) ThrowSystemError("write " + path);
   return true;
 }
 
 }  // namespace
 
+FileMetadata ReadFileMetadata(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) ThrowSystemError("read " + path);
+  return {status.st_mode & ACCESSPERMS, GetFileVersion(status).modification_time};
+}
+
+mode_t GetStagedMode(const InputFile& file) {
+  return file.metadata.mode | S_IRUSR | S_IWUSR | (file.is_executable ? S_IXUSR : 0);
+}
+
 InputFile InputFileDescriber::DescribeFile(const std::string& source_path, std::string target) {
   InputFile file{.target = std::move(target),
                  .is_executable = access(source_path.c_str(), X_OK) == 0,
-                 .source_path = fs::absolute(source_path)};
+                 .source_path = fs::absolute(source_path),
+                 .metadata = ReadFileMetadata(source_path)};
   // A pipe can be read only once.
   const uint64_t max_inline_size = fs::is_regular_file(source_path)
                                        ? std::min(kMaxInlineFileSize, kMaxInlineSize - inline_size_)
@@ -101,58 +144,66 @@ std::string FileCache::GetPath(const InputFile& file) const {
   return fmt::format("{}/{}{}", directory_, file.sha256, file.is_executable ? ".executable" : "");
 }
 
-// Unlike stat, open makes NFS ask the server for the attributes.
-bool FileCache::IsIntact(const InputFile& file, const std::string& path) {
-  const FileDescriptor copy(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
-  return copy && fstat(copy.get(), &status) == 0 && HasIntactTime(status) &&
-         std::cmp_equal(status.st_size, file.size) && (status.st_mode & S_IRWXU) == (GetMode(file) & S_IRWXU);
+std::string FileCache::GetLinkedPath(const InputFile& file) const {
+  return fmt::format("{}/{}.{:016x}", directory_, file.sha256, ComputeChecksum(AsBytes(file.target)));
 }
 
-FileCache::Entry FileCache::StoreFile(const InputFile& file) const {
-  Entry linkable{GetPath(file), true};
-  Entry unlinkable{linkable.path + ".copied", false};
-  if (IsIntact(file, linkable.path)) return linkable;
-  if (IsIntact(file, unlinkable.path)) return unlinkable;
+bool FileCache::HasFile(const InputFile& file) const {
+  const std::optional<struct stat> status = ReadStatus(file, GetPath(file));
+  return status && HasIntactTime(*status) && (status->st_mode & ACCESSPERMS & ~GetAllowedMode(file)) == 0;
+}
+
+std::string FileCache::StoreFile(const InputFile& file) const {
+  std::string path = GetPath(file);
+  if (HasFile(file)) return path;
   const FileDescriptor lock = LockDirectory(directory_);
-  if (IsIntact(file, linkable.path)) return linkable;
-  // The linkable path never gets a second copy, so IsIntact tells a running attempt of every modification.
-  if (fs::exists(linkable.path) && !fs::exists(unlinkable.path) &&
-      rename(linkable.path.c_str(), unlinkable.path.c_str()) == 0) {
-    LogMessage(fmt::format("a member modified {}; from now on, each member gets a copy of it", file.target));
-  }
-  const Entry& entry = fs::exists(unlinkable.path) ? unlinkable : linkable;
-  if (IsIntact(file, entry.path)) return entry;
-  const std::string partial_path =
-      fmt::format("{}.partial.{}.{}", entry.path, GetHostName(), lock ? 0 : getpid());
-  WriteCopy(file, partial_path);
+  if (HasFile(file)) return path;
+  // `cp -r` of the directory keeps only the contents, and the result may be read-only.
+  if (!HasContents(file, path)) fs::rename(WriteCopy(file, path, static_cast<bool>(lock)), path);
+  MarkIntact(file, path);
+  return path;
+}
+
+std::optional<uint64_t> FileCache::FindLinkedInode(const InputFile& file) const {
+  const std::optional<struct stat> status = ReadStatus(file, GetLinkedPath(file));
+  if (!status || (status->st_mode & S_IRWXU) != (GetStagedMode(file) & S_IRWXU)) return std::nullopt;
+  // Some file systems keep only seconds.
+  const Duration time = GetFileVersion(*status).modification_time;
+  const bool is_intact =
+      time == GetLinkedTime(file) || time == std::chrono::floor<std::chrono::seconds>(GetLinkedTime(file));
+  return is_intact ? std::optional(status->st_ino) : std::nullopt;
+}
+
+std::string FileCache::StoreLinkedFile(const InputFile& file) const {
+  std::string path = GetLinkedPath(file);
+  if (FindLinkedInode(file)) return path;
+  const FileDescriptor lock = LockDirectory(directory_);
+  if (FindLinkedInode(file)) return path;
+  InputFile source = file;
+  if (HasFile(file)) source.source_path = GetPath(file);
+  const std::string copy_path = WriteCopy(source, path, static_cast<bool>(lock));
+  fs::permissions(copy_path, static_cast<fs::perms>(GetStagedMode(file)));
+  SetModificationTime(copy_path, GetLinkedTime(file));
   // Another host may have stored it meanwhile, and members may be using that copy.
-  if (entry.is_linkable && (fs::exists(linkable.path) || fs::exists(unlinkable.path))) {
-    fs::remove(partial_path);
-    if (IsIntact(file, linkable.path)) return linkable;
-    throw Error(ErrorCode::kSystem, fmt::format("{} was modified while it was stored", linkable.path));
+  if (FindLinkedInode(file)) {
+    fs::remove(copy_path);
+  } else {
+    fs::rename(copy_path, path);
   }
-  fs::rename(partial_path, entry.path);
-  return entry;
+  return path;
 }
 
 // Only a transfer from the master is worth resuming. Its second try starts from the beginning.
-void FileCache::WriteCopy(const InputFile& file, const std::string& partial_path) const {
-  if (file.is_inline()) {
-    const auto read_contents = [](const InputFile& source, uint64_t offset, const BlockConsumer& consume) {
-      consume(source.contents.view().subspan(offset));
-    };
-    unlink(partial_path.c_str());
-    if (CompleteCopy(file, partial_path, read_contents)) return;
-  }
+std::string FileCache::WriteCopy(const InputFile& file, const std::string& path, bool is_locked) const {
+  std::string partial_path = fmt::format("{}.partial.{}.{}", path, GetHostName(), is_locked ? 0 : getpid());
   std::error_code error;
   if (fs::file_size(file.source_path, error) == file.size && access(file.source_path.c_str(), R_OK) == 0) {
-    const std::string local_path = partial_path + ".local";
+    std::string local_path = partial_path + ".local";
     unlink(local_path.c_str());
-    if (CompleteCopy(file, local_path, ReadSourcePath)) return fs::rename(local_path, partial_path);
+    if (CompleteCopy(file, local_path, ReadSourcePath)) return local_path;
   }
   for (int count = 0; count < 2 && remote_source_; ++count) {
-    if (CompleteCopy(file, partial_path, remote_source_)) return;
+    if (CompleteCopy(file, partial_path, remote_source_)) return partial_path;
   }
   throw Error(ErrorCode::kSystem,
               fmt::format("no copy of {} has the contents that the run started with", file.target));

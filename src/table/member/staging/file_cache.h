@@ -6,6 +6,10 @@
 
 namespace metacomm {
 
+FileMetadata ReadFileMetadata(const std::string& path);
+// The permission bits of a member's copy, which it may always change.
+mode_t GetStagedMode(const InputFile& file);
+
 // Digests files. The contents of small ones stay in the InputFile, up to a total size.
 class InputFileDescriber {
  public:
@@ -21,26 +25,30 @@ class FileCache {
  public:
   // Passes the contents of `file` from `offset` on to `consume`.
   using Source = std::function<void(const InputFile& file, uint64_t offset, const BlockConsumer& consume)>;
-  struct Entry {
-    std::string path;
-    bool is_linkable = true;  // False once a member has modified the file through a link.
-  };
 
   // A file is read from its source_path. If that is missing or has other contents, `remote_source` is used.
   explicit FileCache(std::string directory, Source remote_source = {})
       : directory_(std::move(directory)), remote_source_(std::move(remote_source)) {}
 
-  // Returns an intact copy of `file`, which it first stores if there is none. An interrupted copy is resumed.
-  Entry StoreFile(const InputFile& file) const;
-  // Whether the copy at `path` is unmodified.
-  static bool IsIntact(const InputFile& file, const std::string& path);
-  // The path of the linkable copy.
-  std::string GetPath(const InputFile& file) const;
+  // Returns the path of a read-only copy of `file`, which it first stores if there is none. An interrupted
+  // copy is resumed.
+  std::string StoreFile(const InputFile& file) const;
+  // Whether StoreFile would find its copy without reading it.
+  bool HasFile(const InputFile& file) const;
+
+  // Like StoreFile, for a copy to which members get links. It belongs to one target, and has the mode and
+  // time of a staged file. One that was modified is replaced by a new inode.
+  std::string StoreLinkedFile(const InputFile& file) const;
+  // Returns the inode number of that copy, or nullopt if it is missing or was modified.
+  std::optional<uint64_t> FindLinkedInode(const InputFile& file) const;
 
   const std::string& directory() const { return directory_; }
 
  private:
-  void WriteCopy(const InputFile& file, const std::string& partial_path) const;
+  std::string GetPath(const InputFile& file) const;
+  std::string GetLinkedPath(const InputFile& file) const;
+  // Returns the path of a new, verified copy that is to be renamed to `path`.
+  std::string WriteCopy(const InputFile& file, const std::string& path, bool is_locked) const;
 
   std::string directory_;
   Source remote_source_;

@@ -11,6 +11,7 @@
 #include <unordered_map>
 
 #include "base/checksum.h"
+#include "base/files/file_system.h"
 #include "base/quantity.h"
 #include "ensemble/protocol/input_store.h"
 #include "table/input/text.h"
@@ -30,12 +31,15 @@ constexpr uint64_t kMaxFileSize = kMaxInputSize - (6 << 20);
 constexpr uint64_t kMaxUnsharedRowCount = 4;
 constexpr uint64_t kMinRepeatedFileSize = 4 << 10, kMaxRepeatedSize = uint64_t{4} << 30;
 constexpr size_t kMaxRepeatedFileCount = 10'000;
+// Each start reads the files up to this size. Of a larger one, the change time counts, which chmod also sets.
+constexpr int64_t kMaxStampedContentSize = 64 << 10;
 
 [[noreturn]] void RefuseInput(uint64_t unit_id, const std::string& problem) {
   throw Error(ErrorCode::kInvalidArgument, fmt::format("--input of unit {}: {}", unit_id, problem));
 }
 
-uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection) {
+// `cp -p`, `mv` and `tar` keep modification times. See TableJob for `has_time_stamps`.
+uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_time_stamps) {
   ByteWriter writer;
   uint64_t size = 0;
   for (const auto& [target, source_path] : selection.source_paths) {
@@ -43,9 +47,13 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection) {
     if (stat(source_path.c_str(), &status) != 0 || access(source_path.c_str(), R_OK) != 0)
       RefuseInput(unit_id, fmt::format("{}: {}", source_path, std::strerror(errno)));
     writer.WriteString(target);
-    for (const int64_t value :
-         {int64_t{status.st_size}, int64_t{status.st_mtim.tv_sec}, int64_t{status.st_mtim.tv_nsec}})
-      writer.WriteVarint(value);
+    writer.WriteVarint(status.st_size);
+    if (!has_time_stamps && status.st_size <= kMaxStampedContentSize) {
+      writer.WriteVarint(ComputeChecksum(AsBytes(ReadFile(source_path))));
+    } else {
+      const timespec& time = has_time_stamps ? status.st_mtim : status.st_ctim;
+      for (const int64_t value : {int64_t{time.tv_sec}, int64_t{time.tv_nsec}}) writer.WriteVarint(value);
+    }
     size += status.st_size + target.size();
   }
   if (size > kMaxFileSize) {
@@ -151,7 +159,7 @@ FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
 }
 
 uint64_t MemberInputReader::ComputeStamp(uint64_t unit_id) const {
-  return StampFiles(unit_id, SelectFiles(unit_id));
+  return StampFiles(unit_id, SelectFiles(unit_id), job_.has_time_stamps);
 }
 
 // On a network file system, each file takes a round trip.
@@ -221,7 +229,7 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
     input.files.push_back({target, access(source_path.c_str(), X_OK) == 0, std::move(contents)});
   }
   // The stamp is taken last, so that it also shows a change during the reads.
-  if (StampFiles(unit_id, selection) != job_.input_stamps.at(unit_id)) {
+  if (StampFiles(unit_id, selection, job_.has_time_stamps) != job_.input_stamps.at(unit_id)) {
     std::vector<std::string> sources;
     sources.reserve(inputs_.size());
     std::vector<std::string_view> cells;

@@ -28,7 +28,7 @@ class MemberInputReader {
   // `job` must outlive this object.
   explicit MemberInputReader(const TableJob& job);
 
-  // Returns a checksum of the names, sizes and times of the member's files. Throws kInvalidArgument if one is
+  // Returns a checksum of the names and versions of the member's files. Throws kInvalidArgument if one is
   // missing or has an invalid target, or if they are too large.
   uint64_t ComputeStamp(uint64_t unit_id) const;
   std::vector<uint64_t> ComputeAllStamps() const;

@@ -50,7 +50,32 @@ bool SelectSmallDirectory(const fs::path& source, const fs::path& target, Direct
   if (size > limits.size) return false;
   selection.source_paths.merge(tree.source_paths);
   selection.directories.merge(tree.directories);
+  selection.links.merge(tree.links);
   return true;
+}
+
+// Returns the link at `path` with `target`, unless it leads out of the scratch directory. It is in the tree
+// `root`, which has `root_target`.
+std::optional<InputLink> DescribeLink(const fs::path& path, const fs::path& target, const fs::path& root,
+                                      const fs::path& root_target) {
+  const fs::path text = fs::read_symlink(path);
+  const fs::path destination = NormalizePath(fs::absolute(path).parent_path() / text);
+  std::error_code error;
+  // ".." after a link to a directory does not lead where the text suggests.
+  if (path != root && (!fs::exists(path, error) || fs::equivalent(path, destination, error))) {
+    for (const fs::path& directory : {NormalizePath(fs::absolute(root)), fs::canonical(root)}) {
+      const fs::path relative_path = destination.lexically_relative(directory);
+      if (IsBelow(relative_path) || relative_path == ".")
+        return InputLink{NormalizePath(root_target / relative_path), true};
+    }
+  }
+  const fs::path staged_destination = NormalizePath(target.parent_path() / text);
+  return IsBelow(staged_destination) ? std::optional(InputLink{staged_destination}) : std::nullopt;
+}
+
+// Whether the link with `target` leads to a directory around itself.
+bool IsCycle(const std::string& target, const InputLink& link) {
+  return link.is_internal && (link.destination == "." || target.starts_with(link.destination + '/'));
 }
 
 // A path that does not exist may be the prefix of a model's files, or an output in an existing directory.
@@ -193,6 +218,7 @@ class NamedFileFinder {
         files_.staged.push_back(describer.DescribeFile(source_path, target));
     }
     files_.directories = std::move(staged_.directories);
+    files_.links = std::move(staged_.links);
     return std::move(files_);
   }
 
@@ -274,24 +300,33 @@ std::vector<std::string> ListPathCandidates(const std::string& word) {
 
 bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry_count,
                 FileSelection& selection) {
-  const size_t max_size = selection.source_paths.size() + selection.directories.size() + max_entry_count;
   std::vector<std::pair<fs::path, fs::path>> unlisted_directories;
-  const auto add_entry = [&](const fs::directory_entry& entry, const fs::path& entry_target) {
+  const auto add_entry = [&](const fs::directory_entry& entry, const fs::path& unnormalized_target) {
+    const fs::path entry_target = NormalizePath(unnormalized_target);
     std::error_code error;
+    if (const std::optional<InputLink> link = entry.is_symlink(error) && entry_target != "."
+                                                  ? DescribeLink(entry.path(), entry_target, source, target)
+                                                  : std::nullopt) {
+      selection.links.emplace(entry_target, *link);
+      if (IsCycle(entry_target, *link)) return;
+    }
     if (entry.is_regular_file(error)) {
-      selection.source_paths.emplace(NormalizePath(entry_target), entry.path());
+      selection.source_paths.emplace(entry_target, entry.path());
     } else if (entry.is_directory(error) && !HasTableJob(entry.path())) {
-      if (NormalizePath(entry_target) != ".") selection.directories.insert(NormalizePath(entry_target));
+      if (entry_target != ".") selection.directories.insert(entry_target);
       unlisted_directories.emplace_back(entry.path(), entry_target);
     }
-    return selection.source_paths.size() + selection.directories.size() <= max_size;
   };
+  // A word of a command may be no valid path at all.
+  if (std::error_code error; !fs::exists(source, error)) return true;
   add_entry(fs::directory_entry(source), target);
+  size_t entry_count = 0;
   while (!unlisted_directories.empty()) {
     const auto [directory, directory_target] = unlisted_directories.back();
     unlisted_directories.pop_back();
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (!add_entry(entry, directory_target / entry.path().filename())) return false;
+      if (++entry_count > max_entry_count) return false;
+      add_entry(entry, directory_target / entry.path().filename());
     }
   }
   return true;

@@ -16,6 +16,7 @@ namespace metacomm {
 struct FileSelection {
   std::map<std::string, std::string> source_paths;  // By target.
   std::set<std::string> directories;
+  InputLinks links;
 };
 
 // Returns the words that replace the first word of the command at a site.
@@ -36,7 +37,7 @@ void SelectMemberFiles(const std::string& argument, const std::filesystem::path&
                        FileSelection& selection);
 
 // Adds the file or the directory tree `source`, without the output directories of runs in it. Returns false,
-// and adds only a part, if it has more than `max_entry_count` entries. Throws filesystem_error.
+// and adds only a part, if the directory has more than `max_entry_count` entries. Throws filesystem_error.
 bool SelectTree(const std::filesystem::path& source, const std::filesystem::path& target,
                 size_t max_entry_count, FileSelection& selection);
 

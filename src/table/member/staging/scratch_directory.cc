@@ -9,11 +9,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Copying this much takes about as long as linking and checking.
-constexpr uint64_t kMaxCopiedSize = 64 << 10;
-// The same where a hard link is impossible. Through a symbolic link, a program does not find the files beside
-// it.
-constexpr uint64_t kMaxCopiedSizeAcrossFileSystems = 4 << 20;
+// A write within this time of a file's date may leave that unchanged.
+constexpr Duration kMaxTimeResolution = 2s;
+
+Duration GetUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 }  // namespace
 
@@ -39,34 +38,72 @@ bool ScratchDirectory::IsOutput(const fs::path& path) const {
   return IsReserved(target) || MatchesOutputGlob(target);
 }
 
-// A link already has an old time.
-void ScratchDirectory::BackdateFile(const std::string& target) const {
-  const std::string path = path_ + '/' + target;
-  if (fs::last_write_time(path) > old_time_) fs::last_write_time(path, old_time_);
-}
-
 void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   if (!MatchesOutputGlob(target)) return;
-  // The member may write within the same tick of the clock.
-  BackdateFile(target);
   const std::string path = path_ + '/' + target;
-  output_matches_.emplace_back(path, fs::last_write_time(path));
+  if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
+    SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
+  output_matches_[target] = ReadFileVersion(path);
 }
 
-void ScratchDirectory::RemoveUnchangedOutputs() const {
-  for (const auto& [path, time] : output_matches_) {
-    std::error_code is_missing;
-    if (fs::last_write_time(path, is_missing) == time) fs::remove(path);
+std::set<std::string> ScratchDirectory::ListUnchangedOutputs() const {
+  std::set<std::string> targets;
+  for (const auto& [target, version] : output_matches_) {
+    if (ReadFileVersion(path_ + '/' + target) == version) targets.insert(target);
   }
+  return targets;
+}
+
+bool ScratchDirectory::IsBehindLink(std::string target) const {
+  for (size_t size = target.size(); !links_.empty() && size != std::string::npos; size = target.rfind('/')) {
+    target.resize(size);
+    if (links_.contains(target)) return true;
+  }
+  return false;
+}
+
+std::string ScratchDirectory::ResolveTarget(const std::string& target) const {
+  if (!IsBehindLink(target)) return target;
+  std::error_code error;
+  const fs::path directory = fs::canonical(path_, error);
+  return fs::weakly_canonical(directory / target, error).lexically_relative(directory);
 }
 
 void ScratchDirectory::AddDirectory(const std::string& target) {
-  if (!files_.contains(target) && directories_.insert(target).second)
+  if (!files_.contains(target) && !IsBehindLink(target) && directories_.insert(target).second)
     fs::create_directories(path_ + '/' + target);
 }
 
+bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
+  const auto file = files_.lower_bound(target + '/');
+  if (files_.contains(target) || directories_.contains(target) ||
+      (file != files_.end() && file->starts_with(target + '/')) || IsReserved(target))
+    return true;
+  return std::ranges::any_of(outputs_, [&](const std::string& output) {
+    for (fs::path pattern = output; !pattern.empty(); pattern = pattern.parent_path()) {
+      if (pattern == target || fnmatch(pattern.c_str(), target.c_str(), FNM_PATHNAME) == 0) return true;
+    }
+    return MatchesOutputGlob(target);
+  });
+}
+
+void ScratchDirectory::AddLinks(const InputLinks& links) {
+  for (const auto& [target, link] : links) {
+    const bool is_needed =
+        link.is_internal || own_files_.contains(link.destination) || outputs_.contains(link.destination);
+    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target))
+      continue;
+    const fs::path directory = fs::path(target).parent_path();
+    if (!directory.empty()) AddDirectory(directory);
+    fs::create_symlink(
+        (fs::path("/") / link.destination).lexically_normal().lexically_relative("/" / directory),
+        path_ + '/' + target);
+    links_.insert(target);
+  }
+}
+
 bool ScratchDirectory::ClaimTarget(const std::string& target) {
-  if (!files_.insert(target).second) return false;
+  if (!files_.insert(target).second || IsBehindLink(target)) return false;
   if (const size_t slash = target.rfind('/'); slash != std::string::npos)
     AddDirectory(target.substr(0, slash));
   return true;
@@ -86,44 +123,66 @@ void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView con
 
 bool ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
   if (IsReserved(target) || !ClaimTarget(target)) return false;
-  CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, access(source_path.c_str(), X_OK) == 0);
-  RecordOutputMatch(target);
+  const InputFile file{.target = target,
+                       .is_executable = access(source_path.c_str(), X_OK) == 0,
+                       .metadata = ReadFileMetadata(source_path)};
+  CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, file.is_executable);
+  ApplyMetadata(file);
   return true;
 }
 
-void ScratchDirectory::AddInputFile(const InputFile& file) {
+void ScratchDirectory::AddInputFile(const InputFile& file, bool may_share) {
   if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
-  PlaceInputFile(file, file.size > kMaxCopiedSize);
-  // Otherwise make takes an old product for up to date with the member's own files.
-  if (!own_files_.empty()) BackdateFile(file.target);
-  RecordOutputMatch(file.target);
-}
-
-void ScratchDirectory::AddExecutable(const InputFile& file) {
-  if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
-  PlaceInputFile(file, true);
-  RecordOutputMatch(file.target);
-  has_executable_ = true;
-}
-
-void ScratchDirectory::PlaceInputFile(const InputFile& file, bool should_link) {
+  if (may_share && !MatchesOutputGlob(file.target)) return ShareInputFile(file);
   const std::string path = path_ + '/' + file.target;
-  if (file.is_inline() && (!should_link || cache_ == nullptr))
-    return WriteNewFile(path, file.contents, file.is_executable);
-  if (cache_ == nullptr) return CopyToNewFile(OpenForReading(file.source_path), path, file.is_executable);
-  const FileCache::Entry entry = cache_->StoreFile(file);
-  if (entry.is_linkable) linked_files_.push_back(&file);
-  if (entry.is_linkable && should_link) {
-    if (link(entry.path.c_str(), path.c_str()) == 0) return;
-    if (file.size > kMaxCopiedSizeAcrossFileSystems) return fs::create_symlink(entry.path, path);
+  if (file.is_inline()) {
+    WriteNewFile(path, file.contents, file.is_executable);
+  } else {
+    CopyToNewFile(OpenForReading(cache_ != nullptr ? cache_->StoreFile(file) : file.source_path), path,
+                  file.is_executable);
   }
-  CopyToNewFile(OpenForReading(entry.path), path, file.is_executable);
+  ApplyMetadata(file);
 }
 
-bool ScratchDirectory::HasModifiedLink() const {
-  return std::ranges::any_of(linked_files_, [&](const InputFile* file) {
-    return !FileCache::IsIntact(*file, cache_->GetPath(*file));
-  });
+void ScratchDirectory::ApplyMetadata(const InputFile& file) {
+  const std::string path = path_ + '/' + file.target;
+  // Some file systems have no modes.
+  std::error_code error;
+  fs::permissions(path, static_cast<fs::perms>(GetStagedMode(file)), error);
+  SetModificationTime(path, file.metadata.modification_time);
+  newest_time_ = std::max(newest_time_, file.metadata.modification_time);
+  RecordOutputMatch(file.target);
+}
+
+void ScratchDirectory::ShareInputFile(const InputFile& file) {
+  const std::string path = path_ + '/' + file.target, shared_path = cache_->StoreLinkedFile(file);
+  shared_inodes_.push_back({&file, shared_path, cache_->FindLinkedInode(file)});
+  newest_time_ = std::max(newest_time_, file.metadata.modification_time);
+  if (link(shared_path.c_str(), path.c_str()) == 0) return;
+  fs::create_symlink(shared_path, path);
+  cache_links_.insert(file.target);
+}
+
+// Otherwise make takes an old product for up to date with the member's own files.
+void ScratchDirectory::DateOwnFiles() const {
+  if (newest_time_ < GetUnixTime()) return;
+  for (const std::string& target : own_files_) {
+    if (!output_matches_.contains(target))
+      SetModificationTime(path_ + '/' + target, newest_time_ + kMaxTimeResolution);
+  }
+}
+
+std::vector<std::string> ScratchDirectory::ListSharedPaths() const {
+  std::vector<std::string> paths(shared_inodes_.size());
+  std::ranges::transform(shared_inodes_, paths.begin(), &SharedInode::path);
+  return paths;
+}
+
+std::optional<std::string> ScratchDirectory::FindModifiedFile() const {
+  for (const auto& [file, path, inode_number] : shared_inodes_) {
+    if (!inode_number || cache_->FindLinkedInode(*file) != inode_number) return file->target;
+  }
+  return std::nullopt;
 }
 
 }  // namespace metacomm

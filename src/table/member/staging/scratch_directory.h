@@ -4,68 +4,86 @@
 #include <filesystem>
 #include <set>
 
+#include "base/files/file_version.h"
 #include "table/member/staging/file_cache.h"
 
 namespace metacomm {
 
-// Fills an empty directory. Every `target` is relative to it, and its parent directories are created. Of two
-// files with one target, the first is used. Failures throw kSystem or std::filesystem::filesystem_error.
+// Fills an empty directory as `cp -a` would. Every `target` is relative to it, and its parent directories are
+// created. Of two files with one target, the first is used. Failures throw kSystem or
+// std::filesystem::filesystem_error.
 class ScratchDirectory {
  public:
   // Without a `cache`, large files are copied from their source_path.
   ScratchDirectory(std::string path, const FileCache* cache) : path_(std::move(path)), cache_(cache) {}
 
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
-  // glob, what they add is subject to RemoveUnchangedOutputs.
+  // glob, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
   // Like AddContents, for a file of a directory that may hold old outputs.
   void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
+  // Call after adding the member's own files, and before the files to which the links lead. A link is left
+  // out if an earlier file or an output is at or below its target. One that is not internal must lead to such
+  // a file.
+  void AddLinks(const InputLinks& links);
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
-  // A large file is a link to the cache's copy, until some member modifies that. `file` must outlive this
-  // object.
-  void AddInputFile(const InputFile& file);
-  // The same, but also a small file is a link: executing a new copy takes a tenth of the time of a short
-  // member.
-  void AddExecutable(const InputFile& file);
+  // With `may_share`, the file is a link to the cache's copy. `file` must outlive this object.
+  void AddInputFile(const InputFile& file, bool may_share);
+  // Call last. Makes the member's own files newer than the others, whose host may have a fast clock.
+  void DateOwnFiles() const;
 
   const std::string& path() const { return path_; }
   const std::set<std::string>& files() const { return files_; }
   // Those of AddContents and AddDirectoryEntry.
   const std::set<std::string>& own_files() const { return own_files_; }
+  // Returns `target` without the links of AddLinks.
+  std::string ResolveTarget(const std::string& target) const;
+  // Whether `target` is a symbolic link to the cache, whose readers the observer cannot tell.
+  bool IsLinkToCache(const std::string& target) const { return cache_links_.contains(target); }
+  // The paths in the cache with which files share their inodes.
+  std::vector<std::string> ListSharedPaths() const;
+  bool HasOnlyFile(const std::string& target) const {
+    return files_.size() == 1 && files_.contains(target) && directories_.empty();
+  }
   bool HasTarget(const std::string& target) const {
     return files_.contains(target) || outputs_.contains(target);
   }
   // Whether the file at the absolute `path`, which has no symbolic links, is a declared output or part of
   // one.
   bool IsOutput(const std::filesystem::path& path) const;
-  // Removes the added files that match the glob of an output, unless the member has written them.
-  void RemoveUnchangedOutputs() const;
-  // Whether the member has nothing here to write to, so that any write changes the time of the directory.
-  bool HasOnlyExecutable() const { return has_executable_ && files_.size() == 1 && directories_.empty(); }
-  // Whether this or another member has modified a linked file. The attempt may then have read wrong data.
-  bool HasModifiedLink() const;
+  // Returns the added files that match the glob of an output, unless the member has written them.
+  std::set<std::string> ListUnchangedOutputs() const;
+  // Returns the target of a shared inode that this or another member has modified. The attempt may then have
+  // read wrong data.
+  std::optional<std::string> FindModifiedFile() const;
 
  private:
-  // Returns false if the target is taken.
+  struct SharedInode {
+    const InputFile* file = nullptr;
+    std::string path;
+    std::optional<uint64_t> inode_number;
+  };
+
+  // Returns false if the target is taken, or is reached through a link.
   bool ClaimTarget(const std::string& target);
+  bool IsBehindLink(std::string target) const;
   bool IsReserved(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
-  void PlaceInputFile(const InputFile& file, bool should_link);
-  void BackdateFile(const std::string& target) const;
+  bool HasFileOrOutputAt(const std::string& target) const;
+  void ShareInputFile(const InputFile& file);
+  void ApplyMetadata(const InputFile& file);
   void RecordOutputMatch(const std::string& target);
 
   std::string path_;
   const FileCache* cache_;
-  // Later than the time of a link.
-  const std::filesystem::file_time_type old_time_ = std::filesystem::file_time_type::clock::now() - 1h;
-  bool has_executable_ = false;
-  std::set<std::string> files_, own_files_, directories_, outputs_;
+  std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
   std::vector<std::string> output_globs_;
-  std::vector<const InputFile*> linked_files_;
-  std::vector<std::pair<std::string, std::filesystem::file_time_type>> output_matches_;
+  std::vector<SharedInode> shared_inodes_;
+  std::map<std::string, FileVersion> output_matches_;  // By target.
+  Duration newest_time_{};                             // Of the files that are not the member's own.
 };
 
 }  // namespace metacomm

@@ -38,7 +38,7 @@ std::map<std::string, SharedFile> ListSharedFiles(const MemberDefinition& defini
   for (const auto& [digest, large] : ListLargeFiles(definition)) {
     shared_files.emplace(digest, SharedFile{large.file->size, large.is_shared_input,
                                             [store = OpenStore(output_directory), file = *large.file] {
-                                              return store.StoreFile(file).path;
+                                              return store.StoreFile(file);
                                             }});
   }
   return shared_files;
@@ -48,7 +48,7 @@ uint64_t GetUnstoredSize(const MemberDefinition& definition, const std::string& 
   const FileCache store = OpenStore(output_directory);
   uint64_t size = 0;
   for (const auto& [digest, large] : ListLargeFiles(definition))
-    size += FileCache::IsIntact(*large.file, store.GetPath(*large.file)) ? 0 : large.file->size;
+    size += store.HasFile(*large.file) ? 0 : large.file->size;
   return size;
 }
 
@@ -56,11 +56,13 @@ void StoreInputFiles(const MemberDefinition& definition, const std::string& outp
                      const FileCache::Source& remote_source) {
   const FileCache store = OpenStore(output_directory, remote_source);
   std::set<fs::path> paths;
-  for (const auto& [digest, large] : ListLargeFiles(definition))
-    paths.insert(store.StoreFile(*large.file).path);
+  for (const auto& [digest, large] : ListLargeFiles(definition)) paths.insert(store.StoreFile(*large.file));
   std::error_code is_missing;
   for (const fs::directory_entry& entry : fs::directory_iterator(store.directory(), is_missing)) {
-    if (!paths.contains(entry.path())) fs::remove(entry.path());
+    // The directory may be the user's too. Each name of FileCache but that of its lock starts with a SHA-256.
+    const std::string name = entry.path().filename();
+    const bool is_copy = (name + '.').find_first_not_of("0123456789abcdef") == 64;
+    if ((is_copy || name == "lock") && !paths.contains(entry.path())) fs::remove(entry.path());
   }
 }
 

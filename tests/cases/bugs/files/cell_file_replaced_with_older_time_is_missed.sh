@@ -3,7 +3,6 @@
 # mv. `cp -p`, `rsync -a`, `tar x` and `unzip` also keep the earlier modification time.
 # Expected: the later members fail or the run is refused, and no saved result has the corrected rainfall.
 # CONTROL=1 uses cp, which sets the modification time.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir rain

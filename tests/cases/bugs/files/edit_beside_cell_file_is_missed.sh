@@ -3,7 +3,6 @@
 # basin/recharge.txt, which the control file names. After the run, the user edits recharge.txt and appends rows.
 # Expected: status 2, with the name of the file or of the units.
 # CONTROL=1 lets the cell name the directory.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir basin

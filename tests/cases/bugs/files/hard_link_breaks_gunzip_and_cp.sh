@@ -3,7 +3,6 @@
 # with `cp state.initial state.txt` while both files have equal contents. All of these are shared inputs above 64 KiB.
 # Expected: every member is saved.
 # CONTROL=1 makes the files smaller than 64 KiB, so that they are copied.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 line_count=$([ -n "${CONTROL:-}" ] && echo 1000 || echo 100000)

@@ -3,7 +3,6 @@
 # so that member fails. The user then does what table-members.md says: "`metacomm retry` computes it with the new file."
 # Expected: after a retry and a repetition of the command, status 0, and that member has the corrected rainfall.
 # CONTROL=1 gives the file with --input, for which the retry works once the job has stopped.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 row_count=$([ -n "${CONTROL:-}" ] && echo 3000 || echo 30)

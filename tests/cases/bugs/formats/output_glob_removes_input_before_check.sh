@@ -2,7 +2,6 @@
 # Promise: --check runs in the scratch directory; I7, each member has the shared inputs.
 # Expected: a check can read the shared input observed.csv, although the output glob *.csv matches its name.
 # CONTROL=1 has the glob s*.csv.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 echo 1.5 > observed.csv

@@ -3,7 +3,6 @@
 # 022.
 # Expected: another user cannot read the contents of either file.
 # CONTROL=1 creates the output directory with mode 0700.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 marker=EXAMPLE-MARKER-51be90

@@ -3,7 +3,6 @@
 # so the members of the second read the base file.
 # Expected: no member is saved with the base file's value, or the job has a nonzero status.
 # CONTROL=1 has only members of the second scenario.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir -p model/present model/future

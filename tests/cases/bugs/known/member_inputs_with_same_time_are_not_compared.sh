@@ -3,7 +3,6 @@
 # with fixed times.
 # Expected: every result has the first version's value, or the job has a nonzero status.
 # CONTROL=1 gives the new files another time.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 write_inputs() {

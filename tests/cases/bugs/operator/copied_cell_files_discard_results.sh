@@ -3,7 +3,6 @@
 # modification times, and continues the run in the copy.
 # Expected: the run continues, and keeps its saved results.
 # CONTROL=1 copies with `cp -a`.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir project && cd project

@@ -3,7 +3,6 @@
 # archive has an intact copy of the old version. The user repeats a member from the archive with `rerun`.
 # Expected: status 0 and "identical", as with the original directory.
 # CONTROL=1 copies with `cp -a`.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 > table.csv

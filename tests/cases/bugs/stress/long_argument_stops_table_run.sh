@@ -2,7 +2,6 @@
 # Promise: a table may have 100 kB cells; I4, placeholders expand in arguments and in `sh -c SCRIPT`.
 # Expected: a table run completes if an argument with a placeholder has more than 255 bytes.
 # CONTROL=1 uses arguments of under 255 bytes.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 term_count=$([ -n "${CONTROL:-}" ] && echo 40 || echo 75)

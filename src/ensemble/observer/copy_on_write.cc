@@ -1,0 +1,48 @@
+#include "ensemble/observer/copy_on_write.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "base/files/file_system.h"
+
+namespace metacomm {
+
+namespace fs = std::filesystem;
+
+void CopyOnWrite::SetSharedInodes(const SharedInodes& inodes) {
+  paths_.clear();
+  copies_for_update_ = inodes.copies_for_update;
+  for (const std::string& path : inodes.paths) {
+    if (struct stat status{}; stat(path.c_str(), &status) == 0) paths_[{status.st_dev, status.st_ino}] = path;
+  }
+}
+
+void CopyOnWrite::PrepareOpen(const std::string& path, int flags) const {
+  const bool is_update = (flags & O_ACCMODE) == O_RDWR && (flags & (O_TRUNC | O_APPEND)) == 0;
+  struct stat status{};
+  if (paths_.empty() || (flags & O_ACCMODE) == O_RDONLY || (flags & O_EXCL) != 0 ||
+      (is_update && !copies_for_update_) || stat(path.c_str(), &status) != 0)
+    return;
+  const auto shared = paths_.find({status.st_dev, status.st_ino});
+  if (shared == paths_.end()) return;
+  const fs::path shared_path = shared->second;
+  // The member's own symbolic links stay links.
+  fs::path link = path;
+  while (fs::is_symlink(link) && fs::read_symlink(link) != shared_path)
+    link = link.parent_path() / fs::read_symlink(link);
+  if (fs::equivalent(link.parent_path(), shared_path.parent_path())) return;
+  const std::string copy_path = MakeTemporaryPath(link.parent_path() / ".metacomm");
+  if ((flags & O_TRUNC) != 0) {
+    std::ofstream(copy_path).close();
+    fs::permissions(copy_path, fs::status(shared_path).permissions());
+  } else {
+    fs::copy_file(shared_path, copy_path);
+  }
+  fs::last_write_time(copy_path, fs::last_write_time(shared_path));
+  fs::rename(copy_path, link);
+}
+
+}  // namespace metacomm
