@@ -9,7 +9,7 @@ from harness import Job
 from released_runs import scenarios
 
 pytestmark = [
-    pytest.mark.parametrize("release", ["0.1.0", "0.2.0"]),
+    pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"]),
     pytest.mark.parametrize("interface", ["api", "table"]),
     pytest.mark.parametrize("launcher", ["local", "ssh"]),
 ]
@@ -41,50 +41,60 @@ def read_rows(path):
         return list(csv.DictReader(file))
 
 
-def check_complete_results(job):
+def list_started_units(workspace, release):
+    """Omits the one execution of unit 0 with which a run of 0.3.0 checks the variables of this test."""
+    units = [int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()]
+    if release == "0.3.0" and 0 in units:
+        units.remove(0)
+    return units
+
+
+def check_complete_results(job, release):
     """The results equal those of the finished run, belong to revision 1, and were not computed again."""
     job.verify_results()
     assert job.export_rows() == read_rows(job.workspace.directory / "finished/exported.csv")
     assert {row.get("revision", "1") for row in job.export_rows("--provenance")} == {"1"}
-    assert (job.workspace.directory / "starts").read_text() == ""
+    assert list_started_units(job.workspace, release) == []
 
 
-def test_finished_run_opens_and_replays(workspace, extract_run, interface, launcher):
+def test_finished_run_opens_and_replays(workspace, extract_run, release, interface, launcher):
     job, rows = extract_run("finished")
     assert len(rows) == scenarios.UNIT_COUNT
     assert job.get_status()["state"] == "complete"
-    check_complete_results(job)
+    check_complete_results(job, release)
     assert len(job.export_dataset()["status"]) == scenarios.UNIT_COUNT
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    check_complete_results(job)
+    check_complete_results(job, release)
 
 
-def test_interrupted_run_resumes_with_its_spooled_results(workspace, extract_run, interface, launcher):
+def test_interrupted_run_resumes_with_its_spooled_results(
+    workspace, extract_run, release, interface, launcher
+):
     job, rows = extract_run("interrupted")
     assert job.get_status()["saved_count"] == scenarios.SAVED_COUNT
     assert job.export_rows() == rows
     scenarios.write_configuration(workspace, launcher, worker_count=0)
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    check_complete_results(job)
+    check_complete_results(job, release)
 
 
 def test_lost_log_is_copied_from_the_stored_replicas(workspace, extract_run, release, interface, launcher):
     job, _ = extract_run("finished")
     shutil.rmtree(job.output_directory / "log")
     # The digest of a table's command depends on the directory in which the archive was made.
-    options = ["--adopt"] if (release, interface) == ("0.2.0", "table") else []
+    options = ["--adopt"] if release != "0.1.0" and interface == "table" else []
     scenarios.start_run(workspace, interface, launcher, options).wait_for_exit()
-    check_complete_results(job)
+    check_complete_results(job, release)
 
 
-def test_interrupted_run_without_spools_computes_the_rest(workspace, extract_run, interface, launcher):
+def test_interrupted_run_without_spools_computes_the_rest(
+    workspace, extract_run, release, interface, launcher
+):
     job, _ = extract_run("interrupted")
     for directory in list(workspace.directory.glob("**/gateways/away-*")):
         shutil.rmtree(directory)
     scenarios.start_run(workspace, interface, launcher).wait_for_exit()
-    started_units = {
-        int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()
-    }
+    started_units = set(list_started_units(workspace, release))
     assert started_units == set(range(scenarios.SAVED_COUNT, scenarios.UNIT_COUNT))
     workspace.write_file("starts", "")
-    check_complete_results(job)
+    check_complete_results(job, release)

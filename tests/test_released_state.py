@@ -1,0 +1,32 @@
+"""Checkpoints and revisions that release 0.3.0 stored."""
+
+import tarfile
+
+import pytest
+from harness import Job
+from released_runs import state_runs
+
+
+@pytest.fixture(autouse=True)
+def extract_archive(workspace):
+    with tarfile.open(state_runs.get_archive_path("0.3.0")) as archive:
+        archive.extractall(workspace.directory)
+
+
+def test_stored_checkpoint_is_continued(workspace):
+    job = state_runs.start_checkpointed_run(workspace)
+    job.wait_for_exit()
+    rows = job.export_rows("--provenance")
+    assert [(row["stdout"], row["restart_count"]) for row in rows] == [("continued", "1")]
+
+
+@pytest.mark.parametrize(("name", "saved_count"), [("finished", 3), ("interrupted", 2)])
+def test_recomputed_revision_opens_and_resumes(workspace, name, saved_count):
+    stored_rows = Job(workspace, workspace.directory / name, None).export_rows("--provenance")
+    assert [row["stdout"] for row in stored_rows] == ["100", "200", "300"][:saved_count]
+    job = state_runs.start_revised_run(workspace, name, 100)
+    job.wait_for_exit()
+    job.verify_results()
+    rows = job.export_rows("--provenance")
+    assert rows[:saved_count] == stored_rows
+    assert [(row["stdout"], row["revision"]) for row in rows] == [("100", "2"), ("200", "2"), ("300", "2")]
