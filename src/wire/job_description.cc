@@ -1,5 +1,6 @@
 #include "wire/job_description.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/files/file_system.h"
@@ -12,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SocketAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per_worker, program_word_count,
                                                 first_rank, worker_count, transport, abi, address, gateways,
-                                                spare_gateway_count)
+                                                spare_gateway_count, gateway_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
                                    has_persistent_broadcasts, task_message_count, result_message_count,
@@ -65,6 +66,14 @@ uint32_t JobDescription::GetWorldSize() const {
   return size;
 }
 
+size_t JobDescription::CountActiveSites() const {
+  return sites.size() - std::ranges::count_if(sites, &SiteDescription::IsRetired);
+}
+
+size_t JobDescription::CountActiveReplicas() const {
+  return replicas.size() - std::ranges::count(replicas, "", &SocketAddress::host);
+}
+
 SiteIndex JobDescription::GetSiteOfRank(Rank rank) const {
   for (size_t index = 0; index < sites.size(); ++index) {
     const SiteDescription& site = sites[index];
@@ -93,8 +102,12 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"mpi_reissue", job.mpi_reissue},
                                    {"sites", job.sites},
                                    {"links", job.links},
-                                   {"replicas", job.replicas}};
-  return document.dump(1) + "\n";
+                                   {"replicas", job.replicas},
+{"replica_hosts", job.replica_hosts},
+{"origin_host", job.origin_host},
+{"origin_directory", job.origin_directory},
+{"directory_salt", job.directory_salt}};
+  return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
 JobDescription ParseJobDescription(std::string_view text) {
@@ -129,6 +142,10 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("sites").get_to(job.sites);
     document.at("links").get_to(job.links);
     document.at("replicas").get_to(job.replicas);
+    job.replica_hosts = document.value("replica_hosts", job.replica_hosts);
+    job.origin_host = document.value("origin_host", "");
+    job.origin_directory = document.value("origin_directory", "");
+    job.directory_salt = document.value("directory_salt", uint64_t{0});
   } catch (const nlohmann::json::exception& exception) {
     ThrowInvalidJob(exception.what());
   }
@@ -139,8 +156,9 @@ JobDescription ParseJobDescription(std::string_view text) {
 SiteIndex JobDescription::GetSiteIndex(std::string_view name) const {
   std::string names;
   for (size_t index = 0; index < sites.size(); ++index) {
+    if (sites[index].IsRetired()) continue;
     if (sites[index].name == name) return index;
-    names += (index == 0 ? "" : ", ") + sites[index].name;
+    names += (names.empty() ? "" : ", ") + sites[index].name;
   }
   throw Error(ErrorCode::kInvalidArgument,
               "the job has no site \"" + std::string(name) + "\"; its sites are " + names);

@@ -48,7 +48,10 @@ struct SiteDescription {
   uint32_t program_word_count = 0;  // Of its `program` setting.
   // The last of `gateways` are spares, which their agents start only when other gateways are lost.
   uint32_t spare_gateway_count = 0;
+  std::vector<std::string> gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
 
+  // The configuration no longer has this site. It keeps its index, which saved results name.
+  bool IsRetired() const { return gateways.empty(); }
   size_t GetRegularGatewayCount() const { return gateways.size() - spare_gateway_count; }
   bool IsSpareGateway(size_t index) const { return index >= GetRegularGatewayCount(); }
 };
@@ -92,7 +95,13 @@ struct JobDescription {
   bool compression = true;
   std::vector<SiteDescription> sites;
   std::vector<LinkDescription> links;
+  // An empty host marks an unused index: the configuration no longer has that replica's host.
   std::vector<SocketAddress> replicas;
+  std::vector<std::string> replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
+  std::string origin_host;
+  std::string origin_directory;  // The output directory of the latest launch; empty before the first.
+  // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.
+  uint64_t directory_salt = 0;
   bool measures_links = false;  // Only in the trials of `preflight`.
   bool has_portable_bytes = false;
   bool observes_units = true;
@@ -104,6 +113,10 @@ struct JobDescription {
   SiteIndex GetSiteOfRank(Rank rank) const;
   // Throws kInvalidArgument if no site has this name.
   SiteIndex GetSiteIndex(std::string_view name) const;
+  size_t CountActiveSites() const;
+  size_t CountActiveReplicas() const;
+  // Whether the holder with this index, which is 0 for the origin, has no host.
+  bool IsRetiredHolder(size_t index) const { return index > 0 && replicas.at(index - 1).host.empty(); }
 };
 
 // The job file is versioned JSON. ParseJobDescription throws kInvalidArgument.

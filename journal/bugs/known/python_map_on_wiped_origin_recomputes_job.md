@@ -19,8 +19,11 @@ python/metacomm/_job.py cannot pass.
 
 ## Fix
 
-Open.
+A replica's directory has the marker `awaits_origin` from the start of a master until the job stops with its origin up
+to date. Before a new run, `RestoreRun` asks the replicas' hosts over ssh, and restores the latest run with this path if
+it has the marker.
 
 ## Cost
 
-Unknown.
+One ssh session per replica before a new run, which has status 2 if none answers. Replicas of a manual site still need
+--adopt.

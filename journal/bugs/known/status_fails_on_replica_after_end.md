@@ -19,8 +19,8 @@ origin is current.
 
 ## Fix
 
-Open.
+A replica stays registered after the end of the run.
 
 ## Cost
 
-Unknown.
+One link per run stays in /tmp.

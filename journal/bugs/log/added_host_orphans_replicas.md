@@ -21,8 +21,10 @@ replica gets another index and an empty directory. See adopt_recomputes_saved_re
 
 ## Fix
 
-Open.
+The job description stores the hosts of replicas and gateways, and `KeepStoredIndices` gives each host of the next
+configuration the index that it had. The index of a removed host goes to a new one, or stays unused and counts as a lost
+disk.
 
 ## Cost
 
-Unknown.
+None.

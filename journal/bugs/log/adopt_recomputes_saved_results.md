@@ -24,8 +24,10 @@ passes on only the run's id.
 
 ## Fix
 
-Open.
+The job description stores the hosts of replicas and gateways, and `KeepStoredIndices` gives each host of the next
+configuration the index that it had. The index of a removed host goes to a new one, or stays unused and counts as a lost
+disk. --adopt takes the description from the replicas.
 
 ## Cost
 
-Unknown.
+None.

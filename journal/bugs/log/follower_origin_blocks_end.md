@@ -22,8 +22,9 @@ also voter_with_full_disk_is_not_replaced.sh.
 
 ## Fix
 
-Open.
+A follower that has acknowledged nothing of its outstanding records for the holder timeout counts as lost, like a silent
+one, so the job ends without it.
 
 ## Cost
 
-Unknown.
+None.

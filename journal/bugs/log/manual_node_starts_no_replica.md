@@ -20,8 +20,8 @@ consulted.
 
 ## Fix
 
-Open.
+`node` takes the replicas' hosts from job.json (`LoadStoredConfig`).
 
 ## Cost
 
-Unknown.
+None.

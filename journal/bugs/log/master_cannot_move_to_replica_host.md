@@ -20,8 +20,10 @@ PrepareJobDirectory overwrites the addresses of --job with those. See adopt_reco
 
 ## Fix
 
-Open.
+The job description stores the hosts of replicas and gateways, and `KeepStoredIndices` gives each host of the next
+configuration the index that it had. The index of a removed host goes to a new one, or stays unused and counts as a lost
+disk. A replica on the master's new host stays a holder, and a spare replaces it as a voter.
 
 ## Cost
 
-Unknown.
+That host stores the log twice.

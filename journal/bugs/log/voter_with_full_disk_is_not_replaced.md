@@ -21,8 +21,9 @@ are suspended or blocked, and neither is_disk_full nor a stuck acknowledged_posi
 
 ## Fix
 
-Open.
+A follower that has acknowledged nothing of its outstanding records for the holder timeout counts as lost, like a silent
+one, so a spare replaces it.
 
 ## Cost
 
-Unknown.
+A disk that takes longer than that timeout for one sync causes a copy to a spare.

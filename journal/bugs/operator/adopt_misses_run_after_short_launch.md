@@ -20,8 +20,8 @@ stopped run only through that file.
 
 ## Fix
 
-Open.
+The path of the output directory is in job.json, which each agent stores durably at its start.
 
 ## Cost
 
-Unknown.
+None.

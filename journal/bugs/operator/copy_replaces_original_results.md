@@ -22,8 +22,12 @@ copies the discarding generation before the master compares the command.
 
 ## Fix
 
-Open.
+job.json stores the path of the output directory. If another directory at that path, or at the one that the replicas
+know, has the same run, this one is a copy. It gets a new job id, secret and credentials, and its own directories and
+Slurm job names on other hosts. A copy that would share its job directory with the original is refused, unless --adopt
+moves the run.
 
 ## Cost
 
-Unknown.
+A copy does not continue from the spools and checkpoints that the original has on other hosts. A copy at the same path
+on a host that does not see the original is taken for a moved directory.

@@ -21,8 +21,8 @@ FindRunToAdopt then asks the replicas for runs of that new job id.
 
 ## Fix
 
-Open.
+`RestoreRun` fails before a job directory is written, and replaces that of a directory whose run has not started.
 
 ## Cost
 
-Unknown.
+None.

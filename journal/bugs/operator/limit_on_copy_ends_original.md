@@ -20,8 +20,8 @@ addresses the replicas by the run id that the copy shares with the original.
 
 ## Fix
 
-Open.
+Commands on a copy stay in its own queue, and `cancel` does not join the original's job.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,9 @@ working directory (FormatTableRankArgument), and a live --append does not update
 
 ## Fix
 
-Open.
+The run id of a directory is kept whatever the command, unless the run is new and has no log yet. The master compares
+the command with the log.
 
 ## Cost
 
-Unknown.
+Removing `log` no longer begins a new run; removing the directory does.

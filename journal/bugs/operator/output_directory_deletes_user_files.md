@@ -20,8 +20,9 @@ ImportControlFile in launcher/takeover/command_queue.cc removes any OUTPUT/contr
 
 ## Fix
 
-Open.
+A directory that is not yet an output directory is refused if it has a file or directory that a run would replace. A
+control.json is imported and removed only if it has the keys of an earlier release.
 
 ## Cost
 
-Unknown.
+A project directory with its own `log`, `run`, `job` or `shared-inputs` cannot be the output directory.

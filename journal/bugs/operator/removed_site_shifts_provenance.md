@@ -21,8 +21,9 @@ job/job.json, which each launch rewrites, and ListSiteResults in cli/steering/re
 
 ## Fix
 
-Open.
+Sites keep their indices by name. A removed site stays in job.json without gateways or workers. Ranks still follow the
+order of the file.
 
 ## Cost
 
-Unknown.
+Removed sites count towards the limit of 64.

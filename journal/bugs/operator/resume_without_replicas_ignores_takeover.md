@@ -21,8 +21,10 @@ nor a committed end.
 
 ## Fix
 
-Open.
+Before job.json is replaced, `CheckReplicasAreKept` refuses a configuration that leaves fewer than two of the log's
+voters, unless the directory is known to have the latest log or `recover` was given. Renaming the master's site, or
+changing its `directory`, counts as removing its replicas.
 
 ## Cost
 
-Unknown.
+After a crash, the replicas can be removed only after one run with them.

@@ -1,5 +1,7 @@
 #include "ensemble/master/requested_steering.h"
 
+#include <algorithm>
+
 #include "status/json_fields.h"
 #include "wire/directory_layout.h"
 
@@ -25,10 +27,18 @@ LogDirectory GetLogDirectory(const std::string& output_directory) {
   return {GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory};
 }
 
+bool HasControlFile(const std::string& output_directory) {
+  const Json control =
+      Json::parse(ReadFileIfExists(output_directory + "/" + kControlFile).value_or(""), nullptr, false);
+  return std::ranges::any_of(std::array{"paused", "recover", "excluded_hosts", "retries", "retry_generation"},
+                             [&](const char* key) { return control.contains(key); });
+}
+
 std::vector<SteeringCommand> ReadControlFile(const std::string& output_directory) {
   using enum SteeringCommand::Kind;
   const std::string path = output_directory + "/" + kControlFile;
   std::vector<SteeringCommand> commands;
+  if (!HasControlFile(output_directory)) return commands;
   try {
     const Json control = Json::parse(ReadFileIfExists(path).value_or("{}"));
     if (control.value("paused", false)) commands.push_back({kPause});

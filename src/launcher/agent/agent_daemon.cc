@@ -184,7 +184,7 @@ class AgentDaemon {
       if (request.session != session_) return StopAgent();
       const bool has_more_sites =
           request.plan.is_remote &&
-          ParseJobDescription(request.files.at(kJobFile)).sites.size() > agent_->job().sites.size();
+          ParseJobDescription(request.files.at(kJobFile)).CountActiveSites() > agent_->job().CountActiveSites();
       if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
       agent_->FollowAddedSites();
       is_reporting_ = true;

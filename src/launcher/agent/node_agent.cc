@@ -464,7 +464,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
 
 void NodeAgent::FollowAddedSites() {
   JobDescription job = ReadJobDescription(options_.job_directory);
-  if (job.sites.size() <= job_.sites.size()) return;
+  if (job.CountActiveSites() <= job_.CountActiveSites()) return;
   job_.sites = std::move(job.sites);
   job_.links = std::move(job.links);
   for (const auto& [pid, process] : running_processes_) {

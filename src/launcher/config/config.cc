@@ -16,7 +16,6 @@
 namespace metacomm {
 namespace {
 
-constexpr uint32_t kMaximumSiteCount = 64;
 constexpr uint32_t kMaximumWorkerCount =
     200'000;  // Per site; all sites stay below the ranks of late workers.
 constexpr uint32_t kMaximumGatewayCount = 16;
@@ -135,6 +134,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   }
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
+  site.has_named_gateway_hosts = !candidates.empty();
   if (!table.Contains("gateways") && candidates.size() > site.gateway_count) {
     site.gateway_count = std::min<size_t>(candidates.size(), kMaximumGatewayCount);
   }
@@ -155,6 +155,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
 SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   SiteConfig site;
   site.name = table.GetString("name");
+  site.position = index;
   static const std::regex name_syntax(R"(\w[\w.-]{0,47})");
   if (!std::regex_match(site.name, name_syntax)) {
     table.RejectKey("name", "each site needs a name of 1 to 48 letters, digits, '_', '.' and '-'");
@@ -283,13 +284,13 @@ void ParseLinks(const ConfigTable& root, const std::vector<ConfigTable>& site_ta
 }
 
 void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Config& config) {
-  constexpr size_t kMaximumReplicaCount = kTakeoverPortOffset - kReplicaPortOffset;
   SiteConfig& site = config.sites[config.master_site];
   HostList candidates = ParseHosts(root, "replica_hosts");
   if (root.Contains("replica_hosts") && (candidates.size() < 2 || candidates.size() > kMaximumReplicaCount ||
                                          site.launcher == LauncherKind::kLocal)) {
     root.RejectKey("replica_hosts", "needs two to five hosts, and a master's site that is not local");
   }
+  config.named_replica_hosts = candidates;
   // From the end of the list, because gateways take its beginning.
   HostList hosts = site.gateway_hosts;
   hosts.insert(hosts.end(), site.hosts.begin(), site.hosts.end());
@@ -301,6 +302,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   }
   config.replica_count = root.GetInteger("log_replicas", candidates.size() >= 2 ? 2 : 0, 0, 2);
   if (config.replica_count == 1) root.RejectKey("log_replicas", "expected 0 or 2, found 1");
+  config.allows_replicas = config.replica_count != 0 || !root.Contains("log_replicas");
   // The others are spares.
   if (config.replica_count != 0) config.replica_count = std::max<uint32_t>(2, candidates.size());
   if (!hosts.empty()) {

@@ -23,6 +23,9 @@ constexpr uint16_t kReplicaPortOffset = 40;
 constexpr uint16_t kTakeoverPortOffset = 45;
 constexpr uint16_t kPortCountPerSite = 50;
 
+constexpr uint32_t kMaximumSiteCount = 64;
+constexpr size_t kMaximumReplicaCount = kTakeoverPortOffset - kReplicaPortOffset;
+
 enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
 
 struct SlurmConfig {
@@ -35,6 +38,8 @@ struct SlurmConfig {
 
 struct SiteConfig {
   std::string name;
+  SiteIndex position = 0;   // In the file, which orders the ranks. See placement.h for its index.
+  bool is_retired = false;  // It is not in the file, and has only a name.
   LauncherKind launcher = LauncherKind::kLocal;
   uint32_t worker_count = 0;
   bool has_automatic_workers = false;  // worker_count is then the number of hosts.
@@ -50,6 +55,7 @@ struct SiteConfig {
 
   std::vector<std::string> hosts;          // Ranges are expanded.
   std::vector<std::string> gateway_hosts;  // One per gateway; empty for a local site.
+  bool has_named_gateway_hosts = false;    // The file has gateway_hosts.
   std::vector<std::string> spare_gateway_hosts;
   std::vector<std::string> public_addresses;  // Where other sites dial each gateway; empty for its host.
   std::string link_listen_address;  // Where its gateways listen for other sites; empty for their host.
@@ -74,11 +80,13 @@ constexpr Duration kMinUnitTimeout = 100ms;
 struct Config {
   std::string text;  // The file's content.
   SiteIndex master_site = 0;
-  JobDescription settings;  // DescribeJob adds the id, the master's site, and all addresses.
+  JobDescription settings;  // DescribeJob adds the id, the master's site, and all hosts and addresses.
   CommandLine notify_command;
   uint32_t replica_count = 0;              // Spares included.
   std::string master_host;                 // The name of the output directory's host, if configured.
-  std::vector<std::string> replica_hosts;  // One per replica; empty for a local site.
+  std::vector<std::string> replica_hosts;  // One per replica, or "" for an unused index; empty for a local site.
+  std::vector<std::string> named_replica_hosts;  // As the file lists them.
+  bool allows_replicas = true;                   // False with log_replicas = 0.
   std::vector<SiteConfig> sites;
   std::vector<LinkConfig> links;  // Every pair of sites if the file lists none.
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "gateway/link/credentials.h"
 #include "wire/directory_layout.h"
@@ -15,9 +16,10 @@ constexpr const char* kLoopbackAddress = "127.0.0.1";
 // The address of a gateway or replica, whose host is hosts[index] unless the site is local.
 SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::string>& hosts, uint32_t index,
                             uint16_t port_offset, PortReservation& reservation) {
+  const bool is_unused = !hosts.empty() && hosts[index].empty();
   // A replica on another host cannot listen on the address of a head node.
   const bool has_address =
-      !site.address.empty() && (hosts.empty() || site.address.starts_with("127.") ||
+      !is_unused && !site.address.empty() && (hosts.empty() || site.address.starts_with("127.") ||
                                 std::ranges::count(site.gateway_hosts, hosts[index]) != 0);
   const std::string host = has_address ? site.address : hosts.empty() ? kLoopbackAddress : hosts[index];
   if (site.first_port == 0) return {host, reservation.ReserveFreePort()};
@@ -38,6 +40,7 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
     if (!site.link_listen_address.empty()) gateway.link_address.host = site.link_listen_address;
     description.gateways.push_back(gateway);
   }
+  description.gateway_hosts = hosts;
   return description;
 }
 
@@ -67,12 +70,18 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
 
 void DescribeNewSites(const Config& config, PortReservation& reservation, PreparedJob& prepared) {
   JobDescription& job = prepared.job;
-  const size_t first_index = job.sites.size();
-  for (size_t index = first_index; index < config.sites.size(); ++index) {
-    job.sites.push_back(DescribeSite(config.sites[index], job.GetWorldSize(), reservation));
+  job.sites.resize(config.sites.size());
+  std::map<SiteIndex, SiteIndex> new_indices;  // By position.
+  for (size_t index = 0; index < config.sites.size(); ++index) {
+    const SiteConfig& site = config.sites[index];
+    job.sites[index].name = site.name;
+    if (job.sites[index].IsRetired() && !site.is_retired) new_indices[site.position] = index;
   }
+  for (const auto& [position, index] : new_indices)
+    job.sites[index] = DescribeSite(config.sites[index], job.GetWorldSize(), reservation);
   for (const LinkConfig& link : config.links) {
-    if (std::max(link.dialing_site, link.listening_site) >= first_index)
+    if (new_indices.contains(config.sites[link.dialing_site].position) ||
+        new_indices.contains(config.sites[link.listening_site].position))
       DescribeLink(config, link, reservation, prepared);
   }
 }
@@ -82,6 +91,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   JobDescription& job = prepared.job;
   job.job_id = job_id;
   job.master_site = config.master_site;
+  job.replica_hosts = config.replica_hosts;
+  job.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
   DescribeNewSites(config, reservation, prepared);
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,
@@ -93,9 +104,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
 PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
                                 PortReservation& reservation) {
   CreatePrivateDirectory(job_directory);
-  const bool is_new = !std::filesystem::exists(job_directory / kJobFile);
-  PreparedJob prepared = DescribeJob(
-      config, is_new ? GenerateRandomNumber() : ReadJobDescription(job_directory).job_id, reservation);
+  const uint64_t job_id = config.settings.job_id;
+  PreparedJob prepared = DescribeJob(config, job_id != 0 ? job_id : GenerateRandomNumber(), reservation);
   if (!std::filesystem::exists(job_directory / kSecretFile)) {
     std::string secret;
     while (secret.size() < 64) secret += fmt::format("{:016x}", GenerateRandomNumber());

@@ -18,10 +18,11 @@ struct PreparedJob {
 // Assigns ranks and addresses. Sites without first_port get ports from `reservation`.
 PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation);
 
-// Adds the sites of `config` that `prepared` lacks, and their links.
+// Adds the sites of `config` that `prepared` lacks or has retired, and their links.
 void DescribeNewSites(const Config& config, PortReservation& reservation, PreparedJob& prepared);
 
-// Creates or updates a job directory. An existing job id, secret and credentials are kept.
+// Creates or updates a job directory. An existing secret and credentials are kept. The job gets a new id
+// unless `config` has one from KeepStoredIndices.
 PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
                                 PortReservation& reservation);
 

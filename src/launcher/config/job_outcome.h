@@ -10,6 +10,8 @@ namespace metacomm {
 enum ExitStatus : uint8_t { kExitSuccess, kExitFailure, kExitInvalidUsage, kExitInterrupted };
 
 constexpr const char* kInterruptionMessage = "interrupted";
+constexpr const char* kMissingResultsMessage =
+    "the run has ended on other hosts before this directory had all of its results";
 
 struct JobOutcome {
   int exit_status = kExitSuccess;

@@ -4,6 +4,8 @@
 
 #include "base/system/processor_count.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/config/placement.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 
@@ -64,12 +66,21 @@ std::string InitializeJob(const Path& config_path, const Path& job_directory) {
                          config_path.string());
   }
   PortReservation reservation;
-  const JobDescription job = PrepareJobDirectory(job_directory, LoadConfig(config_path), reservation).job;
+  Config config = LoadConfig(config_path);
+  if (std::filesystem::exists(job_directory / kJobFile)) KeepStoredIndices(ReadJobDescription(job_directory), config);
+  const JobDescription job = PrepareJobDirectory(job_directory, config, reservation).job;
   report += fmt::format("Wrote the job directory {}. It has the job's secret and key; keep copies private.\n",
                         job_directory.string());
   for (const SiteDescription& site : job.sites) {
+    if (site.IsRetired()) continue;
     report += fmt::format("  site {}: {} workers from rank {}, {} gateways\n", site.name, site.worker_count,
                           site.first_rank, site.GetRegularGatewayCount());
+    for (size_t index = 0; index < site.gateway_hosts.size(); ++index)
+      report += fmt::format("    gateway {} on {}\n", index, site.gateway_hosts[index]);
+  }
+  for (size_t index = 0; index < job.replica_hosts.size(); ++index) {
+    if (!job.replica_hosts[index].empty())
+      report += fmt::format("  replica {} on {}\n", index, job.replica_hosts[index]);
   }
   return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n",
                               job_directory.string());

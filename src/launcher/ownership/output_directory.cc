@@ -2,13 +2,46 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/files/pinned_directory.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
+namespace {
+
+// A run would replace or remove such files, or change their permissions.
+void RefuseForeignFiles(const Path& directory) {
+  const auto has_entry = [&](const Path& name) {
+    std::error_code ignored;
+    return std::filesystem::exists(std::filesystem::symlink_status(directory / name, ignored));
+  };
+  const std::array<Path, 6> own_names = {"run_id.json", Path(kJobDirectory) / kJobFile, kLauncherLock, "log/promise", "log/commands", "log/0000000000000000.log"};
+  if (std::ranges::any_of(own_names, has_entry)) return;
+  std::vector<Path> names = {kResultLogDirectory, kJobDirectory, kStandardOutputFile, kStandardErrorFile, kStandardOutputFile + std::string(".1"), kStandardErrorFile + std::string(".1"),
+                             kMasterStatusFile, kRunStatusFile, kStatusHistoryFile, kProcessesFile, kTakeoverFile, kTableFile,
+                             "table_program", "member-inputs", "shared-inputs"};
+  std::error_code is_missing;
+  for (const auto& entry : std::filesystem::directory_iterator(directory / kRunDirectory, is_missing)) {
+    // A script, or an agent that was started manually, may have come first.
+    if (entry.path().string().find(kLockExtension) == std::string::npos && !entry.is_socket(is_missing))
+      names.emplace_back(kRunDirectory);
+  }
+  const auto foreign = std::ranges::find_if(names, [&](const Path& name) {
+    const Path path = directory / name;
+    return has_entry(name) && !(std::filesystem::is_directory(path, is_missing) && std::filesystem::is_empty(path, is_missing));
+  });
+  if (foreign == names.end()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("{} has {}, which metacomm has not written and would change; use another --output",
+                          directory.string(), foreign->string()));
+}
+
+}  // namespace
 
 OutputDirectoryLock::OutputDirectoryLock(const Path& output_directory, const std::string& lock_name) {
+  RefuseForeignFiles(output_directory);
   try {
     GetPosixFileSystem().CreateDirectories(output_directory / kLogsDirectory);
     if (access(output_directory.c_str(), W_OK) != 0) ThrowSystemError("access");

@@ -1,9 +1,9 @@
 #include "launcher/ownership/rejoin.h"
 
-#include "launcher/config/job_directory.h"
+#include "launcher/config/job_files.h"
+#include "launcher/ownership/job_continuity.h"
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
-#include "launcher/takeover/holder_query.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 
@@ -56,7 +56,7 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
     for (const auto& [index, report] : result.reports) answer_count += result.errors.contains(index) ? 0 : 1;
     const Duration elapsed = GetMonotonicTime() - start_time;
     if (result.IsRunLive() ? elapsed > election_timeout
-                           : answer_count == context.job.replicas.size() || elapsed > kAnswerTimeout) {
+                           : answer_count == context.job.CountActiveReplicas() || elapsed > kAnswerTimeout) {
       break;
     }
   }
@@ -68,7 +68,7 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
 std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
   const Path job_directory = output_directory / kJobDirectory;
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
-  if (!run_file || !std::filesystem::exists(job_directory / kJobFile)) return std::nullopt;
+  if (!run_file || !std::filesystem::exists(job_directory / kJobFile) || !std::filesystem::exists(job_directory / kSecretFile) || FindOriginalDirectory(output_directory)) return std::nullopt;
   const ProcessContext context{.job = ReadJobDescription(job_directory),
                                .secret = ReadFile(job_directory / kSecretFile),
                                .host = GetHostName(),
@@ -82,26 +82,6 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
   WriteHolderState(output_directory, {.session = result.plan->session, .master_index = master->first});
   std::filesystem::remove(output_directory / kRunStatusFile);
   return result.plan;
-}
-
-void RestoreJobDirectory(const Path& output_directory, const Config& config, bool adopts_run) {
-  const SiteConfig& site = config.sites[config.master_site];
-  if (std::filesystem::exists(output_directory / kJobDirectory / kJobFile) || config.replica_hosts.empty() ||
-      site.launcher == LauncherKind::kManual) {
-    return;
-  }
-  PortReservation reservation;
-  const ProcessContext context{.job = DescribeJob(config, 0, reservation).job, .host = GetHostName()};
-  for (const auto& [index, code] : ProbeHolders(context).errors) {
-    // kProtocol means that the agent of some job has refused the handshake.
-    if (code != ErrorCode::kProtocol && !adopts_run) continue;
-    const HolderAnswer answer =
-        QueryHolderHost(site, config.replica_hosts.at(index - 1), {output_directory, adopts_run});
-    if (answer.job_files.empty()) continue;
-    WriteJobFiles(output_directory / kJobDirectory, answer.job_files);
-    WriteRunFile(output_directory, {ReadJobDescription(output_directory / kJobDirectory).job_id, answer.run});
-    return;
-  }
 }
 
 }  // namespace metacomm

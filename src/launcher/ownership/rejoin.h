@@ -9,9 +9,4 @@ namespace metacomm {
 // or returns nullopt if there is none. Call it while no supervisor or agent runs in the directory.
 std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory);
 
-// If `output_directory` has no job, and a replica's host is running one that was started with this path,
-// copies the job directory and the run's identity from there. Only a host whose port is in use is asked,
-// unless `adopts_run`: then the latest run with this path counts too, even if it has ended.
-void RestoreJobDirectory(const Path& output_directory, const Config& config, bool adopts_run);
-
 }  // namespace metacomm

@@ -9,8 +9,8 @@
 #include "base/system/executable.h"
 #include "launcher/config/job_files.h"
 #include "launcher/plan/launch_plan.h"
-#include "launcher/takeover/holder_query.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/reader/stored_runs.h"
 #include "result_log/storage/log_directory.h"
 #include "transport/connection.h"
 #include "wire/directory_layout.h"
@@ -23,18 +23,6 @@ namespace {
 constexpr Duration kJoinDelay = 3s;
 constexpr Duration kRefusalDelay = 5s;
 constexpr Duration kReplicaTimeout = 60s;
-
-// The path of the executable does not count, since it may differ on the master's next host.
-uint64_t ComputeCommandDigest(const CommandLine& command) {
-  const auto path = command.front() == kMetacommCommand ? std::nullopt : FindExecutable(command.front());
-  const std::string executable = path && access(path->c_str(), R_OK) == 0 ? ReadFile(*path) : "";
-  const CommandLine arguments(command.begin() + 1, command.end());
-  return ComputeChecksum(Serialize(arguments), ComputeChecksum(AsBytes(executable))) | 1;
-}
-
-bool HasLog(const Path& output_directory) {
-  return !ListSegments(GetPosixFileSystem(), output_directory / kResultLogDirectory, ".log").empty();
-}
 
 std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t job_id) {
   if (const auto file = ReadRunFile(output_directory)) return file->run;
@@ -62,6 +50,7 @@ std::vector<ServiceAnswer> ProbeServices(const ProcessContext& context) {
   Credentials credentials = MakeCredentials(context, ClientRole::kAgent);
   credentials.identity.site = context.job.master_site;
   std::vector<SocketAddress> addresses = context.job.replicas;
+  std::erase_if(addresses, [](const SocketAddress& address) { return address.host.empty(); });
   for (const GatewayDescription& gateway : context.job.sites[context.job.master_site].gateways) {
     addresses.push_back(gateway.site_address);
   }
@@ -116,12 +105,18 @@ class RunSelector {
   }
 
   uint64_t SelectRunId() const {
-    if (stored_run_ && stored_run_->id != 0 && HasLog(output_directory_)) return stored_run_->id;
-    if (const std::optional<RunIdentity> run = FindRunToJoin()) return run->id;
-    if (request_.adopts_run) return FindRunToAdopt();
-    // The log is lost, or was never written. Replicas and spools may hold results of the earlier command.
+    const LogDirectory log(GetPosixFileSystem(), output_directory_ / kResultLogDirectory);
+    if (stored_run_ && stored_run_->id != 0 && HasStartedRun(output_directory_)) return stored_run_->id;
+    const std::optional<RunIdentity> live_run = FindRunToJoin();
+    if (live_run && stored_run_ && live_run->id == stored_run_->id) return live_run->id;
+    if (live_run || request_.adopts_run) {
+      const uint64_t run_id = live_run ? live_run->id : FindRunToAdopt();
+      log.RemoveLatestMarker();
+      return run_id;
+    }
+    // The log was never written, but the gateways and replicas of a manual site may serve that run already.
     if (stored_run_ && stored_run_->id != 0 && HasSameCommand(*stored_run_)) return stored_run_->id;
-    LogDirectory(GetPosixFileSystem(), output_directory_ / kResultLogDirectory).CreateLatestMarker();
+    log.CreateLatestMarker();
     return GenerateRandomNumber() | 1;
   }
 
@@ -146,23 +141,6 @@ class RunSelector {
     }
   }
 
-  std::vector<StoredRun> ListRunsOfReplicas() const {
-    const Config& config = request_.config;
-    const SiteConfig& site = config.sites[config.master_site];
-    if (site.launcher == LauncherKind::kManual) return AskManualReplicas();
-    std::vector<StoredRun> runs;
-    size_t failure_count = 0;
-    for (const std::string& host : config.replica_hosts) {
-      const HolderAnswer answer = QueryHolderHost(site, host, {.job_id = context_.job.job_id});
-      if (!answer.error.empty() && ++failure_count + 2 > config.replica_hosts.size()) {
-        throw Error(ErrorCode::kInvalidArgument,
-                    fmt::format("--adopt cannot list the runs on replica host {}: {}", host, answer.error));
-      }
-      std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
-    }
-    return runs;
-  }
-
   std::vector<StoredRun> AskManualReplicas() const {
     for (const TimePoint deadline = GetMonotonicTime() + kReplicaTimeout; GetMonotonicTime() < deadline;
          std::this_thread::sleep_for(100ms)) {
@@ -172,7 +150,7 @@ class RunSelector {
         replica_count += answer.peer.role == ClientRole::kReplica;
         std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
       }
-      if (replica_count >= std::min<size_t>(2, context_.job.replicas.size()))
+      if (replica_count >= std::min<size_t>(2, context_.job.CountActiveReplicas()))
         return runs;  // Others are spares.
     }
     throw Error(ErrorCode::kInvalidArgument,
@@ -181,15 +159,16 @@ class RunSelector {
 
   // The latest run with this command, or else the latest one.
   uint64_t FindRunToAdopt() const {
-    const std::vector<StoredRun> runs = ListRunsOfReplicas();
+    // RestoreRun has asked those that are reached with ssh.
+    const Config& config = request_.config;
+    if (config.sites[config.master_site].launcher != LauncherKind::kManual) ThrowMissingRun();
+    const std::vector<StoredRun> runs = AskManualReplicas();
     const auto best = std::ranges::max_element(runs, {}, [this](const StoredRun& stored) {
       return std::tuple(stored_run_ && stored_run_->id == stored.run.id, HasSameCommand(stored.run),
                         stored.epoch);
     });
-    if (best != runs.end()) return best->run.id;
-    if (stored_run_ && stored_run_->id != 0) return stored_run_->id;
-    throw Error(ErrorCode::kInvalidArgument,
-                "--adopt found no run of this job directory on the replicas; omit it to start a new run");
+    if (best == runs.end()) ThrowMissingRun();
+    return best->run.id;
   }
 
   const Path& output_directory_;
@@ -200,6 +179,29 @@ class RunSelector {
 };
 
 }  // namespace
+
+uint64_t ComputeCommandDigest(const CommandLine& command) {
+  const auto path = command.front() == kMetacommCommand ? std::nullopt : FindExecutable(command.front());
+  const std::string executable = path && access(path->c_str(), R_OK) == 0 ? ReadFile(*path) : "";
+  const CommandLine arguments(command.begin() + 1, command.end());
+  return ComputeChecksum(Serialize(arguments), ComputeChecksum(AsBytes(executable))) | 1;
+}
+
+bool HasLog(const Path& output_directory) {
+  return !ListSegments(GetPosixFileSystem(), output_directory / kResultLogDirectory, ".log").empty();
+}
+
+bool HasStartedRun(const Path& output_directory) {
+  const LogDirectory log(GetPosixFileSystem(), output_directory / kResultLogDirectory);
+  // A new run has the marker until its first commit.
+  return HasLog(output_directory) || log.ReadCommitPoint().position != 0 ||
+         (ReadRunFile(output_directory) && !log.HasLatestMarker());
+}
+
+void ThrowMissingRun() {
+  throw Error(ErrorCode::kInvalidArgument,
+              "--adopt found no run of this job directory on the replicas; omit it to start a new run");
+}
 
 RunIdentity SelectRun(const Path& output_directory, const RunRequest& request) {
   return RunSelector(output_directory, request).SelectIdentity();

@@ -13,6 +13,14 @@ struct RunRequest {
   bool adopts_run = false;    // --adopt.
 };
 
+// The path of the executable does not count, since it may differ on the master's next host.
+uint64_t ComputeCommandDigest(const CommandLine& command);
+
+bool HasLog(const Path& output_directory);
+// Whether the directory has a run that may have saved results, here or on another holder.
+bool HasStartedRun(const Path& output_directory);
+[[noreturn]] void ThrowMissingRun();
+
 // Call with `output_directory` locked and its job directory written. Stores and returns the run. Throws
 // kInvalidArgument if another experiment is live at the job's addresses, or if there is no run to adopt.
 RunIdentity SelectRun(const Path& output_directory, const RunRequest& request);

@@ -20,11 +20,16 @@ CommandLine GetWorkerCommand(SiteConfig site, const CommandLine& program) {
   return GetRankCommand(site, program);
 }
 
+// Names the run's directories and Slurm jobs on other hosts.
+uint64_t GetRemoteId(const LaunchRequest& request) {
+  return request.run.id ^ request.config.settings.directory_salt;
+}
+
 CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& site, const std::string& host,
                              const AgentPlan& agent) {
   CommandLine arguments = {"agent", "--name", agent.name, "--directory"};
   if (agent.is_remote) {
-    arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, request.run.id));
+    arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, GetRemoteId(request)));
   } else {
     AppendWords(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
   }
@@ -65,6 +70,7 @@ class SitePlanner {
       AddRange(gateways[index].site_address.host, MakeServiceRange(ProcessRole::kGateway, index));
     if (index_ == config.master_site) {
       for (uint32_t index = 0; index < config.replica_count; ++index) {
+        if (job_.IsRetiredHolder(index + 1)) continue;
         AgentPlan& agent =
             AddRange(GetHost(config.replica_hosts, index), MakeServiceRange(ProcessRole::kReplica, index));
         if (!site_.sent_program.empty()) agent.master_command = GetWorkerCommand(site_, request_.program);
@@ -122,7 +128,7 @@ class SitePlanner {
     // An agent of its own lets another host request the allocation after a takeover.
     const bool moves = (host.empty() || host == GetHostName()) && !request_.config.replica_hosts.empty();
     uint32_t index = first_part_;
-    for (const auto& share : DivideAllocations(site_, request_.run.id, workers.first_index, workers.count)) {
+    for (const auto& share : DivideAllocations(site_, GetRemoteId(request_), workers.first_index, workers.count)) {
       AddRange(host,
                {ProcessRole::kAllocation,
                 index++,

@@ -124,7 +124,7 @@ std::string ExitCode::Describe() const {
                      : fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
 }
 
-CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout) {
+CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout, const std::function<bool()>& is_abandoned) {
   const FileDescriptor input_file = CreateMemoryFile(input);
   const FileDescriptor output_file = CreateMemoryFile("");
   const FileDescriptor error_file = CreateMemoryFile("");
@@ -135,7 +135,7 @@ CommandResult RunCommand(const CommandLine& command, std::string_view input, Dur
   const TimePoint deadline = GetMonotonicTime() + timeout;
   int status = 0;
   while (waitpid(pid, &status, WNOHANG) == 0) {
-    if (GetMonotonicTime() > deadline) kill(-pid, SIGKILL);
+    if (GetMonotonicTime() > deadline || (is_abandoned && is_abandoned())) kill(-pid, SIGKILL);
     std::this_thread::sleep_for(5ms);
   }
   CommandResult result{DecodeWaitStatus(status), ReadMemoryFile(output_file)};

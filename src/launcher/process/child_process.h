@@ -47,8 +47,9 @@ struct CommandResult {
   ExitCode exit;
   std::string output;  // Standard output, then standard error if it failed.
 };
-// Runs a command to its end, and kills it after `timeout`.
-CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout);
+// Runs a command to its end, and kills it after `timeout`, or once `is_abandoned` returns true.
+CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout,
+                         const std::function<bool()>& is_abandoned = {});
 
 // Reports the children of the calling thread that have exited. Orphans belong to the main thread.
 void ReapChildren(const std::function<void(pid_t, ExitCode)>& on_child_exit);

@@ -8,6 +8,7 @@
 #include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_files.h"
+#include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/supervisor/status_reader.h"
@@ -65,7 +66,9 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
           " is a replica's copy of a job that is not running; give this command in the output "
           "directory. If that is lost, restore it first with `metacomm run --adopt`");
   if (is_replica && !IsRunning(holder_directory)) throw Error(refusal);
-  const bool has_takeover = std::filesystem::exists(holder_directory / kTakeoverFile);
+  // The replicas are those of the original.
+  const bool has_takeover =
+      std::filesystem::exists(holder_directory / kTakeoverFile) && !FindOriginalDirectory(holder_directory);
   const LogDirectory log = GetLogDirectory(holder_directory);
   const JobDescription job = ReadJobDescription(holder_directory / kJobDirectory);
   const Duration timeout = has_takeover

@@ -7,6 +7,8 @@
 
 #include "launcher/agent/node_agent.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/placement.h"
+#include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/plan/automatic_workers.h"
@@ -97,10 +99,15 @@ class ForegroundRun {
     if (!supervisor_lock_) {
       throw Error(ErrorCode::kInvalidArgument, "another master is running in " + directory_.string());
     }
-    WriteJobFiles(directory_ / kJobDirectory, ReadJobFiles(job_directory_, true));
+    Config config = LoadConfig(job_directory_ / kConfigFile);
+    ContinueJob(directory_, job_directory_, options.adopts_run, config);
+    JobFiles files = ReadJobFiles(job_directory_, true);
+    JobDescription job = ParseJobDescription(files[kJobFile]);
+    job.origin_directory = directory_;
+    files[kJobFile] = FormatJobDescription(job);
+    WriteJobFiles(directory_ / kJobDirectory, files);
     std::filesystem::remove(directory_ / kLaunchPlanFile);
     QueueLaunch(directory_, options.accepts_changes, options.recomputes);
-    const Config config = LoadConfig(job_directory_ / kConfigFile);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});
@@ -238,10 +245,10 @@ int StartRange(const ManualStartOptions& options, const SiteDescription& site, c
 }
 
 const SiteDescription& SelectSite(const JobDescription& job, const std::string& name) {
-  if (name.empty() && job.sites.size() > 1) {
+  if (name.empty() && job.CountActiveSites() > 1) {
     throw Error(ErrorCode::kInvalidArgument, "--site is required, because the job has several sites");
   }
-  return job.sites[name.empty() ? 0 : job.GetSiteIndex(name)];
+  return job.sites[name.empty() ? job.master_site : job.GetSiteIndex(name)];
 }
 
 }  // namespace
@@ -285,7 +292,7 @@ int StartService(const ManualStartOptions& options, ProcessRole role, uint32_t i
 
 int StartNode(const ManualStartOptions& options) {
   const Path job_directory = FindJobDirectory(options.job);
-  const LaunchRequest request{.config = LoadConfig(job_directory / kConfigFile), .program = options.program};
+  const LaunchRequest request{.config = LoadStoredConfig(job_directory), .program = options.program};
   const Config& config = request.config;
   const std::string host = GetHost(options);
   std::vector<AgentPlan> plans = PlanAgents(request, ReadJobDescription(job_directory));

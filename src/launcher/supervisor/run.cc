@@ -12,8 +12,10 @@
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/faults/fault_schedule.h"
+#include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
+#include "launcher/ownership/run_restoration.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/console.h"
 #include "launcher/supervisor/control.h"
@@ -56,9 +58,8 @@ void CheckPinnedCode(const Path& directory, const LaunchPlan& plan) {
 
 LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
-  if (!options.job_directory.empty()) {
-    WriteJobFiles(directory / kJobDirectory, ReadJobFiles(options.job_directory, true));
-  }
+  ContinueJob(directory, options.job_directory, options.adopts_run, options.config);
+  if (!options.job_directory.empty()) ImportJobFiles(options.job_directory, directory / kJobDirectory);
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
   QueueLaunch(directory, options.accepts_changes, options.recomputes);
@@ -110,7 +111,9 @@ class Launcher {
   // `live_plan` is the result of FindLivePlan.
   int Run(std::optional<LaunchPlan> live_plan) {
     if (!live_plan && !options_.is_temporary) {
-      RestoreJobDirectory(directory_, options_.config, options_.adopts_run && options_.job_directory.empty());
+      const Config& config = options_.config;
+      RestoreRun(directory_, options_.job_directory,
+                 {.config = config, .master_command = GetRankCommand(config.sites[config.master_site], options_.program), .adopts_run = options_.adopts_run});
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&

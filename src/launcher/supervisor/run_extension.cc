@@ -8,6 +8,7 @@
 #include "launcher/config/config_extension.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/placement.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/ssh_wrapper.h"
@@ -99,7 +100,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
                       const std::function<void(const Path&)>& prepare) {
   const Path& directory = request.output_directory;
   const Path job_directory = directory / kJobDirectory;
-  const Config current = ParseConfig(plan.config_text, job_directory / kConfigFile);
+  Config current = ParseConfig(plan.config_text, job_directory / kConfigFile);
   const RunStatus status = ReadRunStatus(directory);
   if (status.mode != JobMode::kEnsemble)
     RefuseExtension(directory, "it is still starting, or is an MPI program");
@@ -114,11 +115,17 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   }
   if (const std::string change = FindNonAdditiveChange(current, request.config); !change.empty())
     RefuseExtension(directory, change);
-  std::vector<SiteConfig>& sites = request.config.sites;
-  for (size_t index = current.sites.size(); index < sites.size(); ++index)
-    CheckNewSite(directory, sites[index]);
-
   PreparedJob prepared{ReadJobDescription(job_directory)};
+  KeepStoredIndices(prepared.job, current);
+  KeepStoredIndices(prepared.job, request.config);
+  std::vector<SiteConfig>& sites = request.config.sites;
+  const auto is_new_site = [&](size_t index) {
+    return !sites[index].is_retired && (index >= current.sites.size() || current.sites[index].is_retired);
+  };
+  for (size_t index = 0; index < sites.size(); ++index) {
+    if (is_new_site(index)) CheckNewSite(directory, sites[index]);
+  }
+
   if (HasLinkEmulator(plan)) prepared.emulated_links = ReadEmulatorConfiguration(directory);
   DescribeNewSites(request.config, reservation, prepared);
   request.run = plan.run;
@@ -129,7 +136,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   const size_t previous_agent_count = plan.agents.size();
   for (size_t index = 0; index < sites.size(); ++index) {
     SiteConfig& site = sites[index];
-    if (index >= current.sites.size()) {
+    if (is_new_site(index)) {
       AddAgents(plan, PlanSiteAgents(request, prepared.job, index));
       additions.push_back(fmt::format("the site {}", site.name));
     } else if (const uint32_t count = site.worker_count - current.sites[index].worker_count;

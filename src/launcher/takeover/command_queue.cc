@@ -2,6 +2,7 @@
 
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/placement.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_network.h"
 #include "launcher/takeover/holder_query.h"
@@ -27,6 +28,7 @@ uint64_t AddToQueue(const LogDirectory& directory, SteeringCommand command) {
 }
 
 void ImportControlFile(const Path& holder_directory, bool has_settings) {
+  if (!HasControlFile(holder_directory)) return;
   for (const SteeringCommand& command : ReadControlFile(holder_directory)) {
     if (has_settings || command.retry) AddToQueue(GetLogDirectory(holder_directory), command);
   }
@@ -54,7 +56,7 @@ bool SendToAgents(const ProcessContext& context, const SharedBytes& commands) {
   network.HandleTimer();
   const TimePoint deadline = GetMonotonicTime() + kAnswerTimeout;
   for (std::unique_lock lock(loop.mutex());
-       finished_holders.size() < context.job.replicas.size() && GetMonotonicTime() < deadline;) {
+       finished_holders.size() < context.job.CountActiveReplicas() && GetMonotonicTime() < deadline;) {
     loop.RunOnce(lock, 10ms);
   }
   return is_stored;
@@ -92,14 +94,12 @@ bool SendCommandsToReplicas(const Path& output_directory) {
                    Serialize(queue))) {
     return true;
   }
-  const Config config = LoadConfig(job_directory / kConfigFile);
+  const Config config = LoadStoredConfig(job_directory);
   const SiteConfig& site = config.sites[config.master_site];
   if (site.launcher == LauncherKind::kManual) return false;
-  bool is_stored = false;
-  for (const std::string& host : config.replica_hosts)
-    is_stored |=
-        QueryHolderHost(site, host, {.run_id = run_file->run.id, .commands = queue}).has_queued_commands;
-  return is_stored;
+  return QueryHolderHosts(site, config.replica_hosts,
+                          {.job_id = config.settings.job_id, .run_id = run_file->run.id, .commands = queue})
+      .has_queued_commands;
 }
 
 }  // namespace metacomm

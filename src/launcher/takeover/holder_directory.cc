@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launcher/config/job_files.h"
 #include "launcher/takeover/command_queue.h"
 #include "result_log/storage/log_directory.h"
 #include "status/takeover_status.h"
@@ -66,6 +67,13 @@ std::optional<Candidate> FindHolder(const Path& path) {
 
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory) {
   return ReadSerializedFile<MasterCommand>(holder_directory / kMasterCommandFile);
+}
+
+Path ReadOriginDirectory(const Path& holder_directory) {
+  const std::string directory = ReadJobDescription(holder_directory / kJobDirectory).origin_directory;
+  // Before release 0.4.0, only the master's command had it.
+  return directory.empty() ? ReadMasterCommand(holder_directory).value_or(MasterCommand()).output_directory
+                           : directory;
 }
 
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback) {

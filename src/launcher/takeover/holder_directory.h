@@ -19,6 +19,9 @@ struct MasterCommand {
   METACOMM_FIELDS(command, working_directory, output_directory, origin_host)
 };
 
+// In a replica's directory, from the start of a master until the job stops with its origin up to date.
+constexpr const char* kAwaitsOriginFile = "awaits_origin";
+
 constexpr const char* kSupersededMessage =
     "another master has taken over the job, in another output directory";
 
@@ -44,6 +47,8 @@ struct HolderState {
 
 // Returns nullopt if the file is missing or invalid.
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
+// Returns the output directory of the latest launch that a holder's directory knows of, or an empty path.
+Path ReadOriginDirectory(const Path& holder_directory);
 // Returns `fallback` if the file is missing or invalid, as in an output directory without takeover.
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback = {});
 void WriteHolderState(const Path& holder_directory, const HolderState& state);

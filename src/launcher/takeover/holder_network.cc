@@ -77,7 +77,7 @@ void HolderNetwork::HandleTimer() {
   if (timer_count_++ % kDialTimerCount != 0) return;
   if (index_ != kOriginHolder && !listener_) Listen();
   for (HolderIndex index = index_ + 1; index <= replicas_.size(); ++index) {
-    if (std::ranges::count(peers_, index, &Peer::index) != 0) continue;
+    if (replicas_[index - 1].host.empty() || std::ranges::count(peers_, index, &Peer::index) != 0) continue;
     const auto peer = peers_.insert(peers_.end(), {index});
     peer->connection = Dial(loop_, GetAgentAddress(replicas_[index - 1]),
                             credentials_.ExpectPeer({ClientRole::kAgent, index}), MakeHandlers(peer));

@@ -1,10 +1,15 @@
 #include "launcher/takeover/holder_query.h"
 
+#include <fmt/format.h>
+
+#include <future>
 #include <iostream>
 
 #include "ensemble/master/requested_steering.h"
 #include "launcher/plan/launch_plan.h"
 #include "launcher/process/child_process.h"
+#include "launcher/process/output_pipe.h"
+#include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
 #include "wire/directory_layout.h"
@@ -15,55 +20,116 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kTimeout = 60s;
+// A jump host drops some handshakes beyond ten.
+constexpr size_t kMaximumParallelQueryCount = 8;
 // The output of a login script precedes it.
 constexpr std::string_view kAnswerMarker = "metacomm-holder-answer ";
 
-// Returns the directory of the latest run among `holders` whose origin was `output_directory`.
-std::optional<Path> FindLatestHolder(const std::vector<Path>& holders, const Path& output_directory) {
-  std::map<fs::file_time_type, Path> directories;
-  for (const Path& holder : holders) {
-    const std::optional<MasterCommand> origin = ReadMasterCommand(holder);
-    std::error_code ignored;
-    if (origin && Path(origin->output_directory) / "" == output_directory / "")
-      directories[fs::last_write_time(holder / kMasterCommandFile, ignored)] = holder;
+// Collects the answers of several threads.
+class QueryRound {
+ public:
+  QueryRound(const SiteConfig& site, const HolderQuery& query) : site_(site), query_(Serialize(query)) {}
+
+  void QueryHost(const std::string& host) {
+    std::unique_lock lock(mutex_);
+    const CommandLine command =
+        ssh_wrapper_.WrapCommand(MakeHostCommand(site_, host, {"query-holders", GetSiteDirectory(site_)}));
+    lock.unlock();
+    const TimePoint start_time = GetMonotonicTime();
+    const auto is_abandoned = [&] {
+      const std::lock_guard answer_lock(mutex_);
+      return answer_.host_count >= 2 &&
+             GetMonotonicTime() > std::max(start_time, answer_time_) + SiteAccess::kHandshakeDuration;
+    };
+    const CommandResult result =
+        RunCommand(command, AsText(query_), kTimeout, is_abandoned);
+    const std::string& output = result.output;
+    lock.lock();
+    const size_t marker = output.find(kAnswerMarker);
+    if (marker == std::string::npos) {
+      const std::string rejection = FindAuthenticationFailure(output);
+      answer_.is_rejected |= !rejection.empty() || IsSilentSshFailure(result.exit.status, output);
+      answer_.error = fmt::format("host {}: {}", host,
+                                  !rejection.empty() ? rejection : output.empty() ? "no answer" : GetLastLine(output));
+      return;
+    }
+    auto answer =
+        Deserialize<HolderAnswer>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
+    std::ranges::move(answer.runs, std::back_inserter(answer_.runs));
+    answer_.has_queued_commands |= answer.has_queued_commands;
+    ++answer_.host_count;
+    answer_time_ = GetMonotonicTime();
   }
-  return directories.empty() ? std::nullopt : std::optional(directories.rbegin()->second);
+
+  HolderAnswer GetAnswer() {
+    const std::lock_guard lock(mutex_);
+    return answer_;
+  }
+
+ private:
+  const SiteConfig& site_;
+  const Bytes query_;
+  std::mutex mutex_;
+  SshWrapper ssh_wrapper_;
+  HolderAnswer answer_;
+  TimePoint answer_time_;
+};
+
+// `directory` is that of an agent.
+void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderAnswer& answer) {
+  const JobDescription job = ReadJobDescription(directory / kJobDirectory);
+  HeldRun run{.job_id = job.job_id, .origin_directory = job.origin_directory};
+  std::error_code is_missing;
+  for (const Path& holder : fs::directory_iterator(directory / kHoldersDirectory, is_missing)) {
+    if (run.origin_directory.empty()) run.origin_directory = ReadOriginDirectory(holder);
+    const HolderState state = ReadHolderState(holder);
+    const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
+    run.is_live |= is_live;
+    run.awaits_origin |= fs::exists(holder / kAwaitsOriginFile) && !(is_live && state.IsReachable(kOriginHolder));
+    if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id) continue;
+    for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
+    answer.has_queued_commands = true;
+  }
+  if (job.job_id != query.job_id &&
+      (query.output_directory.empty() || Path(run.origin_directory) / "" != Path(query.output_directory) / ""))
+    return;
+  for (const StoredRun& stored : ListStoredRuns(directory / kReplicasDirectory, job.job_id)) {
+    run.stored = stored;
+    run.job_files = ReadJobFiles(directory / kJobDirectory, true);
+    answer.runs.push_back(run);
+  }
 }
 
 }  // namespace
 
-HolderAnswer QueryHolderHost(const SiteConfig& site, const std::string& host, const HolderQuery& query) {
-  const CommandLine command = MakeHostCommand(site, host, {"query-holders", GetSiteDirectory(site)});
-  const std::string output =
-      RunCommand(SshWrapper().WrapCommand(command), AsText(Serialize(query)), kTimeout).output;
-  const size_t marker = output.find(kAnswerMarker);
-  if (marker == std::string::npos) return {.error = output.empty() ? "no answer" : output};
-  return Deserialize<HolderAnswer>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
+HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts, const HolderQuery& query) {
+  std::set<std::string> seen_hosts = {""};
+  std::erase_if(hosts, [&](const std::string& host) { return !seen_hosts.insert(host).second; });
+  QueryRound round(site, query);
+  std::deque<std::future<void>> completions;
+  for (const std::string& host : hosts) {
+    if (completions.size() == kMaximumParallelQueryCount) {
+      completions.front().get();
+      completions.pop_front();
+    }
+    completions.push_back(std::async(std::launch::async, [&round, &host] { round.QueryHost(host); }));
+    // Repeated authentication failures lock accounts.
+    if (round.GetAnswer().host_count == 0) completions.back().wait_for(SiteAccess::kHandshakeDuration);
+    if (const HolderAnswer answer = round.GetAnswer(); answer.is_rejected && answer.host_count == 0) break;
+  }
+  for (std::future<void>& completion : completions) completion.get();
+  return round.GetAnswer();
 }
 
 void AnswerHolderQuery(const Path& site_directory) {
   const auto query = Deserialize<HolderQuery>(Bytes(std::istreambuf_iterator<char>(std::cin), {}));
   HolderAnswer answer;
-  std::vector<Path> holders;
-  std::error_code ignored;  // Some directories may be another user's.
-  for (const fs::directory_entry& entry : fs::directory_iterator(site_directory, ignored)) {
-    const Path& run = entry.path();
-    std::ranges::copy(fs::directory_iterator(run / kHoldersDirectory, ignored), std::back_inserter(holders));
-    if (query.job_id != 0 && access((run / kReplicasDirectory).c_str(), R_OK) == 0)
-      std::ranges::copy(ListStoredRuns(run / kReplicasDirectory, query.job_id),
-                        std::back_inserter(answer.stored_runs));
-  }
-  for (const Path& holder : holders) {
-    if (query.run_id == 0 || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id) continue;
-    for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
-    answer.has_queued_commands = true;
-  }
-  if (!query.output_directory.empty()) {
-    std::optional<Path> holder = FindLiveHolderDirectory(query.output_directory);
-    if (!holder && query.includes_ended_runs) holder = FindLatestHolder(holders, query.output_directory);
-    if (const std::optional<RunFile> run_file = holder ? ReadRunFile(*holder) : std::nullopt) {
-      answer.job_files = ReadJobFiles(*holder / kJobDirectory, true);
-      answer.run = run_file->run;
+  std::error_code is_missing;
+  for (const Path& directory : fs::directory_iterator(site_directory, is_missing)) {
+    try {
+      if (access((directory / kReplicasDirectory).c_str(), R_OK) == 0) AnswerForDirectory(directory, query, answer);
+    } catch (const std::exception& error) {
+      LogMessage(error.what());  // The directory may be another user's, or a damaged one of another run.
     }
   }
   WriteAll(STDOUT_FILENO, std::string(kAnswerMarker).append(AsText(Serialize(answer))));

@@ -8,28 +8,39 @@
 
 namespace metacomm {
 
-// Fields that are empty or 0 ask nothing.
+// Asks for the runs that have `output_directory` or `job_id`. Fields that are empty or 0 ask nothing.
 struct HolderQuery {
-  // Asks for the live run with this origin or, with `includes_ended_runs`, for the latest one.
   std::string output_directory;
-  bool includes_ended_runs = false;
-  uint64_t job_id = 0;  // Asks for the runs of this job.
-  uint64_t run_id = 0;  // The holders of this run are to queue `commands`.
+  uint64_t job_id = 0;
+  uint64_t run_id = 0;  // The holders of this run of the job are to queue `commands`.
   std::vector<SteeringCommand> commands;
-  METACOMM_FIELDS(output_directory, includes_ended_runs, job_id, run_id, commands)
+  METACOMM_FIELDS(output_directory, job_id, run_id, commands)
+};
+
+// A run of which a host has a replica.
+struct HeldRun {
+  StoredRun stored;
+  uint64_t job_id = 0;
+  JobFiles job_files;
+  std::string origin_directory;
+  bool is_live = false;
+  // The run has gone on or has stopped without its output directory, which may so lack saved results.
+  bool awaits_origin = false;
+  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, is_live, awaits_origin)
 };
 
 struct HolderAnswer {
-  JobFiles job_files;  // With `run`, for output_directory. Empty if there is none.
-  RunIdentity run;
-  std::vector<StoredRun> stored_runs;
+  std::vector<HeldRun> runs;
   bool has_queued_commands = false;
-  METACOMM_FIELDS(job_files, run, stored_runs, has_queued_commands)
+  METACOMM_FIELDS(runs, has_queued_commands)
 
-  std::string error;  // Why the host has not answered.
+  size_t host_count = 0;  // Of those that have answered.
+  std::string error;      // Why a host has not answered.
+  bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
 };
 
-HolderAnswer QueryHolderHost(const SiteConfig& site, const std::string& host, const HolderQuery& query);
+// Returns the joint answer of `hosts`. Once two have answered, the others get only a few seconds more.
+HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts, const HolderQuery& query);
 
 // The other end: reads the query from standard input, and writes the answer to standard output.
 void AnswerHolderQuery(const Path& site_directory);

@@ -61,11 +61,9 @@ void Leadership::HandleReport(const HolderReport& report) {
 void Leadership::AcceptNotice(const OutcomeNotice& notice) {
   own_.notice = notice;
   outcome_ = notice.outcome;
-  if (own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
-      own_.GetLogEnd() < std::pair(notice.synced_epoch, notice.synced_position)) {
-    outcome_ = {kExitInterrupted,
-                "the run has ended on other hosts before this directory had all of its results"};
-  }
+  own_.lacks_results = own_.index == kOriginHolder && notice.outcome.exit_status <= kExitFailure &&
+                       own_.GetLogEnd() < std::pair(notice.synced_epoch, notice.synced_position);
+  if (own_.lacks_results) outcome_ = {kExitInterrupted, kMissingResultsMessage};
 }
 
 void Leadership::HandleTraffic(HolderIndex index, uint64_t start_time) {

@@ -54,10 +54,11 @@ struct HolderReport {
   uint64_t latest_origin_start_time = 0;
   bool has_launcher = false;  // `metacomm run` is attached to its directory.
   std::optional<OutcomeNotice> notice;
+  bool lacks_results = false;  // It is the origin, and its log ends before that of the run that has ended.
   METACOMM_FIELDS(index, start_time, session, host, phase, epoch, synced_epoch, synced_position, voter_mask,
                   is_voter, is_disk_full, is_current, file_digests, ineligibility, idle_time, start_duration,
                   failed_start_count, was_refused, has_seen_master, has_timed_out, latest_origin_start_time,
-                  has_launcher, notice)
+                  has_launcher, notice, lacks_results)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;

@@ -67,11 +67,6 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
   loop.StartPeriodicTimer(Leadership::kReportInterval, [this] { HandleTimer(); });
 }
 
-LogHolder::~LogHolder() {
-  if (origin_command_ && is_origin_current_)
-    UnregisterHolderDirectory(origin_command_->output_directory, options_.directory);
-}
-
 void LogHolder::SetRecord(ProcessRecord* record) {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   record_ = record;
@@ -200,6 +195,7 @@ void LogHolder::UpdateState() {
   state_.outcome = leadership_.outcome();
   if (leadership_.IsSuperseded() && !leadership_.IsMaster())
     state_.outcome = {kExitInterrupted, kSupersededMessage};
+  UpdateOriginMarker();
   // An agent that is restarted does not know the master yet, and its supervisor must not change its mode.
   if (written_state_ != state_ && (state_.master_index || state_.outcome)) {
     written_state_ = state_;
@@ -212,6 +208,25 @@ void LogHolder::UpdateState() {
     LogMessage(fmt::format("host {} takes over the master", options_.context.host));
   SendReports();
   callbacks_.on_task_changed();
+}
+
+// The marker tells an output directory that was lost from one that its user has removed.
+void LogHolder::UpdateOriginMarker() {
+  if (!state_.IsReplica()) return;
+  const auto holders = leadership_.GetHolders();
+  const auto origin = holders.find(kOriginHolder);
+  // A short launch may end before a replica has heard its master serve.
+  const bool has_origin_seen_end = origin != holders.end() && origin->second->notice && !origin->second->lacks_results &&
+      origin->second->synced_epoch != 0 && (state_.has_seen_master || origin->second->synced_epoch >= memory_.promised_epoch);
+  const bool awaits_origin = !state_.outcome || !(awaits_origin_ == false || has_origin_seen_end ||
+                                                  (state_.has_seen_master && state_.master_index == kOriginHolder));
+  if ((awaits_origin && !state_.has_seen_master) || std::exchange(awaits_origin_, awaits_origin) == awaits_origin)
+    return;
+  mirror_.RunTask(
+      [path = options_.directory / kAwaitsOriginFile, awaits_origin] {
+        awaits_origin ? ReplaceFile(path, "") : GetPosixFileSystem().RemoveFile(path);
+      },
+      [] {});
 }
 
 LogHolder::Task LogHolder::SelectTask() const {
@@ -306,9 +321,6 @@ void LogHolder::HandleTimer() {
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master); });
   mirror_.StartScan(is_master);
   if (leadership_.report().phase == HolderPhase::kStopping) return;
-  const auto holders = leadership_.GetHolders();
-  is_origin_current_ =
-      holders.contains(kOriginHolder) && holders.at(kOriginHolder)->synced_epoch >= memory_.synced_epoch;
   CommitFileDigests();
   if (is_status_due) WriteStatus();
 }

@@ -35,7 +35,6 @@ class LogHolder {
 
   // It must outlive the running of `loop`.
   LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks);
-  ~LogHolder();
 
   Task GetTask() const { return task_; }
   const MasterCommand& master_command() const { return options_.master_command; }
@@ -63,6 +62,7 @@ class LogHolder {
   bool SendFrame(HolderIndex index, FrameType type, const SharedBytes& frame);
   void UpdateState();
   void UpdateRecord();
+  void UpdateOriginMarker();
   void SendReports();
   void SendFilesNow();
   void AdoptOriginCommand();
@@ -84,7 +84,7 @@ class LogHolder {
   Task task_ = Task::kNone;
   std::optional<MasterCommand> origin_command_;
   bool has_asked_for_supervisor_ = false;
-  bool is_origin_current_ = false;
+  std::optional<bool> awaits_origin_;  // Whether kAwaitsOriginFile exists, once this agent has decided that.
   std::set<std::pair<std::string, uint64_t>> known_digests_;  // Of the versions of files that it has had.
   FileDigests proposed_digests_;
   uint64_t timer_count_ = 0;

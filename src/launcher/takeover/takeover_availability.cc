@@ -67,6 +67,7 @@ TakeoverStatus DescribeTakeover(const JobDescription& job, const Leadership& lea
   TakeoverStatus status;
   const auto reports = leadership.GetHolders();
   for (HolderIndex index = 0; index <= job.replicas.size(); ++index) {
+    if (job.IsRetiredHolder(index)) continue;
     const auto report = reports.find(index);
     if (report != reports.end()) {
       status.holders.push_back(

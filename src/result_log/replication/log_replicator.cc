@@ -23,7 +23,7 @@ LogReplicator::LogReplicator(LogStore& store, Executor& executor, const Replicat
               }),
       clock_(options.holder_timeout / 4, now) {
   for (HolderIndex index = 0; index <= options.replica_count; ++index) {
-    if (index != own_index_) followers_[index] = {.heard_time = now};
+    if (index != own_index_ && !options.retired_holders.contains(index)) followers_[index] = {.heard_time = now};
   }
   TakeEpoch(std::max(store.promise().epoch + 1, options.minimum_epoch));
 }
@@ -58,6 +58,9 @@ void LogReplicator::HandleDisconnect(HolderIndex index) {
 
 void LogReplicator::HandleTimer(TimePoint now) {
   clock_.Update(now);
+  for (auto& [index, follower] : followers_) {
+    if (follower.acknowledged_position == follower.sent_position) follower.progress_time = clock_.GetTime();
+  }
   SendProbes();
   poller_.StartPoll();
   if (!is_ready_) return;
@@ -98,7 +101,8 @@ void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
          store_.ReadRecords(message.position));
   } else if (message.kind == Kind::kAcknowledgement && follower.is_started &&
              message.position <= follower.sent_position) {
-    follower.acknowledged_position = message.position;
+    if (std::exchange(follower.acknowledged_position, message.position) < message.position)
+      follower.progress_time = clock_.GetTime();
   } else {
     throw Error(ErrorCode::kProtocol, fmt::format("unexpected message of kind {} from holder {}",
                                                   static_cast<int>(message.kind), index));
@@ -204,6 +208,7 @@ void LogReplicator::Commit() {
 void LogReplicator::StartFollower(HolderIndex index) {
   Follower& follower = followers_.at(index);
   follower.is_started = true;
+  follower.progress_time = clock_.GetTime();
   follower.sent_position = store_.GetHistory().FindDivergence(follower.summary->history);
   follower.acknowledged_position = follower.sent_position;
   Send(index, {.kind = Kind::kStart, .position = follower.sent_position});

@@ -11,11 +11,15 @@ namespace metacomm {
 
 struct ReplicationOptions {
   size_t replica_count = 0;  // Spares included. There is one more holder: the origin.
+  // They have no host any more, and count as lost disks, like those above replica_count.
+  std::set<HolderIndex> retired_holders;
+  // They share the origin's host, and so vote only until a spare can replace them.
+  std::set<HolderIndex> colocated_holders;
   Incarnation incarnation = 0;
   // A lower bound for the new epoch. The wall clock keeps epochs unique after every disk was rolled back.
   uint64_t minimum_epoch = 1;
   bool accept_loss = false;  // See ResultLog::Open.
-  // A voter that is silent for this long is replaced, if there is a spare.
+  // A voter that is silent, or stores nothing, for this long is replaced, if there is a spare.
   Duration holder_timeout = 10s;
   // Whether another holder can become the master. This one then commits a heartbeat record when it is idle.
   bool has_takeover = false;
@@ -59,7 +63,7 @@ class LogReplicator {
   bool IsFollowerDiskFull(HolderIndex index) const {
     return followers_.contains(index) && followers_.at(index).is_disk_full;
   }
-  // Whether the holder is this one, is silent, or has every committed record.
+  // Whether the holder is this one, is silent, stores nothing, or has every committed record.
   bool IsCurrentOrSilent(HolderIndex index) const;
 
  private:
@@ -77,6 +81,7 @@ class LogReplicator {
     bool is_started = false;
     uint64_t sent_position = 0;
     uint64_t acknowledged_position = 0;
+    TimePoint progress_time;  // On clock_: when it last acknowledged more, or had nothing to acknowledge.
     uint64_t sent_commit_position = 0;
     uint64_t read_number = 0;                 // Nonzero while its next records are read from the disk.
     std::optional<uint64_t> fetch_position;   // Of the unanswered kFetch.
@@ -106,6 +111,10 @@ class LogReplicator {
 
   // Voters (log_replicator_voters.cc).
   bool IsSilent(HolderIndex index) const;
+  // Whether it is silent, or its disk has been full or hung for the timeout.
+  bool IsLost(HolderIndex index) const;
+  bool NeedsReplacement(HolderIndex index) const;
+  bool IsRetired(HolderIndex index) const { return index != own_index_ && !followers_.contains(index); }
   // The holders whose disks have voted under `holder_set`, and that have not promised.
   std::set<HolderIndex> GetAbsentVoters(const HolderSet& holder_set) const;
   bool HasHeardAllVoters(const HolderSet& holder_set) const;

@@ -12,8 +12,20 @@ bool LogReplicator::IsSilent(HolderIndex index) const {
          clock_.GetTime() - follower->second.heard_time >= options_.holder_timeout;
 }
 
+bool LogReplicator::IsLost(HolderIndex index) const {
+  if (index == own_index_) return false;
+  if (IsSilent(index)) return true;
+  const Follower& follower = followers_.at(index);
+  return follower.is_started && clock_.GetTime() - follower.progress_time >= options_.holder_timeout;
+}
+
+bool LogReplicator::NeedsReplacement(HolderIndex index) const {
+  return IsLost(index) ||
+         (index != own_index_ && options_.colocated_holders.contains(index) && !IsLost(kOriginHolder));
+}
+
 bool LogReplicator::IsCurrentOrSilent(HolderIndex index) const {
-  if (index == own_index_ || IsSilent(index)) return true;
+  if (index == own_index_ || IsLost(index)) return true;
   return followers_.at(index).acknowledged_position >= store_.commit_point().position;
 }
 
@@ -27,10 +39,12 @@ HolderTokens LogReplicator::GetPresentHolders() const {
 
 std::set<HolderIndex> LogReplicator::GetAbsentVoters(const HolderSet& holder_set) const {
   std::set<HolderIndex> absent_voters;
+  const std::set<HolderIndex>& retired = options_.retired_holders;
   for (const auto& [index, follower] : followers_) {
+    const bool is_first = index < kVoterCount + std::ranges::distance(retired.begin(), retired.lower_bound(index));
     // A log that has had no replicas, or does not name them, says nothing about the first ones.
     const bool is_voter =
-        holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && index < kVoterCount);
+        holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && is_first);
     if (is_voter && !follower.summary) absent_voters.insert(index);
   }
   return absent_voters;
@@ -76,8 +90,9 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
   const auto has_empty_majority = [&](const HolderTokens& voters) {
     const size_t empty_count = std::ranges::count_if(voters, [&](const auto& voter) {
       if (voter.first == own_index_) return is_unproven_;
-      const auto follower = followers_.find(voter.first);
-      return follower != followers_.end() && follower->second.summary && follower->second.summary->IsEmpty();
+      if (IsRetired(voter.first)) return !followers_.empty();  // Without replicas, the launcher decides.
+      const std::optional<LogSummary>& summary = followers_.at(voter.first).summary;
+      return summary && summary->IsEmpty();
     });
     return empty_count > voters.size() / 2;
   };
@@ -94,7 +109,10 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
 // Without a quorum of tokens, only the disks of all voters together show the latest commit: one of them may
 // be old. The answers to one probe show that no later master has run between their promises.
 bool LogReplicator::MayRestartVoting(const HolderSet& holder_set) const {
-  if (!HasHeardAllVoters(holder_set) || (!has_latest_marker_ && !HaveAllAnswered(true))) return false;
+  const bool needs_spares = !has_latest_marker_ || std::ranges::any_of(holder_set.voters, [this](const auto& voter) {
+    return IsRetired(voter.first);
+  });
+  if (!HasHeardAllVoters(holder_set) || (needs_spares && !HaveAllAnswered(true))) return false;
   if (MayBeOutvotedByEmptyDisks(holder_set) && !(IsLossAccepted() && HaveAllAnswered(true))) return false;
   return std::ranges::all_of(followers_, [&](const auto& entry) {
     const auto& [index, follower] = entry;
@@ -143,13 +161,15 @@ HolderTokens LogReplicator::SelectVoters() const {
     const bool is_own = index == own_index_;
     if (!is_own) {
       const Follower& follower = followers_.at(index);
-      if (follower.acknowledged_position == 0 || IsSilent(index) ||
+      if (follower.acknowledged_position == 0 || IsLost(index) ||
           follower.acknowledged_position + options_.window_size < store_.commit_point().position) {
         continue;
       }
     }
     if (!voters.contains(index) && voters.size() >= kVoterCount) {
-      auto replaced = std::ranges::find_if(voters, [&](const auto& voter) { return IsSilent(voter.first); });
+      auto replaced = std::ranges::find_if(voters, [&](const auto& voter) { return IsLost(voter.first); });
+      if (replaced == voters.end() && !NeedsReplacement(index))
+        replaced = std::ranges::find_if(voters, [&](const auto& voter) { return NeedsReplacement(voter.first); });
       if (replaced == voters.end() && !is_own) continue;
       if (replaced == voters.end()) replaced = std::prev(voters.end());
       voters.erase(replaced);
@@ -178,7 +198,7 @@ bool LogReplicator::NeedsCopy(HolderIndex index) const {
                  followers_,
                  [&](const auto& entry) {
                    return (entry.second.is_started || holder_set.voters.contains(entry.first)) &&
-                          !IsSilent(entry.first);
+                          !NeedsReplacement(entry.first);
                  }) <
          kVoterCount;
 }

@@ -45,7 +45,7 @@ class ThreadedLog : private LogResources, public ResultLog {
         loop_(loop),
         credentials_(MakeCredentials(context, ClientRole::kMaster)) {
     for (HolderIndex index = 0; index <= options.replica_count; ++index) {
-      if (index == holder_index()) continue;
+      if (index == holder_index() || context.job.IsRetiredHolder(index)) continue;
       links_[index].address = index == kOriginHolder ? SocketAddress() : GetHolderAddress(context.job, index);
     }
     if (holder_index() != kOriginHolder) {
@@ -165,11 +165,19 @@ class ThreadedLog : private LogResources, public ResultLog {
 
 ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  return {.replica_count = context.job.replicas.size(),
+  ReplicationOptions options{.replica_count = context.job.replicas.size(),
           .incarnation = context.incarnation,
           .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
           .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
           .has_takeover = true};
+  for (HolderIndex index = 1; index <= context.job.replica_hosts.size(); ++index) {
+    if (context.job.IsRetiredHolder(index)) {
+      options.retired_holders.insert(index);
+    } else if (context.job.replica_hosts[index - 1] == context.job.origin_host) {
+      options.colocated_holders.insert(index);
+    }
+  }
+  return options;
 }
 
 }  // namespace

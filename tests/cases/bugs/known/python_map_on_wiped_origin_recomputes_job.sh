@@ -3,7 +3,6 @@
 # repeats the script on the repaired host.
 # Expected: the script gets the saved results, or a RefusedError that says how to get them.
 # CONTROL=1 keeps the host's disk.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cat > script.py <<'PYTHON'

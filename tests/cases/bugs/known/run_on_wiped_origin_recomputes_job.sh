@@ -3,7 +3,6 @@
 # original command, with the same job directory, on the repaired host.
 # Expected: the output directory gets the saved results, or the command is refused with status 2.
 # CONTROL=1 adds --adopt.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # race at the end of the job, so the case runs up to 12 jobs.
 # Expected: the state `complete`.
 # CONTROL=1 asks before the end of the job.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # repeats the latest command with --adopt.
 # Expected: the job ends with status 0, and keeps its saved results.
 # CONTROL=1 adds no host.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

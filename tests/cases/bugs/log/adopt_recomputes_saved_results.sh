@@ -4,7 +4,6 @@
 # host that ran the master last.
 # Expected: the output directory gets the saved results, or the command is refused.
 # CONTROL=1 repeats the command on a host that is not in the list.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # that has stopped answering.
 # Expected: the job ends without that host, as it does if the disk hangs before the takeover, or `status` says what it waits for.
 # CONTROL=1 leaves the disk alone.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cc -O2 -shared -fPIC "$case_directory/disk_fault.c" -o disk_fault.so || report_setup_error "disk_fault.c does not compile"

@@ -3,7 +3,6 @@
 # master_host, every host of a manual site runs `metacomm node`, and the master's host runs `metacomm run --job job`.
 # Expected: the job ends with status 0.
 # CONTROL=1 names the same hosts in replica_hosts.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

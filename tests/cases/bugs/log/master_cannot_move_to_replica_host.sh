@@ -3,7 +3,6 @@
 # job --output new --adopt` on the last of the site's `hosts`. The configuration is unchanged, and has no master_host.
 # Expected: the job ends with status 0, and keeps its saved results.
 # CONTROL=1 moves the master to a host that is not in the list.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # lost.
 # Expected: a spare replaces the replica that can store nothing, so the job survives the loss of the master's host.
 # CONTROL=1 kills that replica's host instead of filling its disk.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 replica_host=127.0.0.6

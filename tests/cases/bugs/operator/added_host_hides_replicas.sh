@@ -3,7 +3,6 @@
 # more worker host at the end of `hosts`.
 # Expected: status 0, and the origin has the 100 results that both replicas have.
 # CONTROL=1 adds no host.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # directory is lost, and the user restores it with `run --adopt`.
 # Expected: status 0, and the saved results of both intact replicas are back.
 # CONTROL=1 does not repeat `run` before the loss.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

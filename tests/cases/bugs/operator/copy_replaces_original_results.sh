@@ -3,7 +3,6 @@
 # --recompute. Later the original command is repeated on ./out, which nobody has touched.
 # Expected: ./out keeps its results. The run on the copy may be refused, or get its own replicas.
 # CONTROL=1 runs the other model in a new directory.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_ssh_site

@@ -3,7 +3,6 @@
 # replicas' hosts is down for a moment. The user repeats it when the hosts are back.
 # Expected: the second command has status 0, and the saved results are back.
 # CONTROL=1 leaves out the command that fails.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

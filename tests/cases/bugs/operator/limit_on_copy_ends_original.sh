@@ -3,7 +3,6 @@
 # only the first ten units from the copy.
 # Expected: the job in the original directory computes all 300 units. The command on the copy may be refused.
 # CONTROL=1 makes the copy, but gives no command.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

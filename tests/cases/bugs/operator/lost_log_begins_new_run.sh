@@ -3,7 +3,6 @@
 # user repeats the last command.
 # Expected: the 70 saved results come back from the two intact replicas, or the run is refused.
 # CONTROL=1 starts with all 70 rows.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_ssh_site

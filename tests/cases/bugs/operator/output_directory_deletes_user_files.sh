@@ -3,7 +3,6 @@
 # in ./shared-inputs, passes that with --shared-input, and has a model setting in ./control.json.
 # Expected: the user's files are unchanged, whether the run succeeds or the directory is refused.
 # CONTROL=1 uses a new output directory.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir -p project/shared-inputs && cd project

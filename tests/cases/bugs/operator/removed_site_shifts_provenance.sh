@@ -4,7 +4,6 @@
 # Expected: the provenance names the site that computed each result and the retry replaces those of c, or the resume
 #   is refused.
 # CONTROL=1 keeps site b.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 write_sites() { printf '[[site]]\nname = "%s"\nworkers = 1\n' "$@" > sites.toml; }

@@ -3,7 +3,6 @@
 # --config, so that the job has one local site and no replicas.
 # Expected: the run is refused until `recover`, or it gets the replicas' results.
 # CONTROL=1 gives --config.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

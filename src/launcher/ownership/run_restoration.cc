@@ -1,0 +1,75 @@
+#include "launcher/ownership/run_restoration.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "ensemble/master/requested_steering.h"
+#include "launcher/config/placement.h"
+#include "launcher/ssh/site_access.h"
+#include "launcher/takeover/holder_query.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr int kMaximumAttemptCount = 3;
+
+std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query, bool adopts_run) {
+  const SiteConfig& site = config.sites[config.master_site];
+  HolderAnswer answer = QueryHolderHosts(site, config.replica_hosts, query);
+  for (int count = 1; answer.host_count == 0 && !config.replica_hosts.empty() && count < kMaximumAttemptCount; ++count) {
+    std::this_thread::sleep_for(GetRejectionDelay(count));
+    answer = QueryHolderHosts(site, config.replica_hosts, query);
+  }
+  if (answer.host_count == 0 && !config.replica_hosts.empty()) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{}cannot ask the replicas of site {} whether they have saved results: {}",
+                            answer.is_rejected ? "ssh authentication failed, so metacomm " : "", site.name, answer.error));
+  }
+  if (!adopts_run || !answer.runs.empty()) return answer.runs;
+  // The run may have begun with another list of hosts.
+  answer = QueryHolderHosts(site, site.hosts, query);
+  if (!answer.runs.empty() || answer.error.empty()) return answer.runs;
+  throw Error(ErrorCode::kInvalidArgument, "--adopt cannot list the runs on " + answer.error);
+}
+
+}  // namespace
+
+void RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request) {
+  const std::optional<RunFile> own_run = HasStartedRun(output_directory) ? ReadRunFile(output_directory) : std::nullopt;
+  if (HasStartedRun(output_directory) && (!own_run || std::filesystem::exists(output_directory / kJobDirectory / kJobFile)))
+    return;
+  Config config = request.config;
+  if (!job_directory.empty()) KeepStoredIndices(ReadJobDescription(job_directory), config);
+  const SiteConfig& site = config.sites[config.master_site];
+  if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) return;
+  if (request.adopts_run && config.replica_hosts.empty()) config.replica_hosts = site.gateway_hosts;
+
+  const uint64_t job_id = own_run ? own_run->job_id : config.settings.job_id;
+  std::vector<HeldRun> runs = ListHeldRuns(config, {output_directory, job_id}, request.adopts_run);
+  std::erase_if(runs, [&](const HeldRun& run) {
+    if (own_run) return run.job_id != job_id || run.stored.run.id != own_run->run.id;
+    return (job_id != 0 && run.job_id != job_id) ||
+           (!request.adopts_run && Path(run.origin_directory) / "" != output_directory / "");
+  });
+  const bool prefers_command = request.adopts_run && job_id != 0;
+  const uint64_t digest = prefers_command ? ComputeCommandDigest(request.master_command) : 0;
+  // Of the holders of one epoch, any one may have missed its end.
+  const auto latest = std::ranges::max_element(runs, {}, [&](const HeldRun& run) {
+    return std::tuple(prefers_command && run.is_live, prefers_command && run.stored.run.command_digest == digest,
+                      run.stored.epoch, !run.awaits_origin);
+  });
+  if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
+  if (latest == runs.end() || !(own_run || request.adopts_run || latest->awaits_origin)) return;
+  if (!request.adopts_run) {
+    LogMessage(fmt::format("{} is restored from the replicas, which have results of its run", output_directory.string()));
+  }
+  std::filesystem::remove(output_directory / kJobDirectory / kJobFile);
+  WriteJobFiles(output_directory / kJobDirectory, latest->job_files);
+  WriteRunFile(output_directory, {latest->job_id, latest->stored.run});
+  if (!own_run) GetLogDirectory(output_directory).RemoveLatestMarker();
+}
+
+}  // namespace metacomm

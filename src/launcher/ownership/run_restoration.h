@@ -1,0 +1,14 @@
+// Finds the run of an output directory that was lost, on the replicas' hosts (docs/internals/ownership.md).
+#pragma once
+
+#include "launcher/ownership/run_selection.h"
+
+namespace metacomm {
+
+// If `output_directory` has no run, copies the job directory and the identity of one from the replicas: of
+// the run with this path that the directory has not seen end or, with --adopt, of the latest run.
+// `job_directory` is that of --job, or empty. Throws kInvalidArgument if the hosts do not answer, or if there
+// is no run to adopt.
+void RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request);
+
+}  // namespace metacomm
