@@ -57,7 +57,8 @@ std::vector<SiteStatus> ListSites(const JobDescription& job, const std::vector<S
     SiteStatus& site = sites.emplace_back(reported != reported_sites.end() ? *reported : SiteStatus{});
     site.name = description.name;
     site.abi = description.abi;
-    if (description.IsRetired()) site = {.name = site.name, .state = SiteState::kStopped, .saved_count = site.saved_count};
+    if (description.IsRetired())
+      site = {.name = site.name, .state = SiteState::kStopped, .saved_count = site.saved_count};
   }
   return sites;
 }

@@ -103,10 +103,10 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"sites", job.sites},
                                    {"links", job.links},
                                    {"replicas", job.replicas},
-{"replica_hosts", job.replica_hosts},
-{"origin_host", job.origin_host},
-{"origin_directory", job.origin_directory},
-{"directory_salt", job.directory_salt}};
+                                   {"replica_hosts", job.replica_hosts},
+                                   {"origin_host", job.origin_host},
+                                   {"origin_directory", job.origin_directory},
+                                   {"directory_salt", job.directory_salt}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 

@@ -48,7 +48,8 @@ struct SiteDescription {
   uint32_t program_word_count = 0;  // Of its `program` setting.
   // The last of `gateways` are spares, which their agents start only when other gateways are lost.
   uint32_t spare_gateway_count = 0;
-  std::vector<std::string> gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
+  std::vector<std::string>
+      gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
 
   // The configuration no longer has this site. It keeps its index, which saved results name.
   bool IsRetired() const { return gateways.empty(); }
@@ -97,7 +98,8 @@ struct JobDescription {
   std::vector<LinkDescription> links;
   // An empty host marks an unused index: the configuration no longer has that replica's host.
   std::vector<SocketAddress> replicas;
-  std::vector<std::string> replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
+  std::vector<std::string>
+      replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
   std::string origin_host;
   std::string origin_directory;  // The output directory of the latest launch; empty before the first.
   // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.

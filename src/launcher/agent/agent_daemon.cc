@@ -183,8 +183,8 @@ class AgentDaemon {
       if (!agent_) StartAgent(request);
       if (request.session != session_) return StopAgent();
       const bool has_more_sites =
-          request.plan.is_remote &&
-          ParseJobDescription(request.files.at(kJobFile)).CountActiveSites() > agent_->job().CountActiveSites();
+          request.plan.is_remote && ParseJobDescription(request.files.at(kJobFile)).CountActiveSites() >
+                                        agent_->job().CountActiveSites();
       if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
       agent_->FollowAddedSites();
       is_reporting_ = true;

@@ -82,9 +82,10 @@ struct Config {
   SiteIndex master_site = 0;
   JobDescription settings;  // DescribeJob adds the id, the master's site, and all hosts and addresses.
   CommandLine notify_command;
-  uint32_t replica_count = 0;              // Spares included.
-  std::string master_host;                 // The name of the output directory's host, if configured.
-  std::vector<std::string> replica_hosts;  // One per replica, or "" for an unused index; empty for a local site.
+  uint32_t replica_count = 0;  // Spares included.
+  std::string master_host;     // The name of the output directory's host, if configured.
+  std::vector<std::string>
+      replica_hosts;  // One per replica, or "" for an unused index; empty for a local site.
   std::vector<std::string> named_replica_hosts;  // As the file lists them.
   bool allows_replicas = true;                   // False with log_replicas = 0.
   std::vector<SiteConfig> sites;

@@ -18,9 +18,9 @@ SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::strin
                             uint16_t port_offset, PortReservation& reservation) {
   const bool is_unused = !hosts.empty() && hosts[index].empty();
   // A replica on another host cannot listen on the address of a head node.
-  const bool has_address =
-      !is_unused && !site.address.empty() && (hosts.empty() || site.address.starts_with("127.") ||
-                                std::ranges::count(site.gateway_hosts, hosts[index]) != 0);
+  const bool has_address = !is_unused && !site.address.empty() &&
+                           (hosts.empty() || site.address.starts_with("127.") ||
+                            std::ranges::count(site.gateway_hosts, hosts[index]) != 0);
   const std::string host = has_address ? site.address : hosts.empty() ? kLoopbackAddress : hosts[index];
   if (site.first_port == 0) return {host, reservation.ReserveFreePort()};
   return {host, static_cast<uint16_t>(site.first_port + port_offset + index)};

@@ -48,7 +48,8 @@ void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
 
 void ImportJobFiles(const Path& source, const Path& job_directory) {
   JobFiles files = ReadJobFiles(source, true);
-  if (std::filesystem::exists(job_directory / kConfigFile) && std::filesystem::exists(job_directory / kJobFile) &&
+  if (std::filesystem::exists(job_directory / kConfigFile) &&
+      std::filesystem::exists(job_directory / kJobFile) &&
       ReadJobDescription(job_directory).job_id == ReadJobDescription(source).job_id) {
     for (const char* name : {kJobFile, kConfigFile}) files[name] = ReadFile(job_directory / name);
   }

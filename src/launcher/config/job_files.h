@@ -19,7 +19,8 @@ using JobFiles = std::map<std::string, std::string>;
 JobFiles ReadJobFiles(const Path& job_directory, bool is_complete);
 // Throws kInvalidArgument if `job_directory` has the files of a job with another id.
 void WriteJobFiles(const Path& job_directory, const JobFiles& files);
-// The same for the files of `source`, except that `job_directory` keeps a description and a configuration that it has.
+// The same for the files of `source`, except that `job_directory` keeps a description and a configuration
+// that it has.
 void ImportJobFiles(const Path& source, const Path& job_directory);
 
 }  // namespace metacomm

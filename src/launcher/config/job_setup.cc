@@ -67,7 +67,8 @@ std::string InitializeJob(const Path& config_path, const Path& job_directory) {
   }
   PortReservation reservation;
   Config config = LoadConfig(config_path);
-  if (std::filesystem::exists(job_directory / kJobFile)) KeepStoredIndices(ReadJobDescription(job_directory), config);
+  if (std::filesystem::exists(job_directory / kJobFile))
+    KeepStoredIndices(ReadJobDescription(job_directory), config);
   const JobDescription job = PrepareJobDirectory(job_directory, config, reservation).job;
   report += fmt::format("Wrote the job directory {}. It has the job's secret and key; keep copies private.\n",
                         job_directory.string());

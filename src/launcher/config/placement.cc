@@ -35,7 +35,8 @@ HostList AssignHosts(HostList stored, const HostList& eligible, const HostList& 
   return hosts;
 }
 
-// Before release 0.4.0, a description had only addresses. Those are the hosts, unless they are `site_address`.
+// Before release 0.4.0, a description had only addresses. Those are the hosts, unless they are
+// `site_address`.
 std::string GetHostOfAddress(const SocketAddress& address, const std::string& site_address,
                              const HostList& configured_hosts, size_t index) {
   return address.host == site_address && index < configured_hosts.size() ? configured_hosts[index]
@@ -107,7 +108,8 @@ void KeepReplicaIndices(const JobDescription& stored, Config& config) {
   const HostList& named_hosts = config.named_replica_hosts;
   // That includes the master's host, which may have been a replica's, and then has one of the copies.
   const HostList eligible = JoinHosts(JoinHosts(config.replica_hosts, site.gateway_hosts), site.hosts);
-  HostList hosts = AssignHosts(ListReplicaHosts(stored, config), eligible, config.replica_hosts, kMaximumReplicaCount);
+  HostList hosts =
+      AssignHosts(ListReplicaHosts(stored, config), eligible, config.replica_hosts, kMaximumReplicaCount);
   for (const std::string& host : named_hosts) {
     const auto unnamed = std::find_if(hosts.rbegin(), hosts.rend(), [&](const std::string& other) {
       return !ContainsHost(named_hosts, other);

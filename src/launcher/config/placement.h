@@ -7,8 +7,9 @@
 
 namespace metacomm {
 
-// Gives `config` the job id of `stored`, and each site and host the index that it has there. The index of a removed site stays
-// as a retired site, and that of a removed replica host goes to a new host or stays unused.
+// Gives `config` the job id of `stored`, and each site and host the index that it has there. The index of a
+// removed site stays as a retired site, and that of a removed replica host goes to a new host or stays
+// unused.
 void KeepStoredIndices(const JobDescription& stored, Config& config);
 
 // Returns the configuration of a job directory, with the indices and replicas of its description.

@@ -21,7 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool HasJob(const Path& output_directory) { return access((output_directory / kJobDirectory / kJobFile).c_str(), R_OK) == 0; }
+bool HasJob(const Path& output_directory) {
+  return access((output_directory / kJobDirectory / kJobFile).c_str(), R_OK) == 0;
+}
 
 bool HasLauncher(const Config& config, LauncherKind launcher) {
   return std::ranges::count(config.sites, launcher, &SiteConfig::launcher) != 0;
@@ -31,15 +33,18 @@ bool IsOtherDirectoryOfRun(const Path& candidate, const Path& output_directory) 
   if (candidate.empty() || !HasJob(candidate) || fs::equivalent(candidate, output_directory)) return false;
   const std::optional<RunFile> own = ReadRunFile(output_directory), other = ReadRunFile(candidate);
   return own && other && own->run.id == other->run.id &&
-         ReadJobDescription(candidate / kJobDirectory).job_id == ReadJobDescription(output_directory / kJobDirectory).job_id;
+         ReadJobDescription(candidate / kJobDirectory).job_id ==
+             ReadJobDescription(output_directory / kJobDirectory).job_id;
 }
 
 // A directory that was moved may have been copied too. The one that has used the replicas is the original.
 std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const Config& stored) {
   const SiteConfig& site = stored.sites[stored.master_site];
   const Path origin = ReadOriginDirectory(output_directory);
-  if (site.launcher == LauncherKind::kManual || origin.empty() || origin == output_directory) return std::nullopt;
-  for (const HeldRun& run : QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}).runs) {
+  if (site.launcher == LauncherKind::kManual || origin.empty() || origin == output_directory)
+    return std::nullopt;
+  for (const HeldRun& run :
+       QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}).runs) {
     if (IsOtherDirectoryOfRun(run.origin_directory, output_directory)) return run.origin_directory;
   }
   return std::nullopt;
@@ -61,7 +66,8 @@ void SeparateCopy(const Path& output_directory) {
 void CheckCopyMayShareJob(const Path& output_directory, const Path& original, const Config& stored) {
   const bool has_remote_site = std::ranges::any_of(
       stored.sites, [](const SiteConfig& site) { return site.launcher != LauncherKind::kLocal; });
-  if (stored.replica_hosts.empty() && !(has_remote_site && ConfirmLockHolder(original / kSupervisorLock))) return;
+  if (stored.replica_hosts.empty() && !(has_remote_site && ConfirmLockHolder(original / kSupervisorLock)))
+    return;
   throw Error(ErrorCode::kInvalidArgument,
               fmt::format("{0} is a copy of {1}, and would change its results or stop its job. Use --config "
                           "without --job and without manual sites to run the copy by itself, or add --adopt "
@@ -90,9 +96,11 @@ void CheckReplicasAreKept(const Path& output_directory, const Config& stored, co
   const bool is_latest = HasLog(output_directory) && (log.HasLatestMarker() || steering.end);
   if (is_latest || steering.is_recovery_requested || !HasStartedRun(output_directory)) return;
   const SiteConfig &stored_site = stored.sites[stored.master_site], &site = config.sites[config.master_site];
-  const bool has_same_directories = site.name == stored_site.name && GetSiteDirectory(site) == GetSiteDirectory(stored_site);
+  const bool has_same_directories =
+      site.name == stored_site.name && GetSiteDirectory(site) == GetSiteDirectory(stored_site);
   const auto is_dropped = [&](HolderIndex index) {
-    if (index == kOriginHolder || index > stored.replica_hosts.size() || stored.replica_hosts[index - 1].empty())
+    if (index == kOriginHolder || index > stored.replica_hosts.size() ||
+        stored.replica_hosts[index - 1].empty())
       return false;
     return !has_same_directories || index > config.replica_hosts.size() ||
            config.replica_hosts[index - 1] != stored.replica_hosts[index - 1];
@@ -104,17 +112,19 @@ void CheckReplicasAreKept(const Path& output_directory, const Config& stored, co
     if (is_dropped(index)) dropped_hosts.push_back(stored.replica_hosts[index - 1]);
   }
   if (dropped_hosts.empty() || holders.size() - dropped_hosts.size() >= 2) return;
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("the replicas of site {0} on {1} may have saved results that {2} lacks, and this "
-                          "configuration does not have them. Resume once with --config {3}, and change it after "
-                          "`metacomm cancel`. Only if their disks are gone for good, use `metacomm recover {2}`",
-                          stored_site.name, fmt::join(dropped_hosts, " and "), output_directory.string(),
-                          (output_directory / kJobDirectory / kConfigFile).string()));
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the replicas of site {0} on {1} may have saved results that {2} lacks, and this "
+                  "configuration does not have them. Resume once with --config {3}, and change it after "
+                  "`metacomm cancel`. Only if their disks are gone for good, use `metacomm recover {2}`",
+                  stored_site.name, fmt::join(dropped_hosts, " and "), output_directory.string(),
+                  (output_directory / kJobDirectory / kConfigFile).string()));
 }
 
 // Manual hosts have the indices of --job, which `metacomm init` may have extended since the last launch.
 bool ExtendsSites(const JobDescription& job, const JobDescription& stored) {
-  return std::ranges::mismatch(stored.sites, job.sites, {}, &SiteDescription::name, &SiteDescription::name).in1 == stored.sites.end();
+  return std::ranges::mismatch(stored.sites, job.sites, {}, &SiteDescription::name, &SiteDescription::name)
+             .in1 == stored.sites.end();
 }
 
 }  // namespace
@@ -134,7 +144,8 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
     return;
   }
   const Config stored = LoadStoredConfig(own_directory);
-  const bool has_other_job_directory = !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
+  const bool has_other_job_directory =
+      !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
   if (!original) original = AskReplicasForOriginal(output_directory, stored);
@@ -148,7 +159,8 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
   JobDescription job = ReadJobDescription(own_directory);
   if (has_other_job_directory) {
     JobDescription given_job = ReadJobDescription(job_directory);
-    if (!HasStartedRun(output_directory) || (has_manual_site && ExtendsSites(given_job, job))) job = std::move(given_job);
+    if (!HasStartedRun(output_directory) || (has_manual_site && ExtendsSites(given_job, job)))
+      job = std::move(given_job);
   }
   KeepStoredIndices(job, config);
   CheckReplicasAreKept(output_directory, stored, config);

@@ -1,5 +1,5 @@
-// Carries a job's identity from one launch to the next, and keeps a copy of an output directory apart from its
-// original (docs/internals/ownership.md).
+// Carries a job's identity from one launch to the next, and keeps a copy of an output directory apart from
+// its original (docs/internals/ownership.md).
 #pragma once
 
 #include "launcher/config/config.h"

@@ -17,11 +17,25 @@ void RefuseForeignFiles(const Path& directory) {
     std::error_code ignored;
     return std::filesystem::exists(std::filesystem::symlink_status(directory / name, ignored));
   };
-  const std::array<Path, 6> own_names = {"run_id.json", Path(kJobDirectory) / kJobFile, kLauncherLock, "log/promise", "log/commands", "log/0000000000000000.log"};
+  const std::array<Path, 6> own_names = {"run_id.json",  Path(kJobDirectory) / kJobFile,
+                                         kLauncherLock,  "log/promise",
+                                         "log/commands", "log/0000000000000000.log"};
   if (std::ranges::any_of(own_names, has_entry)) return;
-  std::vector<Path> names = {kResultLogDirectory, kJobDirectory, kStandardOutputFile, kStandardErrorFile, kStandardOutputFile + std::string(".1"), kStandardErrorFile + std::string(".1"),
-                             kMasterStatusFile, kRunStatusFile, kStatusHistoryFile, kProcessesFile, kTakeoverFile, kTableFile,
-                             "table_program", "member-inputs", "shared-inputs"};
+  std::vector<Path> names = {kResultLogDirectory,
+                             kJobDirectory,
+                             kStandardOutputFile,
+                             kStandardErrorFile,
+                             kStandardOutputFile + std::string(".1"),
+                             kStandardErrorFile + std::string(".1"),
+                             kMasterStatusFile,
+                             kRunStatusFile,
+                             kStatusHistoryFile,
+                             kProcessesFile,
+                             kTakeoverFile,
+                             kTableFile,
+                             "table_program",
+                             "member-inputs",
+                             "shared-inputs"};
   std::error_code is_missing;
   for (const auto& entry : std::filesystem::directory_iterator(directory / kRunDirectory, is_missing)) {
     // A script, or an agent that was started manually, may have come first.
@@ -30,7 +44,8 @@ void RefuseForeignFiles(const Path& directory) {
   }
   const auto foreign = std::ranges::find_if(names, [&](const Path& name) {
     const Path path = directory / name;
-    return has_entry(name) && !(std::filesystem::is_directory(path, is_missing) && std::filesystem::is_empty(path, is_missing));
+    return has_entry(name) &&
+           !(std::filesystem::is_directory(path, is_missing) && std::filesystem::is_empty(path, is_missing));
   });
   if (foreign == names.end()) return;
   throw Error(ErrorCode::kInvalidArgument,

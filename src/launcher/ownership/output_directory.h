@@ -10,8 +10,8 @@ namespace metacomm {
 // The claim of `metacomm run` or `metacomm master` to an output directory.
 class OutputDirectoryLock {
  public:
-  // Creates, pins and locks the directory. Throws kInvalidArgument if it is not writable, if a run would change its user's files, if another launcher
-  // has it, or if a job is running in it on another host.
+  // Creates, pins and locks the directory. Throws kInvalidArgument if it is not writable, if a run would
+  // change its user's files, if another launcher has it, or if a job is running in it on another host.
   explicit OutputDirectoryLock(const Path& output_directory, const std::string& lock_name = kLauncherLock);
 
   const Path& path() const { return path_; }  // Canonical.

@@ -68,7 +68,9 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
 std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
   const Path job_directory = output_directory / kJobDirectory;
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
-  if (!run_file || !std::filesystem::exists(job_directory / kJobFile) || !std::filesystem::exists(job_directory / kSecretFile) || FindOriginalDirectory(output_directory)) return std::nullopt;
+  if (!run_file || !std::filesystem::exists(job_directory / kJobFile) ||
+      !std::filesystem::exists(job_directory / kSecretFile) || FindOriginalDirectory(output_directory))
+    return std::nullopt;
   const ProcessContext context{.job = ReadJobDescription(job_directory),
                                .secret = ReadFile(job_directory / kSecretFile),
                                .host = GetHostName(),

@@ -19,14 +19,16 @@ constexpr int kMaximumAttemptCount = 3;
 std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query, bool adopts_run) {
   const SiteConfig& site = config.sites[config.master_site];
   HolderAnswer answer = QueryHolderHosts(site, config.replica_hosts, query);
-  for (int count = 1; answer.host_count == 0 && !config.replica_hosts.empty() && count < kMaximumAttemptCount; ++count) {
+  for (int count = 1; answer.host_count == 0 && !config.replica_hosts.empty() && count < kMaximumAttemptCount;
+       ++count) {
     std::this_thread::sleep_for(GetRejectionDelay(count));
     answer = QueryHolderHosts(site, config.replica_hosts, query);
   }
   if (answer.host_count == 0 && !config.replica_hosts.empty()) {
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{}cannot ask the replicas of site {} whether they have saved results: {}",
-                            answer.is_rejected ? "ssh authentication failed, so metacomm " : "", site.name, answer.error));
+                            answer.is_rejected ? "ssh authentication failed, so metacomm " : "", site.name,
+                            answer.error));
   }
   if (!adopts_run || !answer.runs.empty()) return answer.runs;
   // The run may have begun with another list of hosts.
@@ -38,8 +40,10 @@ std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query
 }  // namespace
 
 void RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request) {
-  const std::optional<RunFile> own_run = HasStartedRun(output_directory) ? ReadRunFile(output_directory) : std::nullopt;
-  if (HasStartedRun(output_directory) && (!own_run || std::filesystem::exists(output_directory / kJobDirectory / kJobFile)))
+  const std::optional<RunFile> own_run =
+      HasStartedRun(output_directory) ? ReadRunFile(output_directory) : std::nullopt;
+  if (HasStartedRun(output_directory) &&
+      (!own_run || std::filesystem::exists(output_directory / kJobDirectory / kJobFile)))
     return;
   Config config = request.config;
   if (!job_directory.empty()) KeepStoredIndices(ReadJobDescription(job_directory), config);
@@ -58,13 +62,15 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   const uint64_t digest = prefers_command ? ComputeCommandDigest(request.master_command) : 0;
   // Of the holders of one epoch, any one may have missed its end.
   const auto latest = std::ranges::max_element(runs, {}, [&](const HeldRun& run) {
-    return std::tuple(prefers_command && run.is_live, prefers_command && run.stored.run.command_digest == digest,
-                      run.stored.epoch, !run.awaits_origin);
+    return std::tuple(prefers_command && run.is_live,
+                      prefers_command && run.stored.run.command_digest == digest, run.stored.epoch,
+                      !run.awaits_origin);
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
   if (latest == runs.end() || !(own_run || request.adopts_run || latest->awaits_origin)) return;
   if (!request.adopts_run) {
-    LogMessage(fmt::format("{} is restored from the replicas, which have results of its run", output_directory.string()));
+    LogMessage(fmt::format("{} is restored from the replicas, which have results of its run",
+                           output_directory.string()));
   }
   std::filesystem::remove(output_directory / kJobDirectory / kJobFile);
   WriteJobFiles(output_directory / kJobDirectory, latest->job_files);

@@ -128,7 +128,8 @@ class SitePlanner {
     // An agent of its own lets another host request the allocation after a takeover.
     const bool moves = (host.empty() || host == GetHostName()) && !request_.config.replica_hosts.empty();
     uint32_t index = first_part_;
-    for (const auto& share : DivideAllocations(site_, GetRemoteId(request_), workers.first_index, workers.count)) {
+    for (const auto& share :
+         DivideAllocations(site_, GetRemoteId(request_), workers.first_index, workers.count)) {
       AddRange(host,
                {ProcessRole::kAllocation,
                 index++,

@@ -124,7 +124,8 @@ std::string ExitCode::Describe() const {
                      : fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
 }
 
-CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout, const std::function<bool()>& is_abandoned) {
+CommandResult RunCommand(const CommandLine& command, std::string_view input, Duration timeout,
+                         const std::function<bool()>& is_abandoned) {
   const FileDescriptor input_file = CreateMemoryFile(input);
   const FileDescriptor output_file = CreateMemoryFile("");
   const FileDescriptor error_file = CreateMemoryFile("");

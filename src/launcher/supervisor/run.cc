@@ -113,7 +113,9 @@ class Launcher {
     if (!live_plan && !options_.is_temporary) {
       const Config& config = options_.config;
       RestoreRun(directory_, options_.job_directory,
-                 {.config = config, .master_command = GetRankCommand(config.sites[config.master_site], options_.program), .adopts_run = options_.adopts_run});
+                 {.config = config,
+                  .master_command = GetRankCommand(config.sites[config.master_site], options_.program),
+                  .adopts_run = options_.adopts_run});
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&

@@ -119,7 +119,8 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   std::ranges::copy(status.result_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   std::erase_if(status.sites, [&](const SiteStatus& site) {
-    return site.saved_count == 0 && std::ranges::find(job.sites, site.name, &SiteDescription::name)->IsRetired();
+    return site.saved_count == 0 &&
+           std::ranges::find(job.sites, site.name, &SiteDescription::name)->IsRetired();
   });
   if (includes_processes) AddProcesses(output_directory, is_supervised, status);
   return status;

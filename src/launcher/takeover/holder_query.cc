@@ -41,8 +41,7 @@ class QueryRound {
       return answer_.host_count >= 2 &&
              GetMonotonicTime() > std::max(start_time, answer_time_) + SiteAccess::kHandshakeDuration;
     };
-    const CommandResult result =
-        RunCommand(command, AsText(query_), kTimeout, is_abandoned);
+    const CommandResult result = RunCommand(command, AsText(query_), kTimeout, is_abandoned);
     const std::string& output = result.output;
     lock.lock();
     const size_t marker = output.find(kAnswerMarker);
@@ -50,7 +49,9 @@ class QueryRound {
       const std::string rejection = FindAuthenticationFailure(output);
       answer_.is_rejected |= !rejection.empty() || IsSilentSshFailure(result.exit.status, output);
       answer_.error = fmt::format("host {}: {}", host,
-                                  !rejection.empty() ? rejection : output.empty() ? "no answer" : GetLastLine(output));
+                                  !rejection.empty() ? rejection
+                                  : output.empty()   ? "no answer"
+                                                     : GetLastLine(output));
       return;
     }
     auto answer =
@@ -85,13 +86,15 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     const HolderState state = ReadHolderState(holder);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;
-    run.awaits_origin |= fs::exists(holder / kAwaitsOriginFile) && !(is_live && state.IsReachable(kOriginHolder));
-    if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id) continue;
+    run.awaits_origin |=
+        fs::exists(holder / kAwaitsOriginFile) && !(is_live && state.IsReachable(kOriginHolder));
+    if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id)
+      continue;
     for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
     answer.has_queued_commands = true;
   }
-  if (job.job_id != query.job_id &&
-      (query.output_directory.empty() || Path(run.origin_directory) / "" != Path(query.output_directory) / ""))
+  if (job.job_id != query.job_id && (query.output_directory.empty() ||
+                                     Path(run.origin_directory) / "" != Path(query.output_directory) / ""))
     return;
   for (const StoredRun& stored : ListStoredRuns(directory / kReplicasDirectory, job.job_id)) {
     run.stored = stored;
@@ -102,7 +105,8 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
 
 }  // namespace
 
-HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts, const HolderQuery& query) {
+HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
+                              const HolderQuery& query) {
   std::set<std::string> seen_hosts = {""};
   std::erase_if(hosts, [&](const std::string& host) { return !seen_hosts.insert(host).second; });
   QueryRound round(site, query);
@@ -127,7 +131,8 @@ void AnswerHolderQuery(const Path& site_directory) {
   std::error_code is_missing;
   for (const Path& directory : fs::directory_iterator(site_directory, is_missing)) {
     try {
-      if (access((directory / kReplicasDirectory).c_str(), R_OK) == 0) AnswerForDirectory(directory, query, answer);
+      if (access((directory / kReplicasDirectory).c_str(), R_OK) == 0)
+        AnswerForDirectory(directory, query, answer);
     } catch (const std::exception& error) {
       LogMessage(error.what());  // The directory may be another user's, or a damaged one of another run.
     }

@@ -34,13 +34,14 @@ struct HolderAnswer {
   bool has_queued_commands = false;
   METACOMM_FIELDS(runs, has_queued_commands)
 
-  size_t host_count = 0;  // Of those that have answered.
-  std::string error;      // Why a host has not answered.
+  size_t host_count = 0;     // Of those that have answered.
+  std::string error;         // Why a host has not answered.
   bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
 };
 
 // Returns the joint answer of `hosts`. Once two have answered, the others get only a few seconds more.
-HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts, const HolderQuery& query);
+HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
+                              const HolderQuery& query);
 
 // The other end: reads the query from standard input, and writes the answer to standard output.
 void AnswerHolderQuery(const Path& site_directory);

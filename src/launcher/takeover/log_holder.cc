@@ -216,11 +216,15 @@ void LogHolder::UpdateOriginMarker() {
   const auto holders = leadership_.GetHolders();
   const auto origin = holders.find(kOriginHolder);
   // A short launch may end before a replica has heard its master serve.
-  const bool has_origin_seen_end = origin != holders.end() && origin->second->notice && !origin->second->lacks_results &&
-      origin->second->synced_epoch != 0 && (state_.has_seen_master || origin->second->synced_epoch >= memory_.promised_epoch);
-  const bool awaits_origin = !state_.outcome || !(awaits_origin_ == false || has_origin_seen_end ||
-                                                  (state_.has_seen_master && state_.master_index == kOriginHolder));
-  if ((awaits_origin && !state_.has_seen_master) || std::exchange(awaits_origin_, awaits_origin) == awaits_origin)
+  const bool has_origin_seen_end =
+      origin != holders.end() && origin->second->notice && !origin->second->lacks_results &&
+      origin->second->synced_epoch != 0 &&
+      (state_.has_seen_master || origin->second->synced_epoch >= memory_.promised_epoch);
+  const bool awaits_origin =
+      !state_.outcome || !(awaits_origin_ == false || has_origin_seen_end ||
+                           (state_.has_seen_master && state_.master_index == kOriginHolder));
+  if ((awaits_origin && !state_.has_seen_master) ||
+      std::exchange(awaits_origin_, awaits_origin) == awaits_origin)
     return;
   mirror_.RunTask(
       [path = options_.directory / kAwaitsOriginFile, awaits_origin] {

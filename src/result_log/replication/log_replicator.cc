@@ -23,7 +23,8 @@ LogReplicator::LogReplicator(LogStore& store, Executor& executor, const Replicat
               }),
       clock_(options.holder_timeout / 4, now) {
   for (HolderIndex index = 0; index <= options.replica_count; ++index) {
-    if (index != own_index_ && !options.retired_holders.contains(index)) followers_[index] = {.heard_time = now};
+    if (index != own_index_ && !options.retired_holders.contains(index))
+      followers_[index] = {.heard_time = now};
   }
   TakeEpoch(std::max(store.promise().epoch + 1, options.minimum_epoch));
 }

@@ -41,10 +41,10 @@ std::set<HolderIndex> LogReplicator::GetAbsentVoters(const HolderSet& holder_set
   std::set<HolderIndex> absent_voters;
   const std::set<HolderIndex>& retired = options_.retired_holders;
   for (const auto& [index, follower] : followers_) {
-    const bool is_first = index < kVoterCount + std::ranges::distance(retired.begin(), retired.lower_bound(index));
+    const bool is_first =
+        index < kVoterCount + std::ranges::distance(retired.begin(), retired.lower_bound(index));
     // A log that has had no replicas, or does not name them, says nothing about the first ones.
-    const bool is_voter =
-        holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && is_first);
+    const bool is_voter = holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && is_first);
     if (is_voter && !follower.summary) absent_voters.insert(index);
   }
   return absent_voters;
@@ -109,9 +109,9 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
 // Without a quorum of tokens, only the disks of all voters together show the latest commit: one of them may
 // be old. The answers to one probe show that no later master has run between their promises.
 bool LogReplicator::MayRestartVoting(const HolderSet& holder_set) const {
-  const bool needs_spares = !has_latest_marker_ || std::ranges::any_of(holder_set.voters, [this](const auto& voter) {
-    return IsRetired(voter.first);
-  });
+  const bool needs_spares =
+      !has_latest_marker_ ||
+      std::ranges::any_of(holder_set.voters, [this](const auto& voter) { return IsRetired(voter.first); });
   if (!HasHeardAllVoters(holder_set) || (needs_spares && !HaveAllAnswered(true))) return false;
   if (MayBeOutvotedByEmptyDisks(holder_set) && !(IsLossAccepted() && HaveAllAnswered(true))) return false;
   return std::ranges::all_of(followers_, [&](const auto& entry) {
@@ -169,7 +169,8 @@ HolderTokens LogReplicator::SelectVoters() const {
     if (!voters.contains(index) && voters.size() >= kVoterCount) {
       auto replaced = std::ranges::find_if(voters, [&](const auto& voter) { return IsLost(voter.first); });
       if (replaced == voters.end() && !NeedsReplacement(index))
-        replaced = std::ranges::find_if(voters, [&](const auto& voter) { return NeedsReplacement(voter.first); });
+        replaced =
+            std::ranges::find_if(voters, [&](const auto& voter) { return NeedsReplacement(voter.first); });
       if (replaced == voters.end() && !is_own) continue;
       if (replaced == voters.end()) replaced = std::prev(voters.end());
       voters.erase(replaced);

@@ -166,10 +166,10 @@ class ThreadedLog : private LogResources, public ResultLog {
 ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
   ReplicationOptions options{.replica_count = context.job.replicas.size(),
-          .incarnation = context.incarnation,
-          .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
-          .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
-          .has_takeover = true};
+                             .incarnation = context.incarnation,
+                             .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
+                             .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
+                             .has_takeover = true};
   for (HolderIndex index = 1; index <= context.job.replica_hosts.size(); ++index) {
     if (context.job.IsRetiredHolder(index)) {
       options.retired_holders.insert(index);
