@@ -11,6 +11,7 @@
 #include "status/metrics.h"
 #include "status/status_derivation.h"
 #include "status/status_history.h"
+#include "status_server/bounded_server.h"
 #include "status_server/ensemble_plot.h"
 #include "status_server/failure_summary.h"
 #include "wire/directory_layout.h"
@@ -22,8 +23,6 @@ namespace {
 constexpr const char* kLoopbackAddress = "127.0.0.1";
 constexpr const char* kTextType = "text/plain; charset=utf-8";
 constexpr const char* kJsonType = "application/json";
-// A browser keeps up to six connections open, and each occupies a thread.
-constexpr size_t kThreadCount = 16;
 constexpr size_t kShownRunningUnitCount = 5;
 
 // A page of another origin can resolve its own name to the loopback address, but cannot change this header.
@@ -116,8 +115,7 @@ PlotWindow ParseWindow(const httplib::Request& request, const std::string& axis_
 
 void ServeStatus(const Path& directory, int port) {
   FailureSummary failures(directory);
-  httplib::Server server;
-  server.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  BoundedServer server;
   const std::string token = ChooseToken();
   RestrictAccess(server, token);
   for (const PageFile& file : kPageFiles) {
@@ -155,7 +153,7 @@ void ServeStatus(const Path& directory, int port) {
     ThrowSystemError(fmt::format("cannot listen on {}:{}; choose another --port", kLoopbackAddress, port));
   }
   WriteAll(STDOUT_FILENO, fmt::format("http://{}:{}/?token={}\n", kLoopbackAddress, bound_port, token));
-  if (!server.listen_after_bind()) ThrowSystemError("cannot accept connections");
+  server.ServeRequests();
 }
 
 }  // namespace

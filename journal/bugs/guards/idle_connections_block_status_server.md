@@ -18,8 +18,9 @@ until the library's timeout of 5 s, and later ones wait in an unbounded queue.
 
 ## Fix
 
-Open.
+`BoundedServer` replaces the library's accept loop. One event loop reads each request's header, of at most 64 KiB, and
+only a complete one gets a thread. At most 256 incomplete connections are kept; a further one evicts the oldest.
 
 ## Cost
 
-Unknown.
+Each request needs a connection of its own.

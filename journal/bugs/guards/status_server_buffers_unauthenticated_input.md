@@ -19,8 +19,9 @@ checks its length, and before the token is checked.
 
 ## Fix
 
-Open.
+`BoundedServer` replaces the library's accept loop. One event loop reads each request's header, of at most 64 KiB, and
+only a complete one gets a thread. At most 256 incomplete connections are kept; a further one evicts the oldest.
 
 ## Cost
 
-Unknown.
+Each request needs a connection of its own.

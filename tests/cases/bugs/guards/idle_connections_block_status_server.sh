@@ -2,7 +2,6 @@
 # Another user of the login node, who has no token, holds 64 idle connections to the port of `status --serve`.
 # Expected: /metrics answers the owner's request within 10 s, the default timeout of a Prometheus scrape.
 # CONTROL=1 holds 4 idle connections.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 printf 'x\n1\n' > owner/members.csv

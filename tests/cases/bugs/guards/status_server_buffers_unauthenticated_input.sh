@@ -2,7 +2,6 @@
 # Another user of the login node, who has no token, sends 400 MiB without a line break to the port of `status --serve`.
 # Expected: the server closes the connection, or discards the bytes. Its memory does not grow with them.
 # CONTROL=1 sends an ordinary request without a token.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 printf 'x\n1\n' > owner/members.csv
