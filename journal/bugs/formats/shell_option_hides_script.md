@@ -18,8 +18,10 @@ stops. Confirmed by the control.
 
 ## Fix
 
-Open.
+`FindShellScript` skips the value of `--rcfile` and `--init-file`, and one value for each `o` of a group of options. It
+also knows `rbash`, `mksh`, `fish --command` and `flock FILE -c`. Guarding whatever follows any `-c` would refuse a
+script's own option of that name. Also tested by `TextTemplateTest`.
 
 ## Cost
 
-Unknown.
+None.

@@ -128,21 +128,34 @@ bool IsShellMetacharacter(unsigned char byte) {
   return byte < 0x80 && std::isalnum(byte) == 0 && std::string_view("_.,:+-=@%/").find(byte) == kNotFound;
 }
 
-bool IsShell(std::string_view argument) {
-  constexpr std::string_view kShells[] = {"ash", "bash", "csh", "dash", "fish", "ksh", "sh", "tcsh", "zsh"};
-  return std::ranges::count(kShells, SplitText(argument, '/').back()) > 0;
-}
-
-// Returns the index of the script if command[shell_index] is a shell with the option -c.
+// Returns the index of the script if command[shell_index] is a shell, or flock, with the option -c.
 std::optional<size_t> FindShellScript(const std::vector<std::string>& command, size_t shell_index) {
-  if (!IsShell(command[shell_index])) return std::nullopt;
+  constexpr std::string_view kShells[] = {"ash",  "bash",  "csh", "dash", "fish", "ksh",
+                                          "mksh", "rbash", "sh",  "tcsh", "zsh"};
+  const std::string_view name = SplitText(command[shell_index], '/').back();
+  if (name == "flock") {
+    // Its usage is: flock [OPTIONS] FILE -c SCRIPT. The values of its options are numbers.
+    size_t index = shell_index + 1;
+    while (index < command.size() && (command[index].starts_with('-') || ParseNumber<double>(command[index])))
+      ++index;
+    const bool has_script =
+        index + 2 < command.size() && (command[index + 1] == "-c" || command[index + 1] == "--command");
+    return has_script ? std::optional(index + 2) : std::nullopt;
+  }
+  if (std::ranges::count(kShells, name) == 0) return std::nullopt;
   bool has_script = false;
   for (size_t index = shell_index + 1; index < command.size(); ++index) {
     const std::string& argument = command[index];
     if (argument.find_first_of("-+") != 0) return has_script ? std::optional(index) : std::nullopt;
-    if (argument.starts_with("--")) continue;
-    has_script |= argument.find('c') != kNotFound;
-    if (argument.find_first_of("oO") != kNotFound) ++index;  // These take a value.
+    // The options that take a value are -o and -O, and bash's two long ones, which may have one hyphen.
+    if (argument.ends_with("-rcfile") || argument.ends_with("-init-file")) {
+      ++index;
+    } else if (argument.starts_with("--")) {
+      has_script |= argument == "--command";
+    } else {
+      has_script |= argument.find('c') != kNotFound;
+      index += std::ranges::count(argument, 'o') + std::ranges::count(argument, 'O');
+    }
   }
   return std::nullopt;
 }

@@ -85,6 +85,11 @@ TEST(TextTemplateTest, RefusesMetacharactersOnlyInShellScripts) {
   };
   EXPECT_TRUE(is_refused({"sh", "-c", "echo {a}"}));
   EXPECT_TRUE(is_refused({"env", "X=1", "/bin/bash", "-o", "pipefail", "-c", "-e", "echo {a}"}));
+  EXPECT_TRUE(is_refused({"bash", "--rcfile", "settings", "-c", "echo {a}"}));
+  EXPECT_TRUE(is_refused({"rbash", "-oo", "errexit", "pipefail", "-c", "echo {a}"}));
+  EXPECT_TRUE(is_refused({"flock", "-w", "5", "lock", "-c", "echo {a}"}));
+  EXPECT_FALSE(is_refused({"flock", "lock", "model", "-c", "{a}"}));
+  EXPECT_FALSE(is_refused({"bash", "--rcfile", "settings", "model.sh", "-c", "{a}"}));
   EXPECT_FALSE(is_refused({"sh", "-c", "echo \"$1\"", "sh", "{a}"}));
   EXPECT_FALSE(is_refused({"sh", "model.sh", "-c", "{a}"}));
   EXPECT_EQ(RenderText("echo {a}", "-1.5e+3", Syntax::kShellScript), "echo -1.5e+3");

@@ -2,7 +2,6 @@
 # Promise: inside `sh -c`, cells with shell metacharacters are not allowed.
 # Expected: the table is refused, or the cell stays text, also if bash has an option with a value before -c.
 # CONTROL=1 uses the option --norc, which has no value.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 touch settings.sh
