@@ -6,6 +6,8 @@
 #include <ctime>
 #include <system_error>
 
+#include "base/text.h"
+
 namespace metacomm {
 
 void ThrowSystemError(const std::string& operation) {
@@ -27,7 +29,8 @@ void LogMessage(const std::string& message) {
   gmtime_r(&now.tv_sec, &fields);
   char timestamp[32];
   std::strftime(timestamp, sizeof timestamp, "%FT%T", &fields);
-  std::fprintf(stderr, "%s.%03ldZ metacomm: %s\n", timestamp, now.tv_nsec / 1000000, message.c_str());
+  std::fprintf(stderr, "%s.%03ldZ metacomm: %s\n", timestamp, now.tv_nsec / 1000000,
+               EscapeTerminalText(message).c_str());
 }
 
 }  // namespace metacomm

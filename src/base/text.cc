@@ -1,5 +1,7 @@
 #include "base/text.h"
 
+#include <fmt/format.h>
+
 namespace metacomm {
 namespace {
 
@@ -20,6 +22,20 @@ std::vector<std::string_view> SplitText(std::string_view text, char separator) {
   }
   parts.push_back(text);
   return parts;
+}
+
+std::string EscapeTerminalText(std::string_view text) {
+  std::string result;
+  for (const unsigned char byte : text) {
+    if (byte >= 0x80 && byte < 0xa0 && result.ends_with('\xc2')) {  // U+0080 to U+009F in UTF-8.
+      result.pop_back();
+    } else if ((byte >= 0x20 && byte != 0x7f) || byte == '\t' || byte == '\n') {
+      result += static_cast<char>(byte);
+      continue;
+    }
+    result += fmt::format("\\x{:02x}", byte);
+  }
+  return result;
 }
 
 }  // namespace metacomm

@@ -13,6 +13,9 @@ std::string_view TrimWhitespace(std::string_view text);
 // Keeps empty parts.
 std::vector<std::string_view> SplitText(std::string_view text, char separator);
 
+// Replaces each control character that a terminal would interpret with "\xNN". Keeps tabs and line feeds.
+std::string EscapeTerminalText(std::string_view text);
+
 // Returns `fallback` if the variable is not set.
 inline std::string GetEnvironmentVariable(const char* name, const char* fallback = "") {
   const char* value = std::getenv(name);

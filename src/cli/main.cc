@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "cli/command.h"
 #include "cli/portable_start.h"
 #include "launcher/ssh/ssh_wrapper.h"
@@ -99,7 +100,7 @@ int main(int argument_count, char** arguments) {
     metacomm::AdaptToHost(arguments);
     return metacomm::RunCommandLine(argument_count, arguments, error_exit_status);
   } catch (const std::exception& exception) {
-    std::fprintf(stderr, "metacomm: %s\n", exception.what());
+    std::fprintf(stderr, "metacomm: %s\n", metacomm::EscapeTerminalText(exception.what()).c_str());
     const auto* error = dynamic_cast<const metacomm::Error*>(&exception);
     return error != nullptr && error->code() == metacomm::ErrorCode::kInvalidArgument ? 2 : error_exit_status;
   }

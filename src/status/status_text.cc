@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/quantity.h"
+#include "base/text.h"
 #include "status/status_derivation.h"
 
 namespace metacomm {
@@ -132,7 +133,7 @@ std::string FormatStatusReport(const JobStatus& status) {
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);
     text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
   }
-  return text + FormatProcessCounts(status.processes);
+  return EscapeTerminalText(text + FormatProcessCounts(status.processes));
 }
 
 std::string FormatRunningUnits(const JobStatus& status) {

@@ -19,8 +19,9 @@ EscapeUnprintable. Only the messages of table members are escaped at their sourc
 
 ## Fix
 
-Open.
+Text is escaped where it is printed: `EscapeTerminalText`, which also covers U+0080 to U+009F, in the status report, the
+progress line, logged messages, errors and `failures`. Also tested by `TextTest`.
 
 ## Cost
 
-Unknown.
+None.

@@ -53,7 +53,7 @@ void PrintJson(const RunResults& results, const std::vector<FailureGroup>& group
 
 void PrintGroup(const RunResults& results, const FailureGroup& group) {
   const auto& [units, hosts, example] = group;
-  const std::string message = EscapeUnprintable(TrimWhitespace(example.message));
+  const std::string message = EscapeTerminalText(EscapeUnprintable(TrimWhitespace(example.message)));
   const std::vector<std::string_view> lines = SplitText(message, '\n');
   fmt::print("\n{} {}: {}\n", units.size(), units.size() == 1 ? "unit" : "units", lines[0]);
   fmt::print("  units: {}\n", FormatUnitList(units, kShownRangeCount));
@@ -66,7 +66,7 @@ void PrintGroup(const RunResults& results, const FailureGroup& group) {
   for (const auto& [name, cell] : ListParameters(results, example.unit_id))
     parameters += fmt::format(" {}={}", name, cell);
   fmt::print("  unit {}, attempts: {}{}{}\n", example.unit_id, example.attempt_count,
-             parameters.empty() ? "" : ", row:", EscapeUnprintable(parameters));
+             parameters.empty() ? "" : ", row:", EscapeTerminalText(EscapeUnprintable(parameters)));
   for (const std::string_view line : std::span(lines).subspan(1)) fmt::print("    {}\n", line);
 }
 

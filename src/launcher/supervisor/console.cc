@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "launcher/supervisor/status_reader.h"
 #include "status/status_text.h"
 #include "wire/directory_layout.h"
@@ -36,7 +37,8 @@ void Console::FinishOutput() {
   ClearProgress();
 }
 
-void Console::PrintMessage(const std::string& message) {
+void Console::PrintMessage(const std::string& raw_message) {
+  const std::string message = EscapeTerminalText(raw_message);
   // A master prints its refusal itself.
   if (level_ == ConsoleLevel::kSilent || std::exchange(error_tail_, {}).ends_with(": " + message + "\n"))
     return;
@@ -71,7 +73,7 @@ void Console::ShowProgress() {
   const JobStatus status = ReadJobStatus(output_directory_);
   if (status.mode != JobMode::kEnsemble) return;
   ShowTakeover(status, now);
-  const std::string line = FormatProgress(status);
+  const std::string line = EscapeTerminalText(FormatProgress(status));
   if (!is_terminal_) return PrintMessage(line);
   winsize window{};
   ioctl(STDERR_FILENO, TIOCGWINSZ, &window);

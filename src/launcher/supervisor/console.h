@@ -20,7 +20,7 @@ class Console {
   void UpdateOutput();
   // Copies the remaining output, and removes the progress line.
   void FinishOutput();
-  void PrintMessage(const std::string& message);
+  void PrintMessage(const std::string& raw_message);
   // Whether standard output is a pipe whose reader has gone.
   bool is_output_closed() const { return is_output_closed_; }
 

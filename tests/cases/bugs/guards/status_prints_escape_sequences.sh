@@ -3,7 +3,6 @@
 # That worker is quarantined, and the user runs `metacomm status`.
 # Expected: the status has no raw ESC byte.
 # CONTROL=1 omits the ESC byte from the message.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > script.py <<'PYTHON'
