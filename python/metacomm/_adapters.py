@@ -5,6 +5,7 @@ column share it. Dates and paths become text, which exports show as it is.
 """
 
 import collections
+import contextlib
 import datetime
 import pathlib
 import zoneinfo
@@ -108,6 +109,28 @@ def get_elements(value: Any) -> Any:
     return value.to_numpy() if isinstance(value.dtype, numpy.dtype) else value.array
 
 
+def get_frequency_name(index: Any) -> str | None:
+    """Raises TypeError unless the name gives the frequency again."""
+    name = getattr(index, "freqstr", None)
+    with contextlib.suppress(ValueError):
+        if name is None or type(index)([], freq=name).freq == index.freq:
+            return name
+    raise TypeError(f"the frequency {index.freq!r} of the index is not supported; set its freq to None")
+
+
+def get_dtype_name(dtype: Any) -> str:
+    """Raises TypeError unless the name gives `dtype` again."""
+    import pandas
+
+    with contextlib.suppress(TypeError, ValueError):
+        parsed = pandas.api.types.pandas_dtype(str(dtype))
+        zones = [getattr(item, "tz", None) for item in (dtype, parsed)]
+        # pandas compares time zones by name, and a fixed one may be named after one with summer time.
+        if str(parsed) == str(dtype) and len({zone and zone.utcoffset(None) for zone in zones}) == 1:
+            return str(dtype)
+    raise TypeError(f"the dtype {dtype} is not supported; use astype, or tz_convert with a zone of zoneinfo")
+
+
 def split_pandas_value(value: Any) -> tuple[Tag, Any] | None:
     import numpy
     import pandas
@@ -129,12 +152,31 @@ def split_pandas_value(value: Any) -> tuple[Tag, Any] | None:
     if value_type is pandas.MultiIndex:
         return ("MultiIndex",), tuple(map(value.get_level_values, range(value.nlevels)))
     if isinstance(value, pandas.Index):
-        return ("Index",), (get_elements(value), value.name, getattr(value, "freqstr", None))
+        return ("Index",), (get_elements(value), value.name, get_frequency_name(value))
     if value_type is pandas.Categorical:
         return ("Categorical",), (value.codes, value.categories, bool(value.ordered))
     if isinstance(value, pandas.api.extensions.ExtensionArray):
-        return ("pandas array", str(value.dtype)), numpy.asarray(value.astype(object), object)
+        return ("pandas array", get_dtype_name(value.dtype)), numpy.asarray(value.astype(object), object)
     return None
+
+
+def get_xarray_data(value: Any) -> Any:
+    """The attribute `values` would drop a time zone, categories, physical units and missing integers."""
+    import numpy
+    import xarray
+
+    # Earlier versions of xarray report the dtype object for an index with a time zone or categories.
+    index = value.variable.to_index() if isinstance(value.variable, xarray.IndexVariable) else None
+    is_special_index = (
+        type(index).__name__ in ("DatetimeIndex", "CategoricalIndex") and value.dtype.kind == "O"
+    )
+    if isinstance(value.dtype, numpy.dtype) and not is_special_index:
+        if hasattr(value.data, "units"):
+            raise TypeError("a DataArray of quantities is not supported; put their units into its attrs")
+        return value.values
+    if value.ndim != 1:
+        raise TypeError(f"a DataArray of {value.dtype} with {value.ndim} dimensions is not supported")
+    return value.variable.to_index_variable().to_index().rename(None)
 
 
 def split_xarray_value(value: Any) -> tuple[Tag, Any] | None:
@@ -142,8 +184,12 @@ def split_xarray_value(value: Any) -> tuple[Tag, Any] | None:
         return None
     if any(index.nlevels > 1 for index in value.indexes.values()):
         raise TypeError("a DataArray with a MultiIndex is not supported; use its method unstack")
-    coordinates = {name: (part.dims, part.values, part.attrs) for name, part in value.coords.items()}
-    return ("DataArray",), (value.values, coordinates, value.dims, value.name, value.attrs)
+    if names := value.xindexes.keys() - set(value.dims):
+        raise TypeError(f"the index of the coordinate {names.pop()!r} is not supported; use drop_indexes")
+    coordinates = {
+        name: (part.dims, get_xarray_data(part), part.attrs) for name, part in value.coords.items()
+    }
+    return ("DataArray",), (get_xarray_data(value), coordinates, value.dims, value.name, value.attrs)
 
 
 def split_value(value: Any) -> tuple[Tag, Any] | None:

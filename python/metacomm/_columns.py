@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from ._adapters import NUMBER_KINDS, get_type_name
+from ._adapters import NUMBER_KINDS, get_type_name, is_plain_array
 from ._labels import check_same_labels
 from ._values import (
     BUILTIN_SCHEMAS,
@@ -68,6 +68,17 @@ def infer_column_schema(values: list[Any]) -> Schema:
     return merged
 
 
+def has_plain_rows(values: Any) -> bool:
+    """Whether numpy.asarray keeps all of the rows of `values`: they have no labels, masks or units."""
+    import numpy
+
+    if get_type_name(values) in ("numpy.MaskedArray", "xarray.DataArray", "xarray.Variable"):
+        return values.ndim <= 1 and not hasattr(values.data, "units")
+    return is_plain_array(values) or not (
+        isinstance(values, numpy.ndarray) or hasattr(type(values), "magnitude")
+    )
+
+
 def pack_column(name: str, values: Any) -> Column:
     """Raises TypeError unless `values` is a sequence of one supported type."""
     try:
@@ -76,7 +87,7 @@ def pack_column(name: str, values: Any) -> Column:
                 f"it is a {type(values).__name__}; expected a sequence with one value for each row"
             )
         is_numeric = hasattr(values, "__array__") and getattr(values.dtype, "kind", "O") in NUMBER_KINDS
-        if is_numeric and not (get_type_name(values) == "numpy.MaskedArray" and values.ndim > 1):
+        if is_numeric and has_plain_rows(values):
             # A nullable pandas column would turn its missing values into NaN, and its integers into floats.
             array = convert_to_array(values)
             if array.dtype.kind != values.dtype.kind or not array.shape:
@@ -141,7 +152,7 @@ def read_table_index(output_directory: Path) -> Any:
 def pack_table(table: Any) -> list[Column]:
     columns: dict[str, Column] = {}
     items = split_table(table)
-    check_same_labels({f"column {name!r}": values for name, values in items})
+    check_same_labels({f"column {name!r}": values for name, values in items}, dimension_count=1)
     for name, values in items:
         if not isinstance(name, str) or not name or name in columns:
             raise ValueError(f"the column name {name!r} is repeated, empty or not a str")

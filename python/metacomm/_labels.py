@@ -4,14 +4,42 @@ import sys
 from typing import Any
 
 
-def check_same_labels(values: dict[str, Any]) -> None:
-    """Raises TypeError if two Series or DataFrames differ in labels. `values` is by description."""
+def list_axes(value: Any) -> list[Any]:
+    """Returns the labels of each dimension. A dimension without a coordinate has its positions."""
+    return [value.get_index(name) for name in value.dims] if hasattr(value, "get_index") else value.axes
+
+
+def have_same_labels(left: Any, right: Any, dimension_count: int | None) -> bool:
+    are_data_arrays = all(type(value).__name__ == "DataArray" for value in (left, right))
+    if (
+        are_data_arrays
+        and dimension_count is None
+        and left.dims != right.dims
+        and set(left.dims) == set(right.dims)
+    ):
+        return False
+    return all(
+        first.equals(second)
+        for first, second in zip(list_axes(left)[:dimension_count], list_axes(right), strict=False)
+    )
+
+
+def check_same_labels(values: dict[str, Any], dimension_count: int | None = None) -> None:
+    """Raises TypeError if two Series, DataFrames or DataArrays differ in labels.
+
+    `values` is by description. `dimension_count` limits the comparison to the first dimensions.
+    """
     if (pandas := sys.modules.get("pandas")) is None:
         return
-    labelled = [item for item in values.items() if isinstance(item[1], (pandas.Series, pandas.DataFrame))]
+    labelled = [
+        (description, value)
+        for description, value in values.items()
+        if isinstance(value, (pandas.Series, pandas.DataFrame))
+        or (type(value).__name__ == "DataArray" and value.indexes)
+    ]
     for description, value in labelled[1:]:
         first_description, first_value = labelled[0]
-        if not all(left.equals(right) for left, right in zip(first_value.axes, value.axes, strict=False)):
+        if not have_same_labels(first_value, value, dimension_count):
             raise TypeError(
                 f"{first_description} and {description} have different labels; align them in one DataFrame, "
                 "or pair them by position with to_numpy()"

@@ -94,7 +94,10 @@ def convert_to_array(value: Any) -> Any:
     if "numpy.ma" in sys.modules and any(map(numpy.ma.is_masked, parts)):
         raise TypeError("a masked array would lose its mask; use its method filled(numpy.nan)")
     check_same_labels({f"item {index}": part for index, part in enumerate(parts)})
-    array = numpy.asarray(value)
+    array = numpy.asanyarray(value)
+    if "numpy.ma" in sys.modules and numpy.ma.is_masked(array):  # Such as a variable of netCDF4.
+        raise TypeError("the array has masked elements; index it with [:], and use filled(numpy.nan)")
+    array = numpy.asarray(array)
     if isinstance(value, (list, tuple)) and array.dtype.kind in "fc":
         for item in numpy.asarray(value, dtype=object).flat:
             if isinstance(item, (int, numpy.integer)) and int(float(item)) != int(item):

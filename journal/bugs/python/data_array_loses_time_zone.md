@@ -19,8 +19,9 @@ dtypes of pandas: time zones, categories and nullable integers.
 
 ## Fix
 
-Open.
+Data and coordinates with a dtype of pandas are packed as an Index. Quantities, and an index on a coordinate that is no
+dimension, raise TypeError.
 
 ## Cost
 
-Unknown.
+A run of 0.3.0 with such an input is refused, since its workers had other values.

@@ -20,8 +20,9 @@ at its type or at the labels of its further dimensions.
 
 ## Fix
 
-Open.
+Only an array-like whose rows have no labels, masks or units is packed as one array. DataArrays with different labels
+are not stacked by position.
 
 ## Cost
 
-Unknown.
+To resume a run of 0.3.0 with a DataArray of several dimensions as a column, pass its `values`.

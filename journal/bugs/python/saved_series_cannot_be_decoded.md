@@ -20,8 +20,8 @@ always make the dtype and frequency again.
 
 ## Fix
 
-Open.
+A dtype or frequency whose name does not give it back raises TypeError, so a Pool pickles the value.
 
 ## Cost
 
-Unknown.
+None.

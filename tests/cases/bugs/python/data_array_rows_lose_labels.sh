@@ -3,7 +3,6 @@
 # the same gauges in another order.
 # Expected: the values of a serial loop over the DataArray, or a refusal.
 # CONTROL=1 passes list(rain), whose items keep their labels.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # days with a holiday.
 # Expected: equal Series.
 # CONTROL=1 uses a zone without a name, and no frequency.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'
