@@ -10,11 +10,13 @@ import importlib.util
 import math
 import operator
 import os
+import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ._columns import read_table_index
+from ._fields import TIME_UNITS
 from ._reader import Reader
 from ._values import decode_column, parse_schema
 from .errors import Error, UnitsFailedError, warn_of_results
@@ -35,6 +37,11 @@ ARRAY_TYPE_CODES = {"float32": "f", "float64": "d"} | {
 
 def count_block_rows(dtype: Any, shape: tuple[int, ...]) -> int:
     return max(BLOCK_SIZE // (dtype.itemsize * math.prod(shape[1:]) or 1), 1)
+
+
+def get_time_resolution(dtype_name: str) -> int:
+    """A finer one is greater."""
+    return list(TIME_UNITS).index(dtype_name.partition("[")[2].rstrip("]"))
 
 
 class UnitRanges:
@@ -75,6 +82,10 @@ class Field:
         self.name: str = description["name"]
         self.units: str = description["units"]
         self._attributes: dict[str, str] = description["attributes"]
+        # The units by the dtype of their times, if they differ in it. The field has the finest one.
+        self._time_types = {name: UnitRanges(units) for name, units in description["time_types"].items()}
+        if any(self._time_types):
+            self._attributes["python_dtype"] = max(filter(None, self._time_types), key=get_time_resolution)
         self.dimensions = tuple(filter(None, self._attributes.get("dimensions", "").split("/")))
         self.coordinates = {
             part["name"][len(self.name) + 1 :]: Field(results, part) for part in description["coordinates"]
@@ -197,6 +208,9 @@ class Field:
             rows = numpy.empty((len(saved_ids), *self._description["shape"]), self._description["dtype"])
             reader.read_numbers(variable_index, saved_ids, rows)
             rows = self._convert_numbers(rows).reshape(len(saved_ids), *self._unit_shape)
+        for dtype_name, units in self._time_types.items():
+            for index in numpy.flatnonzero(units.find_members(saved_ids.astype("i8"))):
+                rows[index] = self._convert_times(rows[index], dtype_name, saved_ids[index])
         rows = rows if row_indices is None else rows[row_indices]
         if is_saved.all():
             return rows
@@ -207,6 +221,18 @@ class Field:
             all_rows = numpy.ma.masked_all(shape, self.dtype)
         all_rows[is_saved] = rows
         return all_rows
+
+    def _convert_times(self, values: Any, dtype_name: str, unit_id: int) -> Any:
+        """`values` have the field's dtype, but their integers are those of `dtype_name`."""
+        field_dtype = self._attributes.get("python_dtype", "")
+        if dtype_name == field_dtype or not getattr(values, "size", 1):
+            return values
+        if dtype_name.partition("[")[0] != field_dtype.partition("[")[0]:
+            raise Error(
+                f"{self.name} has {dtype_name or 'other values'} in unit {unit_id}, and {field_dtype} in "
+                "others; return one kind of label in all units"
+            )
+        return values.view(dtype_name).astype(field_dtype)
 
     def _convert_numbers(self, values: numpy.ndarray) -> numpy.ndarray:
         """Marks the missing values, and restores the booleans, times and complex numbers."""
@@ -374,6 +400,7 @@ class Results(Mapping[str, Field]):
         ids = array.array("Q", () if unit_ids is None else self[field]._select_unit_ids(unit_ids).tolist())
         if len(set(ids)) < len(ids):
             raise ValueError("unit_ids has an id more than once; expected distinct ids")
+        directory = self.output_directory.parent
         reply, data = self._reader.send_request(
             "summarize",
             [bytes(ids)],
@@ -382,7 +409,7 @@ class Results(Mapping[str, Field]):
             thresholds=list(map(float, exceedance)),
             has_unit_ids=unit_ids is not None,
             by_position=bool(by_position),
-            temporary_directory=str(self.output_directory.parent),
+            temporary_directory=str(directory) if os.access(directory, os.W_OK) else tempfile.gettempdir(),
         )
         warn_of_results(reply["warnings"])
         summary, offset = {}, 0

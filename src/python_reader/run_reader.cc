@@ -5,6 +5,7 @@
 #include "base/system/processor_count.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/schema.h"
+#include "datatype/field_attributes.h"
 #include "export/netcdf/netcdf_export.h"
 #include "export/netcdf/netcdf_parameters.h"
 #include "export/selection.h"
@@ -56,6 +57,22 @@ const MemberTable* RunReader::GetMembers(const ReadableVariable& variable) const
   return variable.description.result_variable_index ? nullptr : results_.GetMembers();
 }
 
+RunReader::Json RunReader::ListTimeTypes(size_t variable_index) {
+  std::map<uint64_t, std::string> dtypes;  // By type id.
+  std::map<std::string, RangeSet> units;   // By dtype.
+  for (const auto& [type_id, layout] : results_.layouts())
+    units[dtypes[type_id] = layout.variables()[variable_index].GetAttribute(kTimeTypeAttribute)];
+  Json types = Json::object();
+  if (units.size() < 2) return types;
+  results_.reader().ScanResults(
+      results_.state().saved_units,
+      [&](uint64_t unit_id, const StoredResult& result) { units[dtypes[result.type_id]].Insert(unit_id); });
+  for (const auto& [dtype, dtype_units] : units) {
+    if (!dtype_units.empty()) types[dtype] = ListBoundaries(dtype_units);
+  }
+  return types;
+}
+
 RunReader::Json RunReader::DescribeField(size_t variable_index) {
   Json coordinates = Json::array();
   for (const size_t index : results_.job_layout().ListCoordinates(variable_index))
@@ -83,6 +100,7 @@ RunReader::Json RunReader::DescribeField(size_t variable_index) {
           {"units", source.units},
           {"fill_value", variable.fill_value},
           {"attributes", attributes},
+          {"time_types", ListTimeTypes(variable_index)},
           {"coordinates", coordinates}};
 }
 

@@ -36,6 +36,8 @@ class RunReader {
     bool is_masked = false;    // Its integers become floats.
   };
 
+  // Returns the saved units by the dtype of their times, or "", if the result types differ in it.
+  Json ListTimeTypes(size_t variable_index);
   Json DescribeField(size_t variable_index);
   void CheckOutcomes(const RangeSet& units) const;
   // Null unless the variable may need the table.

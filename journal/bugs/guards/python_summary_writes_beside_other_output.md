@@ -19,8 +19,8 @@ Results.summarize in python/metacomm/results.py passes output_directory.parent a
 
 ## Fix
 
-Open.
+If the parent of the output directory is not writable, the temporary file goes into the system's temporary directory.
 
 ## Cost
 
-Unknown.
+None.

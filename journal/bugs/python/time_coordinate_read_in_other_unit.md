@@ -21,8 +21,9 @@ Field._convert_numbers applies to every unit.
 
 ## Fix
 
-Open.
+The reader lists the units by the dtype of their times, and `Field` converts each to the finest one. Times beside other
+labels raise an error. This also corrects stored runs.
 
 ## Cost
 
-Unknown.
+Opening such a run scans its results once.

@@ -3,7 +3,6 @@
 # colleague's directories have mode 0755.
 # Expected: the median, as the command `metacomm summarize` gives it to the same user.
 # CONTROL=1 makes that parent writable for all.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 cat > owner/script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # seconds, and for the second they are not.
 # Expected: Field.coordinates has the times that the function returned, or a refusal.
 # CONTROL=1 uses whole seconds in both rows.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'
