@@ -4,13 +4,13 @@ import collections
 import enum
 import itertools
 import math
-import pickle
 import struct
 import threading
 import time
 from typing import Any
 
 from ._columns import Column
+from ._function.loading import load_pickle
 from ._function.packing import PackedFunction
 from ._futures import CompletionQueue, SubmittedFuture
 from ._library import library
@@ -62,7 +62,7 @@ def check_call_size(function: PackedFunction, rows: bytes | Column) -> None:
 def make_result_decoder(json_schema: Any) -> Decoder:
     if (schema := parse_schema(json_schema)) != PICKLED_SCHEMA:
         return make_decoder(schema)
-    return lambda buffer, offset: (pickle.loads(make_decoder(BYTES)(buffer, offset)[0]), 0)
+    return lambda buffer, offset: (load_pickle(make_decoder(BYTES)(buffer, offset)[0]), 0)
 
 
 class Dispatcher:
@@ -89,7 +89,7 @@ class Dispatcher:
         self.next_call_id = 1
         self.submitted_count = self.worker_count = self.start_count = 0
         self.recent_count, self.recent_time = 0.0, 0.0
-        self.must_start = session.must_start
+        self.must_start = False
         self.may_match = True
         self.has_warned = self.has_failed = self.is_stopped = False
         self.closing_error: Exception | None = None
@@ -106,7 +106,13 @@ class Dispatcher:
         """Precedes add_call. It has no effect after the first call."""
         if not self.thread.ident:
             self.session.store_first_call(call, kind == CallKind.SEQUENTIAL_MAP)
-            self.send_request("open_pool", accepts_changes=self.session.accepts_changes)
+            self.must_start = self.session.must_start
+            self.send_request(
+                "open_pool", accepts_changes=self.session.accepts_changes, recomputes=self.session.recomputes
+            )
+
+    def is_idle(self) -> bool:
+        return not (self.futures or self.new_calls or self.session.job.is_running())
 
     def wake_thread(self) -> None:
         if not self.is_woken and self.thread.ident:
@@ -240,6 +246,8 @@ class Dispatcher:
     def handle_reply(self, reply: dict[str, Any], data: bytearray) -> None:
         self.decoders += map(make_result_decoder, reply["new_schemas"])
         self.worker_count, self.may_match = reply["worker_count"], reply["may_match"]
+        if reply["has_master"]:
+            self.session.handle_master_start()
         for call_id, message in reply["refusals"]:
             self.has_failed = True
             self.fail_future(call_id, RefusedError(message))
@@ -267,8 +275,11 @@ class Dispatcher:
             return
         future, directory = self.futures[call_id], self.session.output_directory
         if type_index >= 0 and (check := getattr(future, "_script_check", None)):
-            check.check_unit(unit_id, row_index, may_refuse=not self.session.accepts_changes)
+            may_refuse = not self.session.accepts_changes
+            check.check_unit(unit_id, row_index, may_refuse, is_interrupted=lambda: bool(self.stop_events))
             check.close()
+            if self.stop_events:  # The result is unchecked. run_thread fails its future.
+                return
         value: Any = None
         error: BaseException | None = None
         try:

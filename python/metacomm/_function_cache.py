@@ -1,135 +1,128 @@
-"""Packs a function again only if something that it reaches has changed."""
+"""Packs a function again unless the pickle of all that it reaches is unchanged."""
 
 import contextlib
-import dataclasses
+import gc
 import hashlib
 import os
 import pickle
 import sys
 import types
-from collections.abc import Callable
-from importlib.machinery import ModuleSpec
-from typing import Any
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple
 
-from ._function.definitions import list_used_attributes
-from ._function.digests import IGNORED_CLASS_ATTRIBUTES, PICKLE_PROTOCOL, is_importable
-from ._function.modules import FileCache, ModuleSet
+from ._function.definitions import list_closure_variables, list_module_variables, list_used_attributes
+from ._function.digests import CACHED_FUNCTION_TYPE, PICKLE_PROTOCOL
+from ._function.modules import FileCache
 from ._function.packing import FunctionPacker, PackedFunction
+from ._function.pickler import DefinitionPickler
+from ._function.process_state import JobState
 
 MAX_ENTRY_COUNT = 16
-# A function whose state raises one of these is not cached.
-STATE_ERRORS = (pickle.PicklingError, RecursionError, ValueError)
+MAX_HASHED_BUFFER_SIZE = 1 << 16
 
 
-class StatePickler(pickle.Pickler):
-    """Hashes what may change while the script runs. Code, and what cannot be pickled, count by identity."""
-
+class StatePickler(DefinitionPickler):
     def __init__(self) -> None:
-        self.hash = hashlib.blake2b()
-        self.identified_values: list[Any] = []  # Keeps their ids in use.
-        super().__init__(types.SimpleNamespace(write=self.hash.update), PICKLE_PROTOCOL)
+        self.hash = hashlib.sha256()
+        super().__init__(types.SimpleNamespace(write=self.hash.update))
 
-    def identify_value(self, value: Any, state: Any = None) -> Any:
-        self.identified_values.append(value)
-        return int, (id(value),), state
-
-    def reducer_override(self, value: Any) -> Any:
-        if value is int:
-            return NotImplemented
-        if type(value) is types.FunctionType:
-            cells = value.__closure__ and [cell.cell_contents for cell in value.__closure__]
-            state = id(value.__globals__), value.__defaults__, value.__kwdefaults__, cells, vars(value)
-            return self.identify_value(value.__code__, state)
-        if isinstance(value, type):
-            names = () if is_importable(value) else vars(value).keys() - IGNORED_CLASS_ATTRIBUTES
-            return self.identify_value(value, [vars(value)[name] for name in sorted(names)])
-        if isinstance(value, ModuleSpec):
-            return self.identify_value(value)
-        if type(value) is pickle.PickleBuffer:
-            return NotImplemented
+    def compute_digest(self, value: Any) -> bytes | None:
+        """Includes the values of earlier calls. Returns None if `value` cannot be pickled."""
         try:
-            reduction = value.__reduce_ex__(PICKLE_PROTOCOL)
+            self.dump(value)
         except Exception:
-            return self.identify_value(value)
-        return self.identify_value(value) if isinstance(reduction, str) else (int, (), list_parts(reduction))
-
-    def compute_digest(self, value: Any) -> bytes:
-        self.dump(value)
+            return None
         return self.hash.digest()
 
 
-def list_parts(reduction: tuple[Any, ...]) -> list[Any]:
-    """Its last parts are iterators."""
-    return [*reduction[:3], *(list(items or ()) for items in reduction[3:5])]
+def list_indirect_state(packer: FunctionPacker) -> tuple[list[Any], list[Any]]:
+    """Returns what the function's own pickle lacks: values, and objects that count by their identity."""
+    modules, references = packer.modules, packer.references
+    variables = [*list_module_variables(modules, references), *list_closure_variables(modules, references)]
+    values: list[Any] = [(variable.name, variable.value) for variable in variables]
+    for function in references.reflected_namespaces.values():
+        values += [item for item in function.__globals__.items() if item[0] in references.strings]
+    # A reload replaces a module's __spec__.
+    names = references.module_names.union(modules.sources)
+    objects = [getattr(sys.modules.get(name), "__spec__", None) for name in sorted(names)]
+    for _, _, value, is_definition in list_used_attributes(modules, references):
+        objects += [getattr(value, "__code__", None)] if is_definition else []
+    return values, objects
 
 
-@dataclasses.dataclass
-class CacheEntry:
+def compute_memoized_digest(functions: list[Any]) -> bytes:
+    """Of the mutable results that functools.cache keeps for `functions`, apart from their large arrays."""
+    digest = hashlib.sha256()
+    for function in functions:
+        results = [item for item in gc.get_referents(function) if item is not vars(function)]
+        if function.cache_parameters()["maxsize"] is None:
+            results = [result for cache in results if type(cache) is dict for result in cache.values()]
+        for result in results:
+            if not callable(result) and (type(result).__hash__ is None or hasattr(result, "__dict__")):
+                with contextlib.suppress(Exception):
+                    digest.update(pickle.dumps(result, PICKLE_PROTOCOL, buffer_callback=is_small_buffer))
+    return digest.digest()
+
+
+def is_small_buffer(buffer: pickle.PickleBuffer) -> bool:
+    return memoryview(buffer).nbytes <= MAX_HASHED_BUFFER_SIZE
+
+
+class CacheEntry(NamedTuple):
     packed_function: PackedFunction
-    namespaces: list[dict[str, Any]]  # Of global variables, each with the names below.
-    variable_names: list[str]
-    modules: ModuleSet
-    used_names: set[str]
-    identified_values: list[Any]
-    state_digest: bytes = b""
+    packer: FunctionPacker
+    cached_functions: list[Any]
+    state_digest: bytes | None
+    objects: list[Any]
 
-    def list_state(self) -> list[Any]:
-        """A reload replaces a module's __spec__."""
-        state = [namespace.get(name) for namespace in self.namespaces for name in self.variable_names]
-        # A variable may be defined later.
-        state += [len(namespace.keys() & self.used_names) for namespace in self.namespaces]
-        if self.modules.sources:
-            state += [getattr(sys.modules.get(name), "__spec__", None) for name in self.modules.sources]
-            attributes = list_used_attributes(self.modules, self.used_names)
-            state += [(name, value) for _, name, value, _ in attributes if name != "__builtins__"]
-        return state
+    def is_current(self, pickler: StatePickler) -> bool:
+        values, objects = list_indirect_state(self.packer)
+        is_same = list(map(id, objects)) == list(map(id, self.objects))
+        return is_same and pickler.compute_digest(values) == self.state_digest
 
 
 class FunctionCache:
-    def __init__(self, job_directory: str, shared_strings: list[str]) -> None:
-        self.shared_strings = shared_strings
-        self.job_directory = job_directory
+    def __init__(self, job_state: JobState, has_legacy_digests: bool) -> None:
+        self.job_state = job_state
+        self.has_legacy_digests = has_legacy_digests
         self.file_cache: FileCache = {}
-        self.entries: dict[bytes, CacheEntry] = {}
+        self.entries: dict[bytes | None, CacheEntry] = {}
         self.process_state: Any = None
 
     def pack_function(
         self, function: Callable[..., Any], definitions: tuple[Any, ...] = ()
-    ) -> PackedFunction:
-        """`definitions` travel too. An unchanged function gives the same object again."""
+    ) -> tuple[PackedFunction, bytes]:
+        """`definitions` travel too. An unchanged function gives the same object again.
+
+        Also returns the digest of the memoized results, which do not travel.
+        """
         # Iteration over os.environ would take longer than the rest of a call.
-        environment = getattr(os.environ, "_data", os.environ)
-        if self.process_state != (os.getcwd(), sys.argv, environment):
-            self.process_state = os.getcwd(), list(sys.argv), dict(environment)
+        environment: Mapping[Any, Any] = getattr(os.environ, "_data", os.environ)
+        if self.process_state != (os.getcwd(), sys.argv, sys.path, environment):
+            self.process_state = os.getcwd(), list(sys.argv), list(sys.path), dict(environment)
             self.entries.clear()
         pickler = StatePickler()
-        try:
-            key = pickler.compute_digest((function, definitions))
-            entry = self.entries.get(key)
-            if entry and (
-                not entry.state_digest or pickler.compute_digest(entry.list_state()) == entry.state_digest
-            ):
-                return entry.packed_function
-        except STATE_ERRORS:
-            key = None
-        packer = FunctionPacker(function, self.file_cache, definitions)
-        packed_function, references = packer.pack(self.job_directory, self.shared_strings), packer.references
-        namespaces, names = list(references.namespaces.values()), [name for _, name in references.variables]
-        pickler = StatePickler()
-        entry = CacheEntry(
-            packed_function,
-            namespaces,
-            names,
-            packer.modules,
-            references.used_names,
-            pickler.identified_values,
-        )
-        with contextlib.suppress(*STATE_ERRORS):
-            pickler.compute_digest((function, definitions))
-            if entry.namespaces or entry.modules.sources:
-                entry.state_digest = pickler.compute_digest(entry.list_state())
-            if key:
+        key = pickler.compute_digest((function, definitions))
+        entry = self.entries.get(key)
+        if not entry or not entry.is_current(pickler):
+            entry = self.make_entry(function, definitions)
+            # The pickle does not show the state of a handle.
+            if key and entry.state_digest and not entry.packer.has_handles:
                 self.entries[key] = entry
-        if len(self.entries) > MAX_ENTRY_COUNT:
-            del self.entries[next(iter(self.entries))]
-        return packed_function
+            if len(self.entries) > MAX_ENTRY_COUNT:
+                del self.entries[next(iter(self.entries))]
+        return entry.packed_function, compute_memoized_digest(entry.cached_functions)
+
+    def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
+        packer = FunctionPacker(function, self.file_cache, self.job_state, definitions)
+        packed_function = packer.pack()
+        if self.has_legacy_digests:
+            legacy = FunctionPacker(function, self.file_cache, self.job_state, definitions, is_legacy=True)
+            packed_function = packed_function._replace(digests=legacy.digests)
+        reached = [value for _, _, value, _ in list_used_attributes(packer.modules, packer.references)]
+        reached += packer.references.variables.values()
+        cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
+        values, objects = list_indirect_state(packer)
+        pickler = StatePickler()
+        state_digest = pickler.compute_digest((function, definitions)) and pickler.compute_digest(values)
+        return CacheEntry(packed_function, packer, cached_functions, state_digest, objects)

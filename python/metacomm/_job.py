@@ -20,6 +20,21 @@ THREAD_BINDING_VARIABLES = ("OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY", 
 MPI_LAUNCHER_PREFIXES = ("PMI_", "PMIX_", "OMPI_")
 # Gives a set of strings the same order in every worker.
 HASH_SEED_VARIABLE = {"PYTHONHASHSEED": "0"}
+RANK_PROGRAM = "sys.exit(__import__('metacomm._rank')._rank.run_rank())"
+
+
+def make_rank_command(working_directory: str) -> list[str]:
+    """Python would import modules from the working directory, where the script does not look for them."""
+    if Path(__file__).resolve().parents[1] == Path(working_directory):
+        return [sys.executable, "-c", f"import sys; {RANK_PROGRAM}"]
+    # From version 3.13, the interpreter imports a module before it runs the program.
+    options = ["-P"] if sys.version_info >= (3, 13) else []
+    return [
+        sys.executable,
+        *options,
+        "-c",
+        f"import sys; sys.path[:] = filter(None, sys.path); {RANK_PROGRAM}",
+    ]
 
 
 def find_unbound_processors() -> set[int] | None:
@@ -28,10 +43,10 @@ def find_unbound_processors() -> set[int] | None:
     return os.sched_getaffinity(os.getppid()) if is_bound else None
 
 
-def make_job_environment() -> dict[str, str]:
+def make_job_environment(script_environment: dict[str, str]) -> dict[str, str]:
     """If mpiexec started this script, a worker that imports mpi4py must not join that MPI job."""
-    prefixes = MPI_LAUNCHER_PREFIXES if os.environ.keys() & {"PMI_RANK", "PMIX_RANK"} else ()
-    environment = HASH_SEED_VARIABLE | dict(os.environ)
+    prefixes = MPI_LAUNCHER_PREFIXES if script_environment.keys() & {"PMI_RANK", "PMIX_RANK"} else ()
+    environment = HASH_SEED_VARIABLE | script_environment
     return {name: value for name, value in environment.items() if not name.startswith(prefixes)}
 
 
@@ -42,6 +57,9 @@ class LaunchedJob:
         self.output_directory = output_directory
         self.working_directory = os.getcwd()
         self.options = options
+        self.environment = dict(
+            os.environ
+        )  # It is the same at each start, since calls send their differences.
         self.process: subprocess.Popen[bytes] | None = None
         self.messages: IO[bytes]
 
@@ -65,9 +83,9 @@ class LaunchedJob:
         processors = find_unbound_processors()
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
-            [*command, "--", sys.executable, "-m", "metacomm._rank"],
+            [*command, "--", *make_rank_command(self.working_directory)],
             cwd=self.working_directory,
-            env=make_job_environment(),
+            env=make_job_environment(self.environment),
             stdin=subprocess.DEVNULL,
             stdout=self.messages,
             stderr=self.messages,
@@ -114,6 +132,7 @@ class EnclosingJob:
         EnclosingJob.exists = True
         self.output_directory = Path(os.environ["METACOMM_OUTPUT_DIRECTORY"])
         self.working_directory = os.getcwd()
+        self.environment = dict(os.environ)
         self.thread = threading.Thread(target=self.run_master, daemon=True)
         self.error: Error | None = None
 

@@ -1,22 +1,34 @@
-"""The arguments, results and exceptions of a Pool's calls that have no typed form."""
+"""The values without a typed form: a Pool's arguments, results and exceptions, and checkpoints."""
 
 import base64
+import contextlib
+import datetime
+import enum
 import functools
 import io
+import operator
 import pickle
+import sys
 import types
+from pathlib import PurePath
 from typing import Any
 
 from ._function import cloudpickle
-from ._function.digests import PICKLE_PROTOCOL, is_script_definition
-from ._function.modules import collect_modules
+from ._function.definitions import WorkerObject
+from ._function.digests import CACHED_FUNCTION_TYPE, PICKLE_PROTOCOL, is_importable, is_script_definition
+from ._function.loading import load_pickle
+from ._function.modules import collect_modules, source_finder
+from ._function.pickler import DefinitionPickler
 from ._values import BYTES
 from .errors import RemoteTraceback
 
 PICKLED_SCHEMA = ("pickled", BYTES)
 EXCEPTION_PREFIX = "\npickled exception: "
-# With the traceback, it fits the 16 KiB that the library keeps of a message.
-MAX_EXCEPTION_LENGTH = 3000
+# With a part of the traceback, it fits the 16 KiB that the library keeps of a message.
+MAX_EXCEPTION_LENGTH = 10000
+DEFINITION_TYPES = (type, types.FunctionType, CACHED_FUNCTION_TYPE)
+# Their hashes, and so their order in a set, differ between processes, but their repr does not.
+SORTED_ITEM_TYPES = (str, bytes, tuple, enum.Enum, PurePath, datetime.date)
 
 
 @functools.cache
@@ -25,8 +37,57 @@ def is_own_module(name: str) -> bool:
     return name == "__main__" or bool(collect_modules([name], {}).sources)
 
 
-class ArgumentPickler(pickle.Pickler):
-    """Refers to functions and classes by name, and lists those that a worker would lack."""
+class ValuePickler(DefinitionPickler):
+    """Refers to the script's functions and classes by name, so that the receiver uses its own."""
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, DEFINITION_TYPES) and is_script_definition(value):
+            return NotImplemented
+        return super().reducer_override(value)
+
+
+class ArgumentPickler(ValuePickler):
+    """Lists the functions and classes that must travel with the arguments, with their global variables."""
+
+    sends_script_variables = False
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.definitions: dict[int, Any] = {}  # By their ids.
+
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, DEFINITION_TYPES) and value.__module__ != "builtins":
+            if is_script_definition(value):
+                outermost = getattr(sys.modules["__main__"], value.__qualname__.partition(".")[0])
+                self.definitions[id(outermost)] = outermost
+            elif not is_importable(value) or is_own_module(value.__module__):
+                self.definitions[id(value)] = value
+        elif isinstance(value, types.ModuleType):
+            self.definitions[id(value)] = value
+        elif isinstance(value, types.CodeType):  # A call must match its saved one after a line is inserted.
+            return self.dispatch_table[types.CodeType](
+                value.replace(co_filename="<argument>", co_firstlineno=1)
+            )
+        return super().reducer_override(value)
+
+
+class SetSortingPickler(ArgumentPickler):
+    """It is slower, since only persistent_id sees a set."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.sets: dict[int, tuple[Any, WorkerObject]] = {}  # By the id of the first, which keeps it in use.
+
+    def persistent_id(self, value: Any) -> WorkerObject | None:
+        if type(value) not in (set, frozenset) or not all(
+            isinstance(item, SORTED_ITEM_TYPES) for item in value
+        ):
+            return None
+        return self.sets.setdefault(id(value), (value, WorkerObject(type(value), sorted(value, key=repr))))[1]
+
+
+class LegacyArgumentPickler(pickle.Pickler):
+    """Gives the bytes by which the calls of a run of release 0.3.0 are matched."""
 
     definitions: tuple[Any, ...] = ()
 
@@ -36,9 +97,8 @@ class ArgumentPickler(pickle.Pickler):
         return NotImplemented
 
 
-def pickle_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
-    """Also returns the functions and classes that must travel with them."""
-    pickler = ArgumentPickler(file := io.BytesIO(), PICKLE_PROTOCOL)
+def pickle_legacy_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
+    pickler = LegacyArgumentPickler(file := io.BytesIO(), PICKLE_PROTOCOL)
     try:
         pickler.dump(values)
     except (pickle.PicklingError, AttributeError):  # A lambda or a local class has no name.
@@ -46,23 +106,55 @@ def pickle_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
     return file.getvalue(), pickler.definitions
 
 
-def pickle_result(value: Any) -> bytes:
-    """By name where that works, so that the script gets instances of its own classes."""
-    try:
-        return pickle.dumps(value, PICKLE_PROTOCOL)
-    except (pickle.PicklingError, AttributeError):
-        return cloudpickle.dumps(value, PICKLE_PROTOCOL)
+def pickle_arguments(values: Any, is_legacy: bool) -> tuple[bytes, tuple[Any, ...]]:
+    """Also returns the functions and classes that must travel with them."""
+    if is_legacy:
+        return pickle_legacy_arguments(values)
+    for pickler_type in (ArgumentPickler, SetSortingPickler):
+        (pickler := pickler_type(file := io.BytesIO())).dump(values)
+        if pickle.EMPTY_SET not in (data := file.getvalue()) and pickle.FROZENSET not in data:
+            break
+    return data, tuple(pickler.definitions.values())
+
+
+def pickle_value(value: Any) -> bytes:
+    """On a worker. load_pickle is the inverse."""
+    ValuePickler(file := io.BytesIO(), source_finder.sources).dump(value)
+    return file.getvalue()
+
+
+def make_exception(kind: type[BaseException], arguments: tuple[Any, ...], attributes: dict[str, Any]) -> Any:
+    """Does not call __init__, whose parameters may differ from the attribute `args`."""
+    error = kind.__new__(kind, *arguments)
+    error.args = arguments
+    vars(error).update(attributes)
+    return error
+
+
+def shorten_value(value: Any, length: int) -> Any:
+    """Returns the end of a long text, and the end of the repr of another long or unpicklable value."""
+    if isinstance(value, (str, bytes)):
+        ellipsis: Any = "..." if isinstance(value, str) else b"..."
+        return value if len(value) <= length else ellipsis + value[-length:]
+    with contextlib.suppress(Exception):
+        if len(pickle_value(value)) <= length:
+            return value
+    return shorten_value(repr(value), length)
 
 
 def format_exception_line(error: BaseException) -> str:
     """Returns the last line of a failure's message, from which restore_exception makes `error` again."""
-    for arguments in (None, (str(error)[:1000],)):
-        try:
-            text = base64.b64encode(pickle_result(error if arguments is None else type(error)(*arguments)))
-        except Exception:
-            continue
-        if len(text) <= MAX_EXCEPTION_LENGTH:
-            return EXCEPTION_PREFIX + text.decode()
+    for length in (None, MAX_EXCEPTION_LENGTH, 2000, 200):
+        with contextlib.suppress(Exception):
+            copy: Any = error
+            if length:
+                arguments = tuple(shorten_value(value, length) for value in error.args)
+                attributes = {name: shorten_value(value, length) for name, value in vars(error).items()}
+                copy = WorkerObject(make_exception, type(error), arguments, attributes)
+            text = base64.b64encode(data := pickle_value(copy))
+            # pickle calls __init__ with `args`, which a message that __init__ has formatted would repeat.
+            if len(text) <= MAX_EXCEPTION_LENGTH and (length or str(load_pickle(data)) == str(error)):
+                return EXCEPTION_PREFIX + text.decode()
     return ""
 
 
@@ -73,17 +165,28 @@ def remove_exception_line(message: str) -> str:
 def restore_exception(message: str) -> BaseException | None:
     """Returns None if the unit has raised no exception that can be made here."""
     try:
-        error = pickle.loads(base64.b64decode(message.partition(EXCEPTION_PREFIX)[2]))
+        error = load_pickle(base64.b64decode(message.partition(EXCEPTION_PREFIX)[2]))
         error.__cause__ = RemoteTraceback("\n" + remove_exception_line(message).partition("\n")[2])
     except Exception:
         return None
     return error
 
 
+def load_script_definition(name: str, data: bytes) -> Any:
+    """A forked process has the definition already, and so has the worker that gets it back."""
+    definitions = vars(sys.modules["__main__"])
+    if name not in definitions:
+        definitions[name] = load_pickle(data)
+    return definitions[name]
+
+
 def reduce_script_definition(pickler: pickle.Pickler, value: Any) -> Any:
-    if isinstance(value, (type, types.FunctionType)) and is_script_definition(value):
-        return cloudpickle.loads, (cloudpickle.dumps(value, PICKLE_PROTOCOL),)
-    return NotImplemented
+    if not isinstance(value, DEFINITION_TYPES) or not is_script_definition(value):
+        return NotImplemented
+    name, _, inner_name = value.__qualname__.partition(".")
+    DefinitionPickler(file := io.BytesIO()).dump(getattr(sys.modules["__main__"], name))
+    outermost = WorkerObject(load_script_definition, name, file.getvalue())
+    return (operator.attrgetter(inner_name), (outermost,)) if inner_name else outermost.reduction
 
 
 def share_script_definitions() -> None:

@@ -1,22 +1,84 @@
 """Repeats a saved unit in a copy of the script's process, to find settings that the workers lack."""
 
+import collections
 import contextlib
 import fcntl
+import json
 import multiprocessing.connection
 import os
 import signal
 import stat
+import threading
+import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from . import _worker
+from ._function.modules import compute_digest
 from ._job import find_unbound_processors
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
 
 # An execution may take this long plus a multiple of the unit's time. A thread pool can hang after a fork.
 BASE_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 3, 4
+POLL_SECONDS = 0.1
+# From this duration, a unit is repeated once for each function and output directory.
+LONG_UNIT_SECONDS = 5
+# It lists the functions for which that has been done.
+CHECKED_FUNCTIONS_FILE = "checked_functions"
+
+
+class CheckSchedule:
+    """Selects the first call of each of a Pool's functions, and after it the calls 1, 2, 4, 8, ...
+
+    The calls that are made while a check is pending do not count.
+    """
+
+    def __init__(self) -> None:
+        self.call_counts: collections.Counter[Any] = collections.Counter()  # Of the checked functions.
+        self.pending_keys: set[Any] = set()
+
+    def count_call(self, key: Any) -> bool:
+        """Returns whether to check it."""
+        if key in self.pending_keys:
+            return False
+        if self.is_first(key) or (self.call_counts[key] + 1).bit_count() == 1:
+            return True
+        self.call_counts[key] += 1
+        return False
+
+    def is_first(self, key: Any) -> bool:
+        return key not in self.call_counts
+
+    def begin_check(self, key: Any) -> None:
+        self.pending_keys.add(key)
+
+    def end_check(self, key: Any, has_passed: bool) -> None:
+        if has_passed:
+            self.call_counts[key] += 0 if self.is_first(key) else 1
+        self.pending_keys.discard(key)
+
+
+@contextlib.contextmanager
+def defer_signals() -> Iterator[None]:
+    """An exception of a signal handler would be lost in a fork handler, and leave its lock held."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    numbers = [
+        number for number in signal.valid_signals() if is_main_thread and callable(signal.getsignal(number))
+    ]
+    pending_numbers: list[int] = []
+    handlers = {
+        number: signal.signal(number, lambda number, frame: pending_numbers.append(number))
+        for number in numbers
+    }
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+        for pending_number in pending_numbers:
+            signal.raise_signal(pending_number)
 
 
 def fork_process() -> int:
@@ -65,41 +127,71 @@ def serve_executions(connection: Any, header: Any, function: Any, shared_inputs:
 class ScriptCheck:
     """Keeps the script's state as of a call, in a forked child, until `close`."""
 
-    def __init__(self, session: Session, function: Callable[..., Any], call: PackedCall) -> None:
-        self.session, self.call = session, call
+    def __init__(
+        self, session: Session, function: Callable[..., Any], call: PackedCall, is_first: bool
+    ) -> None:
+        """Unless `is_first`, a long unit is not repeated."""
+        self.session, self.call, self.is_first = session, call, is_first
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
-        # Without the memory for a copy, the call goes on unchecked.
-        with child_connection, contextlib.suppress(OSError):
-            if (child_id := fork_process()) == 0:
-                serve_executions(child_connection, call.header, function, session.shared_inputs)
-            self.child_id = child_id
-            if processors := find_unbound_processors():
-                os.sched_setaffinity(child_id, processors)
+        self.has_passed = False
+        try:
+            # Without the memory for a copy, the call goes on unchecked.
+            with child_connection, contextlib.suppress(OSError), defer_signals():
+                if (child_id := fork_process()) == 0:
+                    serve_executions(child_connection, call.header, function, session.shared_inputs)
+                self.child_id = child_id
+                if processors := find_unbound_processors():
+                    os.sched_setaffinity(child_id, processors)
+        except BaseException:
+            self.close()
+            raise
 
-    def execute_row(self, row: bytearray, is_repetition: bool, unit_seconds: float) -> tuple[bytes, ...]:
+    def execute_row(
+        self, row: bytearray, is_interrupted: Callable[[], bool], is_repetition: bool, unit_seconds: float
+    ) -> tuple[bytes, ...]:
+        deadline = time.monotonic() + BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * unit_seconds
         with contextlib.suppress(OSError, EOFError):
             self.connection.send((bytes(row), is_repetition))
-            if self.connection.poll(BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * unit_seconds):
-                return self.connection.recv() or ()
+            while time.monotonic() < deadline and not is_interrupted():
+                if self.connection.poll(POLL_SECONDS):
+                    return self.connection.recv() or ()
         return ()
 
-    def check_unit(self, unit_id: int = 0, row_index: int = 0, may_refuse: bool = True) -> None:
+    def check_unit(
+        self,
+        unit_id: int = 0,
+        row_index: int = 0,
+        may_refuse: bool = True,
+        is_interrupted: Callable[[], bool] = bool,
+    ) -> None:
         """Raises RefusedError if the results differ. For a table it selects the unit, if one is saved."""
         if self.child_id is None:
+            self.has_passed = True
             return
+        path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
+        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
         try:
             verdict, row = self.session.send_call(
                 "begin_check", self.call, unit_id=unit_id, row_index=row_index
             )
+            is_long = verdict.get("unit_seconds", 0) >= LONG_UNIT_SECONDS
+            if is_long and (not self.is_first or (path.exists() and line in path.read_text())):
+                verdict, is_long = {"has_unit": True}, False
             while "unit_seconds" in verdict:
                 verdict, row = self.session.client.send_request(
-                    "continue_check", self.execute_row(row, **verdict)
+                    "continue_check", self.execute_row(row, is_interrupted, **verdict)
                 )
         except Error:  # The call itself reports or repairs an unreadable log.
             return
         if verdict["has_unit"]:
             self.close()
+        if is_interrupted():
+            return
+        self.has_passed = not (verdict.get("is_refused") and may_refuse)
+        if is_long and not verdict["is_refused"]:
+            with contextlib.suppress(OSError), path.open("a") as file:
+                file.write(line)
         if not verdict.get("changed_numbers"):
             return
         message = (

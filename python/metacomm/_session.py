@@ -3,6 +3,7 @@
 import math
 import os
 import shutil
+import sys
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple, TypedDict
 from . import _worker
 from ._columns import Column
 from ._function.packing import PackedFunction
+from ._function.process_state import JobState
 from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
 from ._library import Client
@@ -83,7 +85,7 @@ class Session:
         if _worker.is_worker:
             raise Error('a worker cannot start a job; is the call outside `if __name__ == "__main__":`?')
         if os.environ.get("METACOMM_RANK", "0") != "0":
-            _worker.run_worker()
+            _worker.run_worker(runs_script=True)
         arguments, precision = list_run_arguments(options), options.get("precision") or {}
         for name, step in precision.items():
             if not 0 < step < math.inf:
@@ -108,11 +110,28 @@ class Session:
             directory = tempfile.mkdtemp(prefix="metacomm-") if output is None else os.path.expanduser(output)
             self.job = LaunchedJob(Path(directory).absolute(), arguments)
         self.output_directory = self.job.output_directory
-        self.functions = FunctionCache(self.job.working_directory, list_strings(dict(self.shared or {})))
         self.client = Client(self.output_directory)
+        self.options, self.script_arguments = options, list(sys.argv)
+        self.is_open = False
+
+    def open(self) -> None:
+        """Takes the output directory from other scripts, before the first call. Later, it has no effect."""
+        if self.is_open:
+            return
+        # `metacomm run` has the directory already, and an earlier master may be frozen.
+        self.client.send_request("lock_directory", is_required=not self.is_enclosed)
+        try:
+            self.read_directory()
+        except BaseException:
+            self.unlock_directory()
+            raise
+        self.is_open = True
+
+    def read_directory(self) -> None:
         status = self.job.read_status() if isinstance(self.job, LaunchedJob) else {}
         self.is_detached = bool(status.get("processes"))
-        is_accepted = bool(options.get("accept_changes") or options.get("recompute")) and not self.is_detached
+        self.recomputes = bool(self.options.get("recompute"))
+        is_accepted = bool(self.options.get("accept_changes") or self.recomputes) and not self.is_detached
         self.accepts_changes = (
             self.client.send_request("run_accepts_changes")[0] if self.is_enclosed else is_accepted
         )
@@ -121,9 +140,28 @@ class Session:
         self.must_start = self.is_detached or is_unfinished or self.accepts_changes or self.is_enclosed
         if not self.is_detached:
             self.client.send_request("discard_unstarted_call")
+        if not self.is_enclosed:
+            self.job.environment = dict(os.environ)
+        shared_strings = list_strings(dict(self.shared or {}))
+        job_state = JobState(
+            self.job.working_directory, self.job.environment, self.script_arguments, shared_strings
+        )
+        self.has_legacy_digests: bool = self.client.send_request("has_legacy_digests")[0]
+        self.functions = FunctionCache(job_state, self.has_legacy_digests)
+
+    def unlock_directory(self) -> None:
+        self.client.send_request("unlock_directory")
+
+    def handle_master_start(self) -> None:
+        """A later start of the job must not discard the results of this script."""
+        if isinstance(self.job, LaunchedJob) and "--recompute" in self.job.options:
+            self.job.options.remove("--recompute")
 
     def check_shared_inputs(self) -> None:
-        if pack_shared_inputs(self.shared) != (self.shared_schema, self.shared_inputs):
+        if self.shared is not None and pack_shared_inputs(self.shared) != (
+            self.shared_schema,
+            self.shared_inputs,
+        ):
             raise ValueError(
                 "shared has changed since the Pool was created, and it is sent only once; pass values "
                 "that change in the items, or in a global variable"
@@ -136,6 +174,12 @@ class Session:
             "row_count": columns[0].row_count,
             "is_table": is_table,
             "code_digests": function.digests,
+            "has_legacy_digests": self.has_legacy_digests,
+            "function_name": function.name,
+            "has_variable_values": any(function.environment.values()),
+            "has_undigested_variables": any(
+                f"environment variable {name}" not in function.digests for name in function.environment
+            ),
             "options": {
                 "input_schema": ("record", tuple((column.name, column.schema) for column in columns)),
                 "shared_schema": self.shared_schema,
@@ -162,5 +206,6 @@ class Session:
 
     def close(self) -> None:
         self.job.stop()
+        self.unlock_directory()
         if self.is_temporary:
             shutil.rmtree(self.output_directory, ignore_errors=True)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import time
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -34,6 +35,7 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
     path = session.output_directory / "calls" / f"{0:016x}.call"
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
+    first_epoch = session.client.send_request("get_epoch")[0]
     if must_start:
         session.start_job(start_count)
     try:
@@ -42,6 +44,10 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
             progress, _ = session.client.send_request(
                 "get_progress", row_count=row_count, tolerates_damage=start_count < 2
             )
+            has_new_master = was_running and session.client.send_request("get_epoch")[0] > first_epoch
+            # Another script now finds the running job, to which it may add rows.
+            if has_new_master or (session.is_detached and was_running):
+                session.unlock_directory()
             # A master that has taken over on another host replaces the file if its call differs.
             if (current_stamp := read_file_stamp(path)) not in (stamp, None):
                 try:
@@ -95,17 +101,15 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
     columns = pack_table(table)
     if repeated_names := {column.name for column in columns} & set(session.shared or ()):
         raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
-    call = session.describe_call(session.functions.pack_function(function), columns, is_table=True)
-    is_replaced = session.store_first_call(call, is_sequential=True)
-    store_table_index(session.output_directory, table)
-    if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
-        session.job.options += ["--appended-row-count", str(columns[0].row_count)]
-    check = ScriptCheck(session, function, call)
-    try:
-        wait_for_rows(session, check, columns[0].row_count, is_replaced or session.must_start)
-    finally:
-        check.close()
-        session.close()
+    with closing(session):
+        session.open()
+        call = session.describe_call(session.functions.pack_function(function)[0], columns, is_table=True)
+        is_replaced = session.store_first_call(call, is_sequential=True)
+        store_table_index(session.output_directory, table)
+        if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
+            session.job.options += ["--appended-row-count", str(columns[0].row_count)]
+        with closing(ScriptCheck(session, function, call, is_first=True)) as check:
+            wait_for_rows(session, check, columns[0].row_count, is_replaced or session.must_start)
     results = Results(session.output_directory)
     if results.failed_count:
         error = make_failure_error(dict(results.failures), results.unit_count, session.output_directory)

@@ -3,34 +3,41 @@
 import ctypes
 import errno
 import json
-import pickle
+import os
 import sys
 import traceback
 from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
+from ._function.loading import load_pickle
+from ._function.process_state import read_initial_environment
 from ._function.unpacking import unpack_function
+from ._job import HASH_SEED_VARIABLE
 from ._library import ComputeFunction, PrepareFunction, check_status, library
-from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_result, share_script_definitions
+from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
 from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
 
 # The library keeps 16 KiB of a message, and the end of a traceback matters most.
-MAX_TRACEBACK_LENGTH = 12000
+MAX_DETAILS_LENGTH = 15000
 MAX_SUMMARY_LENGTH = 1000
 HOST_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT)
+# The library describes a type in up to 4 MiB, and stores each new one.
+MAX_SCHEMA_LENGTH = 1 << 20
 
 is_worker = False
+initial_directory = os.readlink("/proc/self/cwd")
 
 
 def report_exception(error: BaseException, is_returned: bool) -> None:
     """The first line, by which failures are grouped, has the type and message of the exception."""
     summary = f"{type(error).__name__}: {error}".partition("\n")[0]
     frames = error.__traceback__ and error.__traceback__.tb_next
-    details = "".join(traceback.format_exception(type(error), error, frames))[-MAX_TRACEBACK_LENGTH:]
     is_host_fault = isinstance(error, OSError) and error.errno in HOST_ERROR_NUMBERS
     exception_line = format_exception_line(error) if is_returned else ""
-    message = f"{summary[:MAX_SUMMARY_LENGTH]}\n{details}{exception_line}".replace("\0", "\\0")
-    library.mc_python_set_failure(message.encode(errors="backslashreplace"), is_host_fault)
+    details = "".join(traceback.format_exception(type(error), error, frames)) + exception_line
+    parts = [text.replace("\0", "\\0").encode(errors="backslashreplace") for text in (summary, details)]
+    message = parts[0][:MAX_SUMMARY_LENGTH] + b"\n" + parts[1][-MAX_DETAILS_LENGTH:]
+    library.mc_python_set_failure(message.decode(errors="ignore").encode(), is_host_fault)
 
 
 def register_result_type(description: bytes) -> int:
@@ -58,7 +65,7 @@ class Call:
             return self.function(**row, **self.shared)
         if self.options["input_schema"][1][0][0] == "item":
             return self.function(row["item"], **self.shared)
-        arguments, keywords = pickle.loads(row["arguments"])
+        arguments, keywords = load_pickle(row["arguments"])
         return self.function(*arguments, **keywords, **self.shared)
 
     def pack_result(self, result: Any) -> tuple[Any, bytes]:
@@ -70,13 +77,16 @@ class Call:
         except (TypeError, OverflowError, UnicodeError, RecursionError):
             if self.is_table or is_declared:
                 raise
-        return self.encode_result(PICKLED_SCHEMA, pickle_result(result))
+        return self.encode_result(PICKLED_SCHEMA, pickle_value(result))
 
     def encode_result(self, schema: Schema, value: Any) -> tuple[Any, bytes]:
         if (result_type := self.result_types.get(schema)) is None:
             stored_schema = choose_stored_schema(parse_schema(self.options["schema"]), schema)
+            description = json.dumps(self.options | {"schema": stored_schema}).encode()
+            if not (self.is_table or self.options["schema"]) and len(json.dumps(schema)) > MAX_SCHEMA_LENGTH:
+                raise TypeError(f"the description of the result's type exceeds {MAX_SCHEMA_LENGTH} bytes")
             result_type = self.result_types[schema] = (
-                self.identify_type(json.dumps(self.options | {"schema": stored_schema}).encode()),
+                self.identify_type(description),
                 make_encoder(BYTES if schema == PICKLED_SCHEMA else stored_schema),
             )
         return result_type[0], result_type[1](value)
@@ -104,13 +114,23 @@ class Worker:
             report_exception(error, is_returned=not self.call_arguments[0]["is_table"])
 
 
-def run_worker() -> NoReturn:
+def fix_hash_seed() -> None:
+    """Starts this program again if it lacks the variable, as on another host or under `metacomm run`."""
+    if not HASH_SEED_VARIABLE.keys() <= (environment := read_initial_environment()).keys():
+        # The script may have changed the directory. Python has made its path absolute.
+        path, relative_path = getattr(sys.modules["__main__"], "__file__", ""), "/" + sys.argv[0]
+        os.chdir(path.removesuffix(relative_path) if path.endswith(relative_path) else initial_directory)
+        os.execve(sys.executable, sys.orig_argv, HASH_SEED_VARIABLE | environment)
+
+
+def run_worker(runs_script: bool) -> NoReturn:
     global is_worker
+    fix_hash_seed()
     is_worker = True
     # The library ends the process without finalizing the interpreter.
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
     share_script_definitions()
     worker = Worker()
     callbacks = PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
-    check_status(library.mc_python_run_worker(*callbacks))
+    check_status(library.mc_python_run_worker(*callbacks, runs_script))
     raise AssertionError("mc_python_run_worker returned")

@@ -9,7 +9,7 @@ import numbers
 import os
 import sys
 import threading
-import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -19,33 +19,35 @@ from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_ar
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
-from ._script_check import ScriptCheck
+from ._script_check import CheckSchedule, ScriptCheck
 from ._session import Options, Session
-from .errors import RefusedError
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
 Result = TypeVar("Result")
 PROGRESS_SECONDS = 0.25
-# Submissions spend at most one part in this many of their time on comparing `shared`.
-SHARED_CHECK_DIVISOR = 20
+# By output directory, the latest Pool that has made a call.
+open_pools: weakref.WeakValueDictionary[Path, Pool] = weakref.WeakValueDictionary()
 
 
 class ClosedPoolError(RuntimeError, ValueError):
     """An Executor raises the first base class, and a closed file the second."""
 
 
-def pack_items(iterables: tuple[Any, ...]) -> tuple[Column, tuple[Any, ...]]:
+def pack_items(iterables: tuple[Any, ...], is_legacy: bool) -> tuple[Column, tuple[Any, ...]]:
     """Also returns the functions and classes that must travel with the items."""
     if len(iterables) == 1:
         is_array = hasattr(iterables[0], "shape") and not hasattr(iterables[0], "columns")
+        # Iteration over a Series gives built-in numbers, which are wider than its own.
+        if hasattr(iterables[0], "iloc") and is_array and not is_legacy:
+            is_array = str(iterables[0].dtype) in ("float64", "int64", "bool")
         iterables = (iterables[0] if is_array else list(iterables[0]),)
         try:
             return pack_column("item", iterables[0]), ()
         except TypeError:
             pass
-    rows = [pickle_arguments((arguments, {})) for arguments in zip(*iterables, strict=False)]
+    rows = [pickle_arguments((arguments, {}), is_legacy) for arguments in zip(*iterables, strict=False)]
     definitions = {
         id(definition): definition for _, row_definitions in rows for definition in row_definitions
     }
@@ -86,9 +88,8 @@ class Pool(concurrent.futures.Executor):
         self._session = Session(options)
         self._dispatcher = Dispatcher(self._session)
         self._lock = threading.RLock()
-        self._checked_functions: set[Any] = set()
+        self._check_schedule = CheckSchedule()
         self._is_closed = False
-        self._shared_check_time = 0.0
         self._process_id = os.getpid()
         atexit.register(self._close_at_exit)
 
@@ -104,12 +105,9 @@ class Pool(concurrent.futures.Executor):
         A repeated script gets the outcome of the earliest call with this function and these arguments that
         it has not repeated yet.
         """
-        row, definitions = pickle_arguments((arguments, keywords))
+        row, definitions = pickle_arguments((arguments, keywords), self._open_session())
         future = SubmittedFuture(self._dispatcher.handle_cancellation)
         with self._lock:
-            if self._session.shared and (start_time := time.monotonic()) >= self._shared_check_time:
-                self._session.check_shared_inputs()
-                self._shared_check_time = start_time + SHARED_CHECK_DIVISOR * (time.monotonic() - start_time)
             self._add_call(future, function, definitions, row, CallKind.SUBMITTED)
         return future
 
@@ -135,13 +133,12 @@ class Pool(concurrent.futures.Executor):
         # multiprocessing.Pool.map has chunksize in this position.
         if len(iterables) == 2 and (iterables[1] is None or isinstance(iterables[1], numbers.Integral)):
             iterables = iterables[:1]
-        column, definitions = pack_items(iterables)
+        column, definitions = pack_items(iterables, self._open_session())
         if column.row_count == 0:
             return []
         is_main_thread = threading.current_thread() is threading.main_thread()
         future = MapFuture(column.row_count)
         with self._lock:
-            self._session.check_shared_inputs()
             kind = CallKind.SEQUENTIAL_MAP if is_main_thread else CallKind.MAP
             self._add_call(future, function, definitions, column, kind)
         try:
@@ -168,7 +165,8 @@ class Pool(concurrent.futures.Executor):
         return self
 
     def __exit__(self, error_type: Any, error: BaseException | None, traceback: Any) -> None:
-        if isinstance(error, KeyboardInterrupt):
+        # asyncio.run turns Ctrl-C into CancelledError.
+        if error is not None and not isinstance(error, (Exception, SystemExit, GeneratorExit)):
             self._dispatcher.stop_job()
         self._close(Closing.WITHDRAW if error is None else Closing.FINISH)
 
@@ -185,26 +183,42 @@ class Pool(concurrent.futures.Executor):
             atexit.unregister(self._close_at_exit)
             self._dispatcher.wait_for_end()
 
+    def _open_session(self) -> bool:
+        """Returns whether the output directory has the digests of release 0.3.0."""
+        with self._lock:
+            self._check_open()
+            if not self._session.is_open:
+                # A notebook's cell that is run again has replaced its Pool without closing it.
+                earlier_pool = open_pools.get(self.output_directory)
+                if earlier_pool and earlier_pool._dispatcher.is_idle():
+                    earlier_pool._close(Closing.FINISH)
+                self._session.open()
+                open_pools[self.output_directory] = self
+        return self._session.has_legacy_digests
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ClosedPoolError("cannot schedule new futures after shutdown: the pool is closed")
+
     def _add_call(
         self, future: Any, function: Any, definitions: tuple[Any, ...], rows: Any, kind: CallKind
     ) -> None:
-        if self._is_closed:
-            raise ClosedPoolError("cannot schedule new futures after shutdown: the pool is closed")
-        packed_function = self._session.functions.pack_function(function, definitions)
+        self._check_open()
+        self._session.check_shared_inputs()
+        packed_function, memoized_digest = self._session.functions.pack_function(function, definitions)
         check_call_size(packed_function, rows)
-        key = get_function_key(function)
-        if key not in self._checked_functions:
+        key, schedule = (get_function_key(function), memoized_digest), self._check_schedule
+        if schedule.count_call(key):
             column = make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows
             call = self._session.describe_call(packed_function, [column])
             self._dispatcher.open_pool(call, kind)
-            self._checked_functions.add(key)
-            check = future._script_check = ScriptCheck(self._session, function, call)
+            check = future._script_check = ScriptCheck(self._session, function, call, schedule.is_first(key))
+            schedule.begin_check(key)
 
             def end_check(future: Any) -> None:
                 check.close()
                 del future._script_check
-                if future.cancelled() or isinstance(future.exception(), RefusedError):
-                    self._checked_functions.discard(key)
+                schedule.end_check(key, check.has_passed)
 
             future.add_done_callback(end_check)
         self._dispatcher.add_call(future, packed_function, rows, kind)

@@ -15,8 +15,11 @@ constexpr const char* kStatusHistoryFile = "status_history.json";
 constexpr const char* kProcessesFile = "processes.json";
 constexpr const char* kControlFile = "control.json";  // Only releases 0.1.0 and 0.2.0 write it.
 constexpr const char* kTakeoverFile = "takeover.json";
+constexpr const char* kScriptLock = "script.owner";  // Of a Python script that calls metacomm.
 constexpr const char* kTableFile = "table.bin";
 constexpr const char* kFirstCallFile = "calls/0000000000000000.call";
+// Of the function of a call, which may have credentials among its variables. Mode 0600.
+constexpr const char* kFunctionFileExtension = ".function";
 
 // Locks, sockets and other files that only a running job needs. Mode 0700.
 constexpr const char* kRunDirectory = "run";

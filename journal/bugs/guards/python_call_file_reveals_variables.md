@@ -19,8 +19,9 @@ packed function, and the call file is written with the default mode.
 
 ## Fix
 
-Open.
+Call file version 3 keeps the function in a file of mode 0600. Before a Pool logs a later function with the value of an
+environment variable, it removes other users' access to `log` and `replicas`.
 
 ## Cost
 
-Unknown.
+Other users cannot read the results of such a Pool. Call files of earlier releases keep their mode.

@@ -21,8 +21,9 @@ directory first on sys.path. unpacking.py only appends the script's search path.
 
 ## Fix
 
-Open.
+Ranks start with `python -c`, which removes the working directory from `sys.path` before any import. Workers keep the
+old arguments in their fingerprint, so earlier runs resume.
 
 ## Cost
 
-Unknown.
+None.

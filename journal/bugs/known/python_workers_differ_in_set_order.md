@@ -18,8 +18,9 @@ Observed: status 0, and each worker's results have another order, so that an arr
 
 ## Fix
 
-Open.
+A worker without `PYTHONHASHSEED` starts its program again with it, also under `metacomm run`. The script at rank 0
+keeps its own seed, so its check refuses results that depend on the order.
 
 ## Cost
 
-Unknown.
+Under `metacomm run`, workers execute the script's top level twice unless `PYTHONHASHSEED` is set.

@@ -17,8 +17,11 @@ python/metacomm/_script_check.py repeats a saved unit only if it took under 5 s.
 
 ## Fix
 
-Open.
+The script repeats a unit of any duration. One of 5 s or more is repeated once for each function and output directory,
+which the file `checked_functions` records. A compiled setting that changes later, between calls or runs of such long
+units, is still not noticed.
 
 ## Cost
 
-Unknown.
+The first result of a Pool, or the end of `metacomm.map`, may come one unit's time later, and the script's host computes
+that unit.

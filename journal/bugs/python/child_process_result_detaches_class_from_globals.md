@@ -19,8 +19,10 @@ methods of the worker's class with copies that have a frozen global namespace.
 
 ## Fix
 
-Open.
+One pickler (`_function/pickler.py`) serves functions, arguments, results, exceptions, checkpoints and child processes.
+Values refer to the script's definitions by name, a function that goes by value gets the receiver's globals, and loading
+never changes a class that the process has. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+A checkpoint no longer restores the attributes of a class, only those of its instances.

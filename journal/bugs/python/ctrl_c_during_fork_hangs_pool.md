@@ -20,8 +20,9 @@ handlers too, and waits for that lock.
 
 ## Fix
 
-Open.
+The Python handlers of signals are deferred during the fork. A signal mask would not do, since another thread may take
+the signal.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,8 @@ KeyboardInterrupt.
 
 ## Fix
 
-Open.
+`Pool.__exit__` stops the job for every BaseException other than an Exception, SystemExit and GeneratorExit.
 
 ## Cost
 
-Unknown.
+None.

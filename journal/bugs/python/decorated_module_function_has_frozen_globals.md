@@ -20,8 +20,9 @@ not see the module's variables.
 
 ## Fix
 
-Open.
+A function that goes by value is rebuilt with the worker's own dict of its module, if that module travels. Functions
+that share a closure cell keep sharing it. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+None.

@@ -18,8 +18,8 @@ python/metacomm/_function/packing.py does not add their attributes.
 
 ## Fix
 
-Open.
+The pickle of an Enum has the attributes of its members.
 
 ## Cost
 
-Unknown.
+None.

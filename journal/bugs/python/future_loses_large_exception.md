@@ -20,8 +20,9 @@ type(error)(str(error)), which fails for other constructors.
 
 ## Fix
 
-Open.
+An exception's pickle may have 7,500 bytes. A larger one, or one whose constructor does not take its `args`, is rebuilt
+without `__init__`, with the ends of its long attributes.
 
 ## Cost
 
-Unknown.
+The traceback may be cut to 5,000 bytes.

@@ -20,8 +20,9 @@ open_unit_count, a single bound, releases them before any new call.
 
 ## Fix
 
-Open.
+When a call is released, the earlier unfinished calls that the script has not claimed are withdrawn. A later claim
+restores them.
 
 ## Cost
 
-Unknown.
+A repeated script that makes its calls in another order interrupts those that a detached job is computing.

@@ -20,8 +20,9 @@ python/metacomm/pool.py starts a ScriptCheck only for the first call of each cod
 
 ## Fix
 
-Open.
+Memoized results still do not travel, so the call is refused. The script's own check is repeated whenever a mutable
+memoized result has changed, and for the calls 1, 2, 4, 8, ... after a function's first.
 
 ## Cost
 
-Unknown.
+About log2(n) executions in the script's process for n calls, if a unit takes under 5 s.

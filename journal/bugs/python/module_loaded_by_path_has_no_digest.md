@@ -19,8 +19,10 @@ first call's pickle (SerializeChangedDefinition).
 
 ## Fix
 
-Open.
+A call whose pickle differs from an earlier one's with equal digests is executed with its own pickle; digests only match
+the calls of earlier scripts. In a new output directory, the digest also has the variables of a module that is not in
+`sys.modules`. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+Call file version 3 records which digest rules a directory has. Directories of earlier releases keep the old ones.

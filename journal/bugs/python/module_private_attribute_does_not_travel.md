@@ -20,8 +20,10 @@ import NAME as alias` inside a function.
 
 ## Fix
 
-Open.
+Mangled and private names, aliases of `from ... import`, names in `attrgetter` and format strings, attributes of Enum
+members, the script's patches of methods and properties, and plain data in the closures of decorators now travel.
+`tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+A directory of an earlier release keeps its digests, which lack these variables. Its new definitions are packed twice.

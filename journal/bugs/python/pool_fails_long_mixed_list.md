@@ -19,8 +19,8 @@ Call.pack_result in _worker.py falls back to a pickle for TypeError, but not for
 
 ## Fix
 
-Open.
+A Pool pickles a result whose type has a description of over 1 MiB.
 
 ## Cost
 
-Unknown.
+None.

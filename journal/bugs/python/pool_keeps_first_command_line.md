@@ -19,8 +19,10 @@ process state.
 
 ## Fix
 
-Open.
+A call whose pickle differs from an earlier one's with equal digests is executed with its own pickle; digests only match
+the calls of earlier scripts. In a new output directory, `sys.argv` also has a digest if the code uses argparse, or if
+the script has changed it since it created the Pool. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+A function that calls `parse_args` is now refused after a change of the script's arguments.

@@ -19,8 +19,9 @@ restore_process_state takes that for the initial one.
 
 ## Fix
 
-Open.
+Every start of a Pool's job gets the environment of the first call, and a call also sends each variable that differs
+from that environment. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+None.

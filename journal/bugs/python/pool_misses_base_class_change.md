@@ -18,8 +18,10 @@ FunctionCache.pack_function returns the function that it packed for the first ca
 
 ## Fix
 
-Open.
+The cache's own traversal is deleted. A packed function is reused only if the real pickle of all that it reaches has the
+same hash. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+Single submissions fell from 22,200-25,200 to 12,200-12,900 per second (`benchmarks.executor rate --workers 4 --count
+20000`, three runs each, on a loaded machine).

@@ -21,8 +21,10 @@ frozen global namespace.
 
 ## Fix
 
-Open.
+One pickler (`_function/pickler.py`) serves functions, arguments, results, exceptions, checkpoints and child processes.
+Values refer to the script's definitions by name, a function that goes by value gets the receiver's globals, and loading
+never changes a class that the process has. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+A checkpoint no longer restores the attributes of a class, only those of its instances.

@@ -19,8 +19,8 @@ first unit that reads it, which this script does not repeat.
 
 ## Fix
 
-Open.
+A claim compares the logged version of each file that was current for its unit, whichever unit read it first.
 
 ## Cost
 
-Unknown.
+The script keeps the logged files that it has not compared in memory.

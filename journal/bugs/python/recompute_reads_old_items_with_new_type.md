@@ -19,8 +19,10 @@ replaces that call, so the old rows are decoded with the new input type.
 
 ## Fix
 
-Open.
+A Pool's first call replaces the stored one only if it has the same input type and the same function name, and the log
+has no later call of that function. Any other call gets a definition of its own, like a later call.
 
 ## Cost
 
-Unknown.
+`accept_changes=True` computes the calls of a function again if it was both renamed and edited, or if the script calls
+it with several values of its variables.

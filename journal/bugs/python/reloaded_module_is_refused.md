@@ -19,8 +19,8 @@ was not loaded. That includes every unloaded module of the user's packages.
 
 ## Fix
 
-Open.
+A module's file is read again once the module has been loaded.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,8 @@ cloudpickle's random class id and line numbers. Only functions get a stable dige
 
 ## Fix
 
-Open.
+Pickled arguments have sorted sets, no line numbers, and class ids that come from the class's name and digest.
 
 ## Cost
 
-Unknown.
+A directory of an earlier release keeps the old pickles, and so the bug.

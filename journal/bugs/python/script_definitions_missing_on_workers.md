@@ -19,8 +19,8 @@ functions and classes without a dot in their names, so workers do not get those 
 
 ## Fix
 
-Open.
+The outermost definition of a nested one travels, and so does a cached function.
 
 ## Cost
 
-Unknown.
+None.

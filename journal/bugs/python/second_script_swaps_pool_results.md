@@ -22,8 +22,9 @@ assignment below the log's unit count without comparing the call.
 
 ## Fix
 
-Open.
+A script takes the lock `script.owner` before it reads or stores a call. A Pool keeps it until it is closed, and
+`metacomm.map` until its master has started, so that another script can still add rows.
 
 ## Cost
 
-Unknown.
+None.

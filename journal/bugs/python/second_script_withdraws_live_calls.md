@@ -20,8 +20,9 @@ script restores withdrawn units only when it claims them, so it waits for ever.
 
 ## Fix
 
-Open.
+A script takes the lock `script.owner` before it reads or stores a call. A Pool keeps it until it is closed, and
+`metacomm.map` until its master has started, so that another script can still add rows.
 
 ## Cost
 
-Unknown.
+None.

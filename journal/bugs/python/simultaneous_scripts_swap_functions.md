@@ -20,8 +20,9 @@ between. The script's own check skips units of 5 s.
 
 ## Fix
 
-Open.
+A script takes the lock `script.owner` before it reads or stores a call. A Pool keeps it until it is closed, and
+`metacomm.map` until its master has started, so that another script can still add rows.
 
 ## Cost
 
-Unknown.
+None.

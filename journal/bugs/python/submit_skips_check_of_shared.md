@@ -18,8 +18,8 @@ is made later, as when a result is delivered or the Pool closes.
 
 ## Fix
 
-Open.
+The throttle is deleted: each call compares `shared`.
 
 ## Cost
 
-Unknown.
+Each submission packs `shared` again, so its time grows with that size.

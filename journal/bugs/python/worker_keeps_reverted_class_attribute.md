@@ -19,8 +19,9 @@ sets attributes, so the earlier value remains.
 
 ## Fix
 
-Open.
+A worker forgets cloudpickle's tracked classes before it unpacks a function, and a class keeps the attributes that equal
+its base's. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-Unknown.
+None.

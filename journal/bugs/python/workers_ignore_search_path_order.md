@@ -19,8 +19,8 @@ compares its package with the digest that the script has recorded.
 
 ## Fix
 
-Open.
+The entries that the script has before those of `PYTHONPATH` and of the interpreter come first on a worker too.
 
 ## Cost
 
-Unknown.
+None.

@@ -1,22 +1,27 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
+import contextlib
 import enum
 import functools
 import importlib.machinery
 import inspect
+import marshal
+import re
 import sys
 import types
 import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from .digests import CACHED_FUNCTION_TYPE, DigestPickler, References
+from .digests import CACHED_FUNCTION_TYPE, DigestPickler, References, is_script_function
 from .modules import ModuleSet
-from .unpacking import DEFAULTS_NAMES, unwrap_function
+from .unpacking import DEFAULTS_NAMES, get_cell, list_wrappers, unwrap_function
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
 FUNCTION_TYPES = (types.FunctionType, staticmethod, classmethod, CACHED_FUNCTION_TYPE)
+# Python stores an attribute __name of a class as _Class__name.
+MANGLED_PREFIX_PATTERN = re.compile(r"^_[^_]\w*?(?=__)")
 
 
 class WorkerObject:
@@ -31,21 +36,37 @@ class WorkerObject:
 
 class Variable(NamedTuple):
     description: str
-    owner: Any  # A module, a class, or the WorkerObject of a function.
+    owner: Any  # A module, a class, an Enum's member, or the WorkerObject of a function or a cell.
     owner_id: int
     name: str
     value: Any
 
 
-def is_attribute_named(owner: Any, name: str, used_names: set[str]) -> bool:
+def is_special_name(name: str, references: References) -> bool:
+    return name.startswith("__") and (name.endswith("__") or references.is_legacy)
+
+
+def is_attribute_named(owner: Any, name: str, references: References) -> bool:
     """Code that names a class may call its special methods."""
-    return (owner.__name__ if name.startswith("__") else name) in used_names
+    if name.startswith("_"):
+        if is_special_name(name, references):
+            return owner.__name__ in references.used_names
+        if not references.is_legacy and MANGLED_PREFIX_PATTERN.sub("", name) in references.used_names:
+            return True
+    return name in references.used_names
 
 
-def list_used_attributes(modules: ModuleSet, used_names: set[str]) -> Iterator[tuple[Any, str, Any, bool]]:
+def is_script_patch(value: Any) -> bool:
+    """Whether `value` is a function, method or property that the script has defined."""
+    if isinstance(value, property):
+        return any(map(is_script_function, (value.fget, value.fset, value.fdel)))
+    return is_script_function(value.__func__ if isinstance(value, (classmethod, staticmethod)) else value)
+
+
+def list_used_attributes(modules: ModuleSet, references: References) -> Iterator[tuple[Any, str, Any, bool]]:
     """Of modules and classes: yields the owner, name and value, and whether that is a definition."""
     owners: list[Any] = [sys.modules[name] for name in modules.sources if name in sys.modules]
-    uses_any_name = not used_names.isdisjoint(INTROSPECTION_NAMES)
+    uses_any_name = not references.used_names.isdisjoint(INTROSPECTION_NAMES)
     for owner in owners:
         module_name = owner.__module__ if isinstance(owner, type) else owner.__name__
         for name, value in list(vars(owner).items()):
@@ -53,7 +74,7 @@ def list_used_attributes(modules: ModuleSet, used_names: set[str]) -> Iterator[t
             is_definition = identity == (module_name, name)
             if is_definition and isinstance(value, type) and not issubclass(value, enum.Enum):
                 owners.append(value)
-            if uses_any_name or is_attribute_named(owner, name, used_names):
+            if uses_any_name or is_attribute_named(owner, name, references):
                 yield owner, name, value, is_definition
 
 
@@ -65,19 +86,43 @@ def find_source_function(modules: ModuleSet, value: Any) -> types.FunctionType |
     return function if function.__code__.co_filename == modules.sources[function.__module__][0] else None
 
 
-def list_module_variables(modules: ModuleSet, used_names: set[str]) -> Iterator[Variable]:
+def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
     """Yields the used variables of modules and classes, and their functions' defaults and attributes."""
-    for owner, name, value, is_definition in list_used_attributes(modules, used_names):
-        description, is_named = f"{owner.__name__}.{name}", is_attribute_named(owner, name, used_names)
+    used_names = references.used_names
+    for owner, name, value, is_definition in list_used_attributes(modules, references):
+        description, is_named = f"{owner.__name__}.{name}", is_attribute_named(owner, name, references)
         is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
-        if not (is_definition or is_descriptor or name.startswith("__")):
+        is_patch = is_script_patch(value) and not references.is_legacy
+        if is_patch or not (is_definition or is_descriptor or is_special_name(name, references)):
             yield Variable(description, owner, id(owner), name, value)
+        elif is_definition and isinstance(value, enum.EnumMeta) and not references.is_legacy:
+            for member in value.__members__.values():  # type: ignore[var-annotated]
+                for key in sorted(key for key in vars(member).keys() & used_names if key[-1] != "_"):
+                    yield Variable(
+                        f"{description}.{member.name}.{key}", member, id(member), key, vars(member)[key]
+                    )
         elif is_definition and is_named and (function := find_source_function(modules, value)):
             attributes = {key: getattr(function, key) for key in DEFAULTS_NAMES if getattr(function, key)}
             attributes |= {key: item for key, item in vars(function).items() if key in used_names}
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
+
+
+def list_closure_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
+    """Yields the plain data in the closures of the used functions and of their decorators."""
+    for owner, name, value, is_definition in list_used_attributes(modules, references):
+        if not is_definition or not isinstance(value, FUNCTION_TYPES):
+            continue
+        wrappers = list_wrappers(value)
+        for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
+            if getattr(function, "__globals__", {}).get("__name__") not in modules.sources:
+                continue
+            for index, cell in enumerate(function.__closure__ or ()):
+                with contextlib.suppress(ValueError):  # The cell is empty, or has other objects.
+                    marshal.dumps(cell.cell_contents)
+                    worker_cell = WorkerObject(get_cell, owner, name, depth, index)
+                    yield Variable(name, worker_cell, id(cell), "cell_contents", cell.cell_contents)
 
 
 @functools.cache
@@ -98,9 +143,9 @@ def list_source_code(path: str, source: bytes) -> list[types.CodeType]:
     return code_objects
 
 
-def check_loaded_code(modules: ModuleSet, used_names: set[str]) -> None:
+def check_loaded_code(modules: ModuleSet, references: References) -> None:
     """Raises ImportError if a used function is not in the source that workers would get."""
-    for _, name, value, is_definition in list_used_attributes(modules, used_names):
+    for _, name, value, is_definition in list_used_attributes(modules, references):
         if not is_definition or not (function := find_source_function(modules, value)):
             continue
         # Another loader, such as pytest's, may rewrite the code.

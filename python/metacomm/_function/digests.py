@@ -13,6 +13,7 @@ from typing import Any
 import cloudpickle
 
 from .handles import CTYPES_HANDLE_TYPES
+from .loading import get_namespace
 from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
 
 PICKLE_PROTOCOL = 5
@@ -37,17 +38,24 @@ def get_package_name(value: Any) -> str:
     return str(type(value).__module__).partition(".")[0]
 
 
-def is_importable(definition: Any) -> bool:
-    module = sys.modules.get(definition.__module__) if definition.__module__ != "__main__" else None
+def is_named_in(module: Any, definition: Any) -> bool:
     find_attribute: Callable[[Any, str], Any] = lambda parent, name: getattr(parent, name, None)  # noqa: E731
-    return functools.reduce(find_attribute, definition.__qualname__.split("."), module) is definition
+    names = getattr(definition, "__qualname__", "").split(".")
+    return functools.reduce(find_attribute, names, module) is definition
+
+
+def is_importable(definition: Any) -> bool:
+    module_name = definition.__module__
+    return module_name != "__main__" and is_named_in(sys.modules.get(module_name), definition)
 
 
 def is_script_definition(definition: Any) -> bool:
-    return (
-        getattr(sys.modules["__main__"], definition.__qualname__, None) is definition
-        and definition.__module__ == "__main__"
-    )
+    """Whether pickle finds this function or class by its name in the script."""
+    return definition.__module__ == "__main__" and is_named_in(sys.modules["__main__"], definition)
+
+
+def is_script_function(value: Any) -> bool:
+    return isinstance(value, types.FunctionType) and value.__globals__ is get_namespace()
 
 
 @functools.cache
@@ -79,8 +87,9 @@ def find_global_generator(value: Any) -> str | None:
 class References:
     """What a function depends on."""
 
+    # Follows only the references that release 0.3.0 did, for the digests of a run that it has begun.
+    is_legacy: bool = False
     variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
-    namespaces: dict[int, dict[str, Any]] = dataclasses.field(default_factory=dict)  # By their ids.
     script_definitions: dict[str, Any] = dataclasses.field(default_factory=dict)  # At its top level, by name.
     module_names: set[str] = dataclasses.field(default_factory=set)
     used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
@@ -106,6 +115,10 @@ class DigestPickler(cloudpickle.CloudPickler):
     def compute_digest(self, value: Any) -> str:
         self.dump(value)
         return self.hash.hexdigest()
+
+    def add_script_definition(self, definition: Any) -> None:
+        if is_script_definition(definition) and "." not in definition.__qualname__:
+            self.references.script_definitions[definition.__qualname__] = definition
 
     def persistent_id(self, value: Any) -> Any:
         if isinstance(value, (str, PurePath)):
@@ -151,6 +164,13 @@ class DigestPickler(cloudpickle.CloudPickler):
             )
             return value.co_code.hex(), value.co_consts, repr((value.co_names, value.co_varnames, counts))
         if isinstance(value, types.ModuleType):
+            if value.__name__ not in sys.modules and not self.references.is_legacy:  # It goes by value.
+                if (
+                    self.definition_indices.setdefault(id(value), index := len(self.definition_indices))
+                    < index
+                ):
+                    return self.definition_indices[id(value)]
+                return [item for item in vars(value).items() if not item[0].endswith("__")]
             self.references.module_names.add(value.__name__)
             return value.__name__
         if not callable(value):
@@ -160,25 +180,26 @@ class DigestPickler(cloudpickle.CloudPickler):
             self.references.module_names.add(getattr(value, "__module__", None) or "")
             self.references.used_names.add(str(getattr(value, "__name__", "")))
             wrapped = getattr(value, "__dict__", {}).get("__wrapped__")
+            if type(value) is CACHED_FUNCTION_TYPE:
+                self.add_script_definition(value)
             is_transparent = type(value) is CACHED_FUNCTION_TYPE or get_package_name(value) == "numba"
             return (
                 (wrapped, repr(getattr(value, "targetoptions", None))) if wrapped and is_transparent else None
             )
-        if is_importable(value) or value.__module__ == "builtins":
+        is_patch = is_script_function(value) and not self.references.is_legacy
+        if (is_importable(value) and not is_patch) or value.__module__ == "builtins":
             self.references.module_names.add(value.__module__)
             self.references.used_names.update(value.__qualname__.split("."))
             return f"{value.__module__}.{value.__qualname__}"
         if id(value) in self.definition_indices:
             return self.definition_indices[id(value)]
         self.definition_indices[id(value)] = len(self.definition_indices)
-        if is_script_definition(value):
-            self.references.script_definitions[value.__qualname__] = value
+        self.add_script_definition(value)
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
-        self.references.namespaces[id(value.__globals__)] = value.__globals__
         if "globals" in variables:
             self.references.reflected_namespaces[id(value.__globals__)] = value
         for name in sorted(variables & value.__globals__.keys()):

@@ -39,7 +39,7 @@ def compute_digest(data: bytes) -> str:
 def read_module_file(path: Path, module_name: str, cache: FileCache) -> bytes:
     """An edit reaches a Pool's later calls only if the module has been reloaded."""
     spec = getattr(sys.modules.get(module_name), "__spec__", None)
-    if path not in cache or (None not in (cache[path][0], spec) and cache[path][0] is not spec):
+    if path not in cache or (spec is not None and cache[path][0] is not spec):
         cache[path] = spec, path.read_bytes()
     return cache[path][1]
 
@@ -54,6 +54,13 @@ def find_strings(source: bytes) -> list[tuple[str, str]]:
         for node in ast.walk(definition)
         if isinstance(node, ast.Constant) and isinstance(node.value, str)
     ]
+
+
+@functools.cache
+def find_imported_names(source: bytes) -> list[tuple[str, str]]:
+    """Returns each name that `from ... import ... as` imports in `source`, after its alias."""
+    imports = [node for node in list_nodes(source) if isinstance(node, ast.ImportFrom)]
+    return [(alias.asname, alias.name) for node in imports for alias in node.names if alias.asname]
 
 
 def list_nodes(source: bytes) -> list[ast.AST]:

@@ -2,52 +2,57 @@
 
 import ast
 import ctypes
+import functools
 import io
-import os
 import pickle
+import re
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import cloudpickle
-
-from .definitions import WorkerObject, check_loaded_code, list_module_variables
+from .definitions import WorkerObject, check_loaded_code, list_closure_variables, list_module_variables
 from .digests import (
-    CACHED_FUNCTION_TYPE,
     PICKLE_PROTOCOL,
     DigestPickler,
     References,
     SequenceStateError,
     find_global_generator,
-    is_importable,
 )
 from .handles import ValueSplitter
+from .loading import get_namespace
 from .modules import (
     FileCache,
     ModuleSet,
     collect_modules,
     compute_digest,
+    find_imported_names,
     find_strings,
     read_module_file,
     scan_source,
 )
-from .unpacking import (
-    FunctionPackage,
-    ProcessState,
-    get_global_namespace,
-    make_array_view,
-    make_cached_function,
-)
+from .pickler import DefinitionPickler
+from .process_state import JobState, capture_process_state
+from .unpacking import FunctionPackage, get_global_namespace, make_array_view
 
-# Code that uses one of these may start a program, which may read any environment variable.
-CHILD_PROCESS_NAMES = {"subprocess", "system", "popen"}
-LIBRARY_PATH_PARTS = ("-packages/", os.path.join(sys.prefix, "share"), os.path.join(sys.prefix, "lib"))
+# These take the name of an attribute as a string.
+ATTRIBUTE_FUNCTION_NAMES = {"attrgetter", "methodcaller", "hasattr"}
+FORMAT_FIELD_PATTERN = re.compile(r"\{\w*\.([\w.]+)")
 
 
 class PackedFunction(NamedTuple):
     data: bytes  # For unpack_function.
     digests: dict[str, str]  # Of its parts, by their descriptions.
+    name: str
+    environment: dict[str, str | None]  # The variables that are in `data`.
+
+
+def get_function_name(function: Any) -> str:
+    """That of a lambda includes the names that it uses."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    name = str(getattr(function, "__name__", type(function).__name__))
+    return " ".join((name, *function.__code__.co_names)) if name == "<lambda>" else name
 
 
 def find_array_views(arrays: Iterable[Any]) -> dict[int, Any]:
@@ -66,11 +71,15 @@ def find_array_views(arrays: Iterable[Any]) -> dict[int, Any]:
     }
 
 
-class FunctionPickler(cloudpickle.CloudPickler):
+class FunctionPickler(DefinitionPickler):
     def __init__(
-        self, file: io.BytesIO, script_variables: dict[int, str], array_bases: dict[int, Any]
+        self,
+        file: io.BytesIO,
+        modules: ModuleSet,
+        script_variables: dict[int, str],
+        array_bases: dict[int, Any],
     ) -> None:
-        super().__init__(file, PICKLE_PROTOCOL)
+        super().__init__(file, modules.sources)
         self.script_variables = script_variables
         self.array_bases = array_bases
 
@@ -80,8 +89,6 @@ class FunctionPickler(cloudpickle.CloudPickler):
         return ("script", self.script_variables[id(value)]) if id(value) in self.script_variables else None
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is CACHED_FUNCTION_TYPE and not is_importable(value):
-            return make_cached_function, (value.__wrapped__, value.cache_parameters())
         if (base := self.array_bases.get(id(value))) is not None:
             offset = value.ctypes.data - base.ctypes.data
             layout = value.shape, value.dtype, value.strides
@@ -89,26 +96,23 @@ class FunctionPickler(cloudpickle.CloudPickler):
         return super().reducer_override(value)
 
 
-def read_changed_environment() -> dict[str, str | None]:
-    """Returns the environment variables that were set or, with None, removed after this process started."""
-    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-    initial = dict(entry.split("=", 1) for entry in entries if "=" in entry)
-    names = sorted(initial.keys() | os.environ.keys())
-    return {name: os.environ.get(name) for name in names if os.environ.get(name) != initial.get(name)}
-
-
 class FunctionPacker:
     """Follows a function's references until it has all the variables and modules that they reach."""
 
     def __init__(
-        self, function: Callable[..., Any], cache: FileCache, definitions: tuple[Any, ...] = ()
+        self,
+        function: Callable[..., Any],
+        cache: FileCache,
+        job: JobState,
+        definitions: tuple[Any, ...],
+        is_legacy: bool = False,
     ) -> None:
         """`definitions` are further values whose code the calls need."""
         if not callable(function):
             raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
         self.function = function
         self.cache = cache
-        self.references = References()
+        self.references = References(is_legacy)
         self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
         if definitions:
             self.digests["code of the arguments"] = DigestPickler(self.references).compute_digest(definitions)
@@ -117,8 +121,9 @@ class FunctionPacker:
         # For assign_variable, after a worker has imported the modules.
         self.assignments: list[tuple[Any, str, Any]] = []
         self.modules = ModuleSet()
+        self.has_handles = False
         self.follow_references()
-        check_loaded_code(self.modules, self.references.used_names)
+        check_loaded_code(self.modules, self.references)
         # Each of several sequences may belong to one row.
         if len(self.references.seed_sequences) == 1 and "spawn" in self.references.used_names:
             raise SequenceStateError(
@@ -131,6 +136,9 @@ class FunctionPacker:
             self.modules = collect_modules(
                 self.references.module_names | scan_source(self.script[1])[0], cache
             )
+        strings = self.list_strings().union(job.shared_strings)
+        self.process_state = capture_process_state(self.references, strings, job, self.digests)
+        self.digests |= self.modules.digests
 
     def add_variable(self, description: str, value: Any) -> bool:
         """Returns whether it can be pickled."""
@@ -144,6 +152,7 @@ class FunctionPacker:
         except SequenceStateError as error:
             raise SequenceStateError(f"{description}: {error}") from None
         except Exception:
+            self.has_handles = True
             return False
         self.digests[description] = self.digests.get(description, "") + digest
         return True
@@ -155,6 +164,24 @@ class FunctionPacker:
                 if (namespace_id, name) not in self.references.variables:
                     value = self.references.variables[namespace_id, name] = function.__globals__[name]
                     self.assignments.append((WorkerObject(get_global_namespace, function), name, value))
+
+    def list_strings(self) -> set[str]:
+        used_names, sources = self.references.used_names, self.modules.sources.values()
+        constants = [
+            text for _, source in sources for name, text in find_strings(source) if name in used_names
+        ]
+        return self.references.strings.union(constants)
+
+    def add_indirect_names(self) -> None:
+        """Adds the names that the code has as an alias, or in a string."""
+        used_names = self.references.used_names
+        for _, source in self.modules.sources.values():
+            used_names.update([name for alias, name in find_imported_names(source) if alias in used_names])
+        takes_strings = not ATTRIBUTE_FUNCTION_NAMES.isdisjoint(used_names)
+        for text in self.list_strings() if takes_strings or "format" in used_names else ():
+            for path in FORMAT_FIELD_PATTERN.findall(text) + [text] * takes_strings:
+                if all(map(str.isidentifier, names := path.split("."))):
+                    used_names.update(names)
 
     def follow_references(self) -> None:
         splitter = ValueSplitter(
@@ -172,7 +199,9 @@ class FunctionPacker:
             for _, source in self.modules.sources.values():
                 for name, names in scan_source(source)[1].items():
                     references.used_names |= names if name in references.used_names else set()
-            for variable in list_module_variables(self.modules, references.used_names):
+            if not references.is_legacy:
+                self.add_indirect_names()
+            for variable in list_module_variables(self.modules, references):
                 if (variable.owner_id, variable.name) not in self.visited_keys:
                     value = splitter.split_value(f"variable {variable.description}", variable.value)
                     self.assignments.append((variable.owner, variable.name, value))
@@ -203,45 +232,32 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
-    def capture_process_state(self, job_directory: str, shared_strings: Iterable[str]) -> ProcessState:
-        """Libraries set environment variables too, so only those that the code may read are taken."""
-        used_names, strings = self.references.used_names, self.references.strings.union(shared_strings)
-        for _, source in self.modules.sources.values():
-            strings.update(text for name, text in find_strings(source) if name in used_names)
-        starts_programs = not CHILD_PROCESS_NAMES.isdisjoint(used_names | self.references.module_names)
-        environment = {
-            name: value
-            for name, value in read_changed_environment().items()
-            if name in strings
-            or (starts_programs and not any(part in str(value) for part in LIBRARY_PATH_PARTS))
-        }
-        for name, value in environment.items():
-            self.digests[f"environment variable {name}"] = compute_digest(ascii(value).encode())
-        if (directory := os.path.relpath(os.getcwd(), job_directory)) != os.curdir:
-            self.digests["working directory"] = compute_digest(os.fsencode(directory))
-        if "argv" in used_names:
-            self.digests["sys.argv"] = repr(sys.argv[1:])
-        search_path = [
-            str(Path(entry).resolve()) for entry in sys.path if not entry.startswith(sys.base_prefix)
-        ]
-        return ProcessState(search_path, sys.argv, environment, directory)
+    def pack(self) -> PackedFunction:
+        references = self.references
+        unpicklable_names = {id(value): name for name, value in self.unpicklable_globals.items()}
+        array_bases = find_array_views(references.arrays.values())
 
-    def pack(self, job_directory: str, shared_strings: Iterable[str]) -> PackedFunction:
-        """`shared_strings`, those of the shared inputs, may name environment variables too."""
-        process_state = self.capture_process_state(job_directory, shared_strings)
-        file = io.BytesIO()
-        script_variables = {id(value): name for name, value in self.unpicklable_globals.items()}
-        array_bases = find_array_views(self.references.arrays.values())
-        FunctionPickler(file, script_variables, array_bases).dump(
-            (self.function, self.assignments, self.references.script_definitions)
-        )
-        variable_digests = sorted(item for item in self.digests.items() if item[0].startswith("variable "))
+        def pickle_value(value: Any) -> bytes:
+            FunctionPickler(file := io.BytesIO(), self.modules, unpicklable_names, array_bases).dump(value)
+            return file.getvalue()
+
+        # They are not in the digests, since a decorator may count calls or measure their time.
+        cells = list_closure_variables(self.modules, references)
+        assignments = self.assignments + [(cell.owner, cell.name, cell.value) for cell in cells]
+        # Also those that only the functions among the arguments use.
+        script_id = id(get_namespace())
+        script_variables = {
+            key[1]: value for key, value in references.variables.items() if key[0] == script_id
+        }
+        parts = self.function, assignments, references.script_definitions, script_variables
         package = FunctionPackage(
-            pickled_function=file.getvalue(),
-            python_version=sys.version_info[:2] if self.references.function_names else None,
+            pickled_function=pickle_value(parts),
+            python_version=sys.version_info[:2] if references.function_names else None,
             modules=self.modules,
-            process_state=process_state,
-            state_digest=compute_digest(ascii((variable_digests, process_state)).encode()),
+            process_state=self.process_state,
+            state_digest=compute_digest(pickle_value(assignments) + ascii(self.process_state).encode()),
             script=self.script,
+            code_digest=compute_digest(ascii(sorted(self.digests.items())).encode()),
         )
-        return PackedFunction(pickle.dumps(package, PICKLE_PROTOCOL), self.digests | self.modules.digests)
+        data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)
+        return PackedFunction(data, self.digests, name, self.process_state.environment)

@@ -4,7 +4,6 @@ import dataclasses
 import functools
 import importlib
 import inspect
-import io
 import os
 import pickle
 import sys
@@ -13,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .handles import get_parts, merge_value
+from .loading import DefinitionUnpickler, forget_script, get_namespace
 from .modules import ModuleSet, install_modules, source_finder
 
 SCRIPT_MODULE_NAME = "__metacomm_main__"
@@ -28,6 +28,7 @@ class ProcessState:
     arguments: list[str]  # sys.argv.
     environment: dict[str, str | None]  # None removes a variable.
     directory: str  # The working directory, relative to that of the job.
+    leading_path_count: int = 0  # Of the entries of search_path that precede the interpreter's own.
 
 
 @dataclasses.dataclass
@@ -38,6 +39,7 @@ class FunctionPackage:
     process_state: ProcessState
     state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
+    code_digest: str = ""  # A worker unpacks a package only if it differs from the previous one.
 
 
 def get_global_generator(module_name: str) -> Any:
@@ -65,7 +67,8 @@ def import_script(path: str, source: bytes) -> types.ModuleType:
 
 
 def get_variable(owner: Any, name: str) -> Any:
-    return getattr(owner, name) if name in DEFAULTS_NAMES else vars(owner).get(name)
+    is_slot = name in DEFAULTS_NAMES or isinstance(owner, types.CellType)
+    return getattr(owner, name) if is_slot else vars(owner).get(name)
 
 
 def get_global_namespace(function: types.FunctionType) -> Any:
@@ -77,6 +80,21 @@ def get_global_namespace(function: types.FunctionType) -> Any:
 
 def unwrap_function(owner: Any, name: str) -> Any:
     return inspect.unwrap(vars(owner)[name])
+
+
+def list_wrappers(function: Any) -> list[Any]:
+    """Returns `function` and each function that it wraps."""
+    wrappers: list[Any] = []
+    innermost = inspect.unwrap(function, stop=wrappers.append)
+    return [*wrappers, innermost]
+
+
+def get_cell(owner: Any, name: str, depth: int, index: int) -> types.CellType:
+    """Returns an unused cell if the imported function has no such one."""
+    try:
+        return list_wrappers(vars(owner)[name])[depth].__closure__[index]
+    except (LookupError, AttributeError, TypeError):
+        return types.CellType(None)
 
 
 def keep_sentinels(imported: Any, defaults: Any, replaced_ids: set[int]) -> Any:
@@ -109,10 +127,12 @@ def assign_variable(owner: Any, name: str, value: Any) -> None:
 get_job_directory = functools.cache(os.getcwd)
 # The worker's own values of the environment variables that the previous function set.
 replaced_environment: dict[str, str | None] = {}
+get_own_search_path = functools.cache(lambda: list(sys.path))
 
 
 def restore_process_state(state: ProcessState) -> None:
-    sys.path += [entry for entry in state.search_path if entry not in sys.path]
+    leading_paths = state.search_path[: state.leading_path_count]
+    sys.path[:] = dict.fromkeys([*leading_paths, *get_own_search_path(), *state.search_path])
     sys.argv = state.arguments
     os.chdir(os.path.join(get_job_directory(), state.directory))
     for name in state.environment:
@@ -143,8 +163,9 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     restore_process_state(package.process_state)
     reset_modules(package.state_digest, file_change_count)
     install_modules(package.modules)
+    forget_script()
 
-    class FunctionUnpickler(pickle.Unpickler):
+    class FunctionUnpickler(DefinitionUnpickler):
         def persistent_load(self, reference: Any) -> Any:
             kind, name = reference
             if kind == "generator":
@@ -152,11 +173,11 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
             assert package.script is not None
             return getattr(import_script(*package.script), name)
 
-    function, assignments, *script_definitions = FunctionUnpickler(
-        io.BytesIO(package.pickled_function)
-    ).load()
-    # Pickles refer to them by name. A call that version 0.2.0 has stored does not list them.
-    vars(sys.modules["__main__"]).update(*script_definitions)
+    # A call that an earlier release has stored lacks one or both of the last parts.
+    function, assignments, *script_parts = FunctionUnpickler(package.pickled_function).load()
+    script_definitions, script_variables = [*script_parts, {}, {}][:2]
+    vars(sys.modules["__main__"]).update(script_definitions)  # Pickles refer to them by name.
+    get_namespace().update(script_variables)
     matches: dict[tuple[str, int], Any] = {}
     replaced_ids = {id(get_variable(owner, name)) for owner, name, _ in assignments}
     for owner, name, value in assignments:

@@ -28,7 +28,9 @@ class CallMaster {
     ensemble.shared_input_type =
         Type::MakeRecord({{"definition", MakeBlobType()}, {"values", ParseType(first_call_.shared_type)}});
     ensemble.make_shared_input = [this](Bytes& output) {
-      AppendBlob(Serialize(first_call_.definition), output);
+      CallDefinition definition = first_call_.definition;
+      definition.function = function_;
+      AppendBlob(Serialize(definition), output);
       const ByteView values = first_call_.shared_inputs;
       output.insert(output.end(), values.begin(), values.end());
     };
@@ -41,6 +43,13 @@ class CallMaster {
   }
 
  private:
+  SharedBytes LoadFunction() const {
+    if (auto function = ReadFunction(context_.output_directory, first_call_)) return *function;
+    throw Error(ErrorCode::kInvalidArgument,
+                GetCallDirectory(context_.output_directory) + "/" + first_call_.function_record.file_name +
+                    " is missing or damaged; repeat the script that began the run");
+  }
+
   void DefineTable(EnsembleDefinition& ensemble) {
     ensemble.unit_count = first_call_.row_count;
     ensemble.input_type = rows_.emplace(first_call_).type();
@@ -81,6 +90,7 @@ class CallMaster {
   const ProcessContext context_ = LoadProcessContext();
   const Duration idle_timeout_;
   StoredCall first_call_ = ReadFirstCall(context_.output_directory);
+  const SharedBytes function_ = LoadFunction();
   std::optional<CallRows> rows_;
   CallStore store_{context_, first_call_};
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "base/checksum.h"
@@ -22,12 +23,13 @@ constexpr size_t kRequestSize = size_t{32} << 20;
 
 }  // namespace
 
-CallMatcher::CallMatcher(std::string output_directory, StoredCall first_call, bool accepts_changes,
+CallMatcher::CallMatcher(std::string output_directory, StoredCall first_call, Options options,
                          Visitor visitor)
     : output_directory_(std::move(output_directory)),
       directory_(GetPosixFileSystem(), output_directory_ + "/" + kResultLogDirectory),
       first_call_(std::move(first_call)),
-      accepts_changes_(accepts_changes),
+      accepts_changes_(options.accepts_changes),
+      recomputes_(options.recomputes),
       visitor_(std::move(visitor)),
       scanner_(directory_) {}
 
@@ -66,11 +68,15 @@ void CallMatcher::ReadAddition(const Record& record) {
     if (const auto sent = assigned_parts_.find(unit_id + rows.unit_count); sent != assigned_parts_.end()) {
       sent->second->rows.payload = {};
     } else {
-      unclaimed_calls_.emplace(ComputeKey(calls.definition_key, rows),
-                               UnitRange{unit_id, unit_id + rows.unit_count});
+      AddUnclaimedCall(ComputeKey(calls.definition_key, rows), {unit_id, unit_id + rows.unit_count});
     }
     unit_id += rows.unit_count;
   }
+}
+
+void CallMatcher::AddUnclaimedCall(const CallKey& key, UnitRange units) {
+  unclaimed_calls_.emplace(key, units);
+  unclaimed_units_.Insert(units.begin, units.end);
 }
 
 // A script may rightly make other calls from the new outcomes of retried units.
@@ -126,7 +132,13 @@ void CallMatcher::VisitOutcome(uint64_t unit_id, uint64_t type_id, ByteView valu
 void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind) {
   is_sequential_ = is_sequential_ && kind == CallKind::kSequentialMap;
   if (kind == CallKind::kSequentialMap && !is_sequential_) kind = CallKind::kMap;
-  AddedCall added{call_id, std::move(call), kind};
+  bool uses_first_function = call.code_digests == first_call_.code_digests && !call.has_undigested_variables;
+  if (uses_first_function) {
+    const uint64_t checksum = ComputeChecksum(call.definition.function);
+    if (!first_function_checksum_) first_function_checksum_ = checksum;
+    uses_first_function = first_function_checksum_ == checksum;
+  }
+  AddedCall added{call_id, std::move(call), kind, uses_first_function};
   if (kind == CallKind::kSubmitted) return SplitCall(added);
   // Only the log shows whether it is in a file.
   added_calls_.push_back(std::move(added));
@@ -139,20 +151,31 @@ void CallMatcher::AddPart(Part part) {
   unsent_parts_.insert(unsent_parts_.end(), id);
 }
 
+// A pickled function differs between processes, so the keys come from its digests.
+CallMatcher::Definition CallMatcher::MakeDefinition(const AddedCall& added) const {
+  const StoredCall& call = added.call;
+  const ByteView options = AsBytes(call.definition.options);
+  const uint64_t own_key = 1 | ComputeChecksum(options, ComputeChecksum(Serialize(call.code_digests)));
+  const uint64_t first_function_key =
+      call.definition.options == first_call_.definition.options ? 0 : 1 | ComputeChecksum(options, 0);
+  if (added.uses_first_function) {
+    const SharedBytes contents = SerializeChangedDefinition(first_call_, call);
+    return {first_function_key, own_key, ComputeChecksum(contents), false, {call.code_digests, contents}};
+  }
+  const SharedBytes contents = Serialize(call.definition);
+  return {own_key,
+          call.code_digests == first_call_.code_digests ? first_function_key : own_key,
+          ComputeChecksum(contents),
+          call.has_variable_values,
+          {call.code_digests, contents}};
+}
+
 void CallMatcher::SplitCall(const AddedCall& added) {
   const StoredCall& call = added.call;
-  Definition definition{0, {call.code_digests, SerializeChangedDefinition(first_call_, call)}};
-  if (!definition.contents.changed_definition.empty()) {
-    // A pickled function differs between processes.
-    const bool is_first_function = call.code_digests == first_call_.code_digests;
-    definition.key =
-        1 | ComputeChecksum(AsBytes(call.definition.options),
-                            is_first_function ? 0 : ComputeChecksum(Serialize(call.code_digests)));
-  }
-  const auto shared_definition = std::make_shared<const Definition>(std::move(definition));
+  const auto definition = std::make_shared<const Definition>(MakeDefinition(added));
   const auto add_rows = [&](uint64_t call_id, const InputBlock& rows) {
-    AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, shared_definition,
-             rows, ComputeKey(shared_definition->key, rows)});
+    AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, definition, rows,
+             ComputeKey(definition->key, rows), ComputeKey(definition->alternative_key, rows)});
   };
   const CallRows rows(call);
   if (added.kind == CallKind::kSubmitted) {
@@ -181,7 +204,7 @@ bool CallMatcher::MatchCallFile(const AddedCall& added) {
   if (!accepts_changes_) changed_files_.merge(files_.ListChangedNamedFiles(state(), *stored));
   const uint64_t first_unit = std::exchange(next_file_unit_, next_file_unit_ + stored->row_count);
   const CallKey key(0, first_unit);
-  unclaimed_calls_.emplace(key, UnitRange{first_unit, next_file_unit_});
+  AddUnclaimedCall(key, {first_unit, next_file_unit_});
   AddPart({.call_id = added.call_id, .rows = {0, static_cast<uint32_t>(stored->row_count)}, .key = key});
   return true;
 }
@@ -194,18 +217,20 @@ void CallMatcher::AssignUnits(Part& part, uint64_t first_unit) {
   if (part.call_id < released_call_id_) open_unit_count_ = std::max(open_unit_count_, end_unit);
 }
 
-bool CallMatcher::ClaimUnits(Part& part, RangeSet& claimed_units) {
-  for (auto call = unclaimed_calls_.lower_bound(part.key);
-       call != unclaimed_calls_.end() && call->first == part.key;) {
+bool CallMatcher::ClaimUnits(Part& part, const CallKey& key, RangeSet& claimed_units) {
+  for (auto call = unclaimed_calls_.lower_bound(key); call != unclaimed_calls_.end() && call->first == key;) {
     const RangeSet units(call->second.begin, call->second.end);
     call = unclaimed_calls_.erase(call);
+    unclaimed_units_.Erase(units);
     const RangeSet withdrawn_units = units.Intersect(state().withdrawn_units);
     // Restoring a unit begins a generation, which only saved results are worth.
-    const bool is_cancelled = withdrawn_units == units && units.Intersect(state().saved_units).empty();
+    const bool is_cancelled = withdrawn_units == units && units.Intersect(state().saved_units).empty() &&
+                              !deferred_units_.Contains(units.front());
     if (is_cancelled || cancelled_units_.Contains(units.front())) continue;
     restored_units_.Insert(withdrawn_units);
     claimed_units.Insert(units);
     part.rows.payload = {};
+    part.key = key;
     AssignUnits(part, units.front());
     return true;
   }
@@ -236,6 +261,18 @@ std::string CallMatcher::DescribeDifference(const Part& part) const {
   return FormatChangeRefusal(subject, changes);
 }
 
+void CallMatcher::CompareFiles(const RangeSet& claimed_units) {
+  const auto get_position = [&](uint64_t unit_id) {
+    return state().HasOutcome(unit_id) ? outcome_positions_[unit_id] : 0;
+  };
+  uint64_t last_position = 0;
+  claimed_units.ForEach(
+      [&](uint64_t unit_id) { last_position = std::max(last_position, get_position(unit_id)); });
+  changed_files_.merge(files_.ListChangedVersions(state(), claimed_units, [&](uint64_t unit_id) {
+    return state().HasOutcome(unit_id) && get_position(unit_id) <= last_position;
+  }));
+}
+
 void CallMatcher::MatchCalls() {
   for (; !added_calls_.empty(); added_calls_.pop_front()) {
     if (!MatchCallFile(added_calls_.front())) SplitCall(added_calls_.front());
@@ -244,19 +281,26 @@ void CallMatcher::MatchCalls() {
   std::map<uint64_t, std::string> refusals;
   std::erase_if(unsent_parts_, [&](const PartId& id) {
     Part& part = parts_.at(id);
-    if (ClaimUnits(part, claimed_units)) return true;
+    if (ClaimUnits(part, part.key, claimed_units) ||
+        (part.definition && ClaimUnits(part, part.alternative_key, claimed_units)))
+      return true;
     if (!accepts_changes_ && part.sequence_number > 0 && part.sequence_number <= sequential_calls_.size())
       refusals.try_emplace(part.call_id, DescribeDifference(part));
     return false;
   });
-  if (!accepts_changes_ && !claimed_units.empty())
-    changed_files_.merge(files_.ListChangedFiles(state(), claimed_units));
+  if ((!accepts_changes_ || recomputes_) && !claimed_units.empty()) CompareFiles(claimed_units);
   if (!changed_files_.empty()) {
     claimed_units.ForEach([&](uint64_t unit_id) {
       const Part& part = *assigned_parts_.upper_bound(unit_id)->second;
-      if (!refusals.contains(part.call_id))
-        refusals[part.call_id] =
-            FormatChangeRefusal(DescribeCall(output_directory_, unit_id), changed_files_);
+      if (refusals.contains(part.call_id)) return;
+      std::string& message = refusals[part.call_id] =
+          FormatChangeRefusal(DescribeCall(output_directory_, unit_id), changed_files_);
+      if (recomputes_ && accepts_changes_) {
+        message += fmt::format(
+            ". This revision began with recompute=True, which therefore resumes it; `metacomm retry {0} "
+            "--revision {1}` discards its results",
+            output_directory_, state().generations.GetRevision());
+      }
     });
   }
   for (const auto& [call_id, message] : refusals) {
@@ -287,7 +331,7 @@ void CallMatcher::RemoveCall(uint64_t call_id) {
     const UnitRange units{*part.first_unit, *part.first_unit + part.rows.unit_count};
     assigned_parts_.erase(units.end);
     awaited_units_.Erase(units.begin, units.end);
-    if (units.end <= state().job.value().unit_count) unclaimed_calls_.emplace(part.key, units);
+    if (units.end <= state().job.value().unit_count) AddUnclaimedCall(part.key, units);
   }
 }
 
@@ -306,16 +350,31 @@ void CallMatcher::AbandonCalls() {
   is_sequential_ = false;
 }
 
+// The value of an environment variable may be a credential.
+void CallMatcher::RestrictLogAccess() const {
+  using std::filesystem::perms;
+  for (const char* name : {kResultLogDirectory, kReplicasDirectory}) {
+    std::error_code is_missing;
+    std::filesystem::permissions(output_directory_ + "/" + name, perms::group_all | perms::others_all,
+                                 std::filesystem::perm_options::remove, is_missing);
+  }
+}
+
 PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
   PoolRequest request;
   for (size_t request_size = 0, record_size = 0; !unsent_parts_.empty() && request_size < kRequestSize;) {
     Part& part = parts_.at(unsent_parts_.extract(unsent_parts_.begin()).value());
     const Definition& definition = *part.definition;
-    if (request.records.empty() || request.records.back().definition_key != definition.key ||
+    const bool is_new_definition =
+        definition.key != 0 &&
+        std::exchange(sent_checksums_[definition.key], definition.checksum) != definition.checksum;
+    if (is_new_definition || request.records.empty() ||
+        request.records.back().definition_key != definition.key ||
         request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
       request.records.push_back({.sequence_number = part.sequence_number, .definition_key = definition.key});
       record_size = 0;
-      if (definition.key != 0 && sent_definitions_.insert(definition.key).second) {
+      if (is_new_definition) {
+        if (definition.has_variable_values) RestrictLogAccess();
         request.records.back().definition = definition.contents;
         request_size += definition.contents.changed_definition.size();
       }
@@ -326,6 +385,14 @@ PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
     AssignUnits(part, std::exchange(unit_count, unit_count + part.rows.unit_count));
   }
   request.withdrawn_units = std::exchange(unsent_cancelled_units_, {});
+  if (!unclaimed_units_.empty() && unclaimed_units_.front() < open_unit_count_) {
+    const RangeSet units =
+        ListUnclaimedUnits().Intersect({0, open_unit_count_}).Subtract(state().withdrawn_units);
+    deferred_units_.Insert(units);
+    request.withdrawn_units.Insert(units);
+  }
+  // The script may have claimed a unit before the log showed its withdrawal.
+  restored_units_.Insert(deferred_units_.Intersect(awaited_units_));
   request.restored_units = restored_units_ = restored_units_.Intersect(state().withdrawn_units);
   request.open_unit_count = open_unit_count_;
   return request;
@@ -343,13 +410,11 @@ void CallMatcher::HandleDisconnection() {
   cancelled_units_.Erase(unit_count, INT64_MAX);
   unsent_cancelled_units_ = cancelled_units_.Subtract(state().withdrawn_units);
   open_unit_count_ = std::min(open_unit_count_, unit_count);
-  sent_definitions_.clear();
+  sent_checksums_.clear();
 }
 
 RangeSet CallMatcher::ListUnclaimedUnits() const {
-  RangeSet units;
-  for (const auto& [key, range] : unclaimed_calls_) units.Insert(range.begin, range.end);
-  return units.Subtract(state().saved_units).Subtract(state().failed_units);
+  return unclaimed_units_.Subtract(state().saved_units).Subtract(state().failed_units);
 }
 
 }  // namespace metacomm::python

@@ -26,12 +26,16 @@ class CallMatcher {
     kMap,
     kSequentialMap,  // It is refused if it differs from the call that the log has in its turn.
   };
+  struct Options {
+    bool accepts_changes = false;
+    bool recomputes = false;  // No result of a changed file is accepted.
+  };
   struct Visitor {
     std::function<void(const Outcome& outcome)> handle_outcome;
     std::function<void(uint64_t call_id, const std::string& message)> handle_refusal;
   };
 
-  CallMatcher(std::string output_directory, StoredCall first_call, bool accepts_changes, Visitor visitor);
+  CallMatcher(std::string output_directory, StoredCall first_call, Options options, Visitor visitor);
 
   // Ids ascend. `call` owns its data.
   void AddCall(uint64_t call_id, StoredCall call, CallKind kind);
@@ -65,19 +69,24 @@ class CallMatcher {
   };
   struct Definition {
     uint64_t key = 0;
+    // The digests of the first call have two keys: for its stored function, and for any other pickle.
+    uint64_t alternative_key = 0;
+    uint64_t checksum = 0;  // Of `contents.changed_definition`.
+    bool has_variable_values = false;
     LoggedDefinition contents;
   };
   struct AddedCall {
     uint64_t call_id = 0;
     StoredCall call;
     CallKind kind = CallKind::kMap;
+    bool uses_first_function = false;
   };
   // What the log stores as one call.
   struct Part {
     uint64_t call_id = 0, sequence_number = 0;
     std::shared_ptr<const Definition> definition;
     InputBlock rows;  // It has no payload once the log has it.
-    CallKey key;
+    CallKey key, alternative_key;
     std::optional<uint64_t> first_unit;  // Set once it has been claimed or sent.
     uint64_t remaining_count = 0;        // Of rows without an outcome.
   };
@@ -90,18 +99,22 @@ class CallMatcher {
   void VisitLoggedOutcomes(const RangeSet& units);
   void VisitOutcome(uint64_t unit_id, uint64_t type_id, ByteView value);
   bool MatchCallFile(const AddedCall& added);
+  Definition MakeDefinition(const AddedCall& added) const;
   void SplitCall(const AddedCall& added);
   void AddPart(Part part);
   void AssignUnits(Part& part, uint64_t first_unit);
   // Returns false if the log has no such call.
-  bool ClaimUnits(Part& part, RangeSet& claimed_units);
+  bool ClaimUnits(Part& part, const CallKey& key, RangeSet& claimed_units);
+  void AddUnclaimedCall(const CallKey& key, UnitRange units);
+  void CompareFiles(const RangeSet& claimed_units);
+  void RestrictLogAccess() const;
   std::string DescribeDifference(const Part& part) const;
   void RemoveCall(uint64_t call_id);
 
   const std::string output_directory_;
   const LogDirectory directory_;
   const StoredCall first_call_;
-  const bool accepts_changes_;
+  const bool accepts_changes_, recomputes_;
   const Visitor visitor_;
 
   // ---- What the log has. ----
@@ -111,6 +124,7 @@ class CallMatcher {
   std::set<std::string> changed_files_;
   std::optional<PoolEndpoint> endpoint_;
   std::multimap<CallKey, UnitRange> unclaimed_calls_;
+  RangeSet unclaimed_units_;  // Those of unclaimed_calls_.
   // The first unit and the position of each sequential call, by sequence number.
   std::vector<std::pair<uint64_t, uint64_t>> sequential_calls_;
   std::deque<uint64_t> outcome_positions_;  // By unit.
@@ -122,7 +136,11 @@ class CallMatcher {
   std::set<PartId> unsent_parts_;
   std::map<uint64_t, Part*> assigned_parts_;  // By end unit.
   RangeSet awaited_units_, cancelled_units_, unsent_cancelled_units_, restored_units_;
-  std::set<uint64_t> sent_definitions_;
+  // Withdrawn until the script claims them, so that they do not occupy the workers before its own calls.
+  RangeSet deferred_units_;
+  std::map<uint64_t, uint64_t> sent_checksums_;  // Of the latest definition with each key.
+  // Of the script's first pickle with the digests of the first call. The stored one stands for it.
+  std::optional<uint64_t> first_function_checksum_;
   uint64_t sequence_number_ = 0, released_call_id_ = 0, open_unit_count_ = 0;
   uint64_t next_file_unit_ = 0;  // Version 0.2.0 stored calls in files, which are matched in their order.
   bool is_sequential_ = true;

@@ -74,8 +74,7 @@ void CallServer::AppendRecord(CallRecord record) {
   const LogState& state = master_.log.state();
   const uint64_t position = state.end_position;
   record.previous_position = state.addition_position;
-  if (record.definition && !definition_positions_.try_emplace(record.definition_key, position).second)
-    record.definition.reset();
+  if (record.definition) definition_positions_[record.definition_key] = position;
   if (record.definition_key != 0)
     record.definition_position = definition_positions_.at(record.definition_key);
   AdditionRecord addition{AdditionKind::kIndependent, GetUnitCount(), GetUnitCount(), Serialize(record)};

@@ -15,6 +15,8 @@
 namespace metacomm::python {
 namespace {
 
+using namespace std::string_literals;
+
 // Precedes the first unit of each call. `header` is JSON. The buffers stay valid until the next time.
 using PrepareFunction = void (*)(const char* header, const mc_array* function, const mc_array* shared_inputs);
 // Must call mc_python_set_result or mc_python_set_failure.
@@ -110,11 +112,15 @@ CallWorker* running_worker = nullptr;
 
 extern "C" {
 
-// Exits the process at the end of the ensemble.
-int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute) {
+// Exits the process at the end of the ensemble. Unless `runs_script`, its arguments are metacomm's own.
+int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute, int runs_script) {
   return GuardApiCall([&] {
     running_worker = new CallWorker(prepare, compute);
-    RunEnsemble(running_worker->MakeDefinition());
+    EnsembleDefinition ensemble = running_worker->MakeDefinition();
+    // Those do not affect results, so they keep the value that the logs of earlier releases have.
+    if (runs_script == 0)
+      ensemble.describe_code = [] { return Fingerprint{{kArgumentsComponent, "-m\0metacomm._rank\0"s}}; };
+    RunEnsemble(ensemble);
     return MC_SUCCESS;
   });
 }

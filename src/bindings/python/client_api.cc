@@ -1,9 +1,15 @@
 // The functions for the process that makes the calls. python/metacomm/_library.py has the other end.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/files/process_lock.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_client.h"
+#include "bindings/python/call_revision.h"
 #include "bindings/python/pool_client.h"
 #include "bindings/python/script_check.h"
 #include "ensemble/master/requested_steering.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm::python {
 
@@ -13,6 +19,7 @@ struct Client {
   CallClient calls{output_directory};
   std::optional<PoolClient> pool;
   ScriptCheck check;
+  std::unique_ptr<ProcessLock> lock;
 };
 
 namespace {
@@ -27,9 +34,38 @@ StoredCall ParseCall(const Json& fields, std::span<const mc_array> parts) {
       .code_digests = fields.at("code_digests"),
       .definition = {get_part(0), SerializeType(*ParseSchema(options.at("input_schema"))), options.dump()},
       .shared_type = SerializeType(*ParseSchema(options.at("shared_schema"))),
-      .shared_inputs = get_part(1)};
+      .shared_inputs = get_part(1),
+      .function_record = {fields.at("function_name"), "", fields.at("has_legacy_digests")},
+      .has_variable_values = fields.at("has_variable_values"),
+      .has_undigested_variables = fields.at("has_undigested_variables")};
   for (size_t index = 2; index < parts.size(); ++index) call.columns.push_back(get_part(index));
   return call;
+}
+
+// Keeps other scripts from storing a call, and from connecting to the master.
+void LockDirectory(Client& client, bool is_required) {
+  GetPosixFileSystem().CreateDirectories(client.output_directory);
+  // A script that cannot write there only reads saved results.
+  if (access(client.output_directory.c_str(), W_OK) != 0) return;
+  const std::string path = client.output_directory + "/" + kScriptLock;
+  client.lock = ProcessLock::TryAcquire(path);
+  if (client.lock || !is_required) return;
+  const std::optional<LockHolder> holder = FindLockHolder(path);
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("{} is in use by another run: a Pool or a call of metacomm.map in {}; close or end "
+                          "that one, or use another output directory",
+                          client.output_directory, holder ? holder->Describe() : "another process"));
+}
+
+// Returns that of the latest master, or 0.
+uint64_t ReadEpoch(const std::string& output_directory) {
+  try {
+    const LogDirectory directory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory);
+    return directory.ReadPromise().value_or(Promise()).epoch;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kCorruption) throw;
+    return 0;
+  }
 }
 
 Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_array> parts) {
@@ -40,8 +76,17 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     return {client.calls.GetProgress(request.at("row_count"), request.at("tolerates_damage"))};
   if (operation == "run_accepts_changes")
     return {ReadRequestedSteering(client.output_directory).acceptance_id != 0};
-  if (operation == "store_first_call")
-    return {client.calls.StoreFirstCall(call, request.at("is_sequential"), request.at("accepts_changes"))};
+  if (operation == "store_first_call") {
+    RepairFirstCall(client.output_directory, call);
+    const bool is_sequential =
+        request.at("is_sequential") && (call.is_table || IsVersionOfFirstCall(client.output_directory, call));
+    return {client.calls.StoreFirstCall(call, is_sequential, request.at("accepts_changes"))};
+  }
+  if (operation == "get_epoch") return {ReadEpoch(client.output_directory)};
+  if (operation == "has_legacy_digests") {
+    const std::optional<StoredCall> stored = ReadCall(GetCallPath(client.output_directory, 0));
+    return {stored && stored->function_record.has_legacy_digests};
+  }
   if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
   if (operation == "begin_check")
     return client.check.Begin(client.output_directory, call, request.at("unit_id"), request.at("row_index"));
@@ -53,8 +98,13 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
   } else if (operation == "abandon_calls") {
     client.pool->matcher().AbandonCalls();
   } else if (operation == "open_pool") {
-    client.pool.emplace(client.output_directory, request.at("accepts_changes"),
+    client.pool.emplace(client.output_directory,
+                        CallMatcher::Options{request.at("accepts_changes"), request.at("recomputes")},
                         client.calls.HasProvisionalOutcomes());
+  } else if (operation == "lock_directory") {
+    LockDirectory(client, request.at("is_required"));
+  } else if (operation == "unlock_directory") {
+    client.lock.reset();
   } else if (operation == "check_first_call") {
     client.calls.CheckFirstCall(call);
   } else {

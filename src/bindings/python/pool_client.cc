@@ -15,11 +15,11 @@ constexpr size_t kMaxQueuedSize = size_t{32} << 20;
 
 }  // namespace
 
-PoolClient::PoolClient(const std::string& output_directory, bool accepts_changes, bool needs_master)
+PoolClient::PoolClient(const std::string& output_directory, CallMatcher::Options options, bool needs_master)
     : output_directory_(output_directory),
       first_call_digest_(ComputeCallDigest(ReadFirstCall(output_directory))),
-      needs_master_(needs_master || accepts_changes),
-      matcher_(output_directory, ReadFirstCall(output_directory), accepts_changes,
+      needs_master_(needs_master || options.accepts_changes),
+      matcher_(output_directory, ReadFirstCall(output_directory), options,
                {std::bind_front(&PoolClient::AddOutcome, this),
                 [this](uint64_t call_id, const std::string& message) {
                   reply_.document["refusals"].push_back({call_id, message});
@@ -139,6 +139,7 @@ Reply PoolClient::Exchange(const Json& request) {
   ReadLog();
   SendRequest(closing);
   document["worker_count"] = notice_.worker_count;
+  document["has_master"] = has_caught_up_;
   // The log may have a call that the script makes later.
   document["may_match"] = !has_caught_up_ || matcher_.HasUnclaimedCalls();
   if (!reply_units_.empty())

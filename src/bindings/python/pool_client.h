@@ -25,7 +25,7 @@ class PoolClient {
 
   // The output directory has the first call. With `needs_master`, no call is matched until a master has
   // started.
-  PoolClient(const std::string& output_directory, bool accepts_changes, bool needs_master);
+  PoolClient(const std::string& output_directory, CallMatcher::Options options, bool needs_master);
 
   CallMatcher& matcher() { return matcher_; }
   // Cancels, releases, matches and sends calls. Unless that gives outcomes, waits up to the request's

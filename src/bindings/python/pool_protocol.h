@@ -29,7 +29,7 @@ struct CallRecord {
   // Counts from 1 in a script that has made nothing but calls of Pool.map on its main thread. Otherwise 0.
   uint64_t sequence_number = 0;
   uint64_t definition_key = 0;                 // 0 for the definition of the first call.
-  std::optional<LoggedDefinition> definition;  // Only where a connection first uses it.
+  std::optional<LoggedDefinition> definition;  // Where it is not the connection's latest with that key.
   // The master sets these.
   uint64_t definition_position = 0;      // Of a record with `definition`.
   uint64_t previous_position = 0;        // Of the previous AdditionRecord, or 0.

@@ -11,8 +11,6 @@
 namespace metacomm::python {
 namespace {
 
-constexpr Duration kMaxUnitTime = 5s;
-
 bool AreUnitsRepeatable(const std::string& output_directory, const LogState& state) {
   LoggedInputs inputs(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory), {});
   InputFileMonitor files({});
@@ -36,7 +34,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
     return {{{"has_unit", !units.empty()}}};
   std::optional<ContextChecker::Reference> reference = ReadReference(reader, units);
   const ResultCost cost = reference ? reader.ReadResult(reference->unit_id).cost : ResultCost();
-  if (!reference || cost.attempt_count == 0 || cost.duration >= kMaxUnitTime) return {{{"has_unit", true}}};
+  if (!reference || cost.attempt_count == 0) return {{{"has_unit", true}}};
 
   unit_id_ = reference->unit_id;
   unit_time_ = cost.duration;

@@ -1,12 +1,24 @@
 #include "bindings/python/stored_call.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/files/file_system.h"
 #include "datatype/packed_value.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm::python {
+namespace {
+
+// It depends on the contents, so replacing a call's file replaces its function in the same step.
+std::string GetFunctionFileName(ByteView function) {
+  return fmt::format("{:016x}{}", ComputeChecksum(function), kFunctionFileExtension);
+}
+
+}  // namespace
 
 std::string GetCallDirectory(const std::string& output_directory) { return output_directory + "/calls"; }
 
@@ -19,12 +31,19 @@ uint64_t ComputeCallDigest(const StoredCall& call) {
                          ComputeChecksum(Serialize(std::pair(call.code_digests, call.definition.options))));
 }
 
-void WriteCall(const std::string& path, const StoredCall& call) {
+void WriteCall(const std::string& path, StoredCall call) {
+  GetPosixFileSystem().CreateDirectories(GetParentDirectory(path));
+  if (call.format_version >= 3 && !call.definition.function.empty()) {
+    const SharedBytes function = std::exchange(call.definition.function, {});
+    call.function_record.file_name = GetFunctionFileName(function);
+    ReplaceFile(GetParentDirectory(path) + "/" + call.function_record.file_name, AsText(function),
+                {.is_private = true});
+  }
   ByteWriter writer;
   writer.WriteFixed(call.format_version);
   WriteValue(writer, call);
+  if (call.format_version >= 3) WriteValue(writer, call.function_record);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
-  GetPosixFileSystem().CreateDirectories(GetParentDirectory(path));
   ReplaceFile(path, AsText(writer.bytes()));
 }
 
@@ -43,8 +62,11 @@ std::optional<StoredCall> ReadCall(const std::string& path) {
     throw Error(ErrorCode::kCorruption, fmt::format("{} has format version {}; expected at most {}", path,
                                                     version, kCallFormatVersion));
   }
-  auto call = Deserialize<StoredCall>(file.Slice(sizeof(uint32_t), size - sizeof(uint32_t)));
-  call.format_version = version;
+  const SharedBytes body = file.Slice(sizeof(uint32_t), size - sizeof(uint32_t));
+  ByteReader reader(body);
+  StoredCall call{.format_version = version};
+  ReadValue(reader, body, call);
+  if (version >= 3) ReadValue(reader, body, call.function_record);
   return call;
 }
 
@@ -53,6 +75,26 @@ StoredCall ReadFirstCall(const std::string& output_directory) {
   std::optional<StoredCall> call = ReadCall(path);
   if (!call) throw Error(ErrorCode::kInvalidArgument, "this host cannot find " + path);
   return std::move(*call);
+}
+
+std::optional<SharedBytes> ReadFunction(const std::string& output_directory, const StoredCall& call) {
+  const std::string& name = call.function_record.file_name;
+  if (name.empty()) return call.definition.function;
+  const std::optional<std::string> contents =
+      ReadFileIfExists(GetCallDirectory(output_directory) + "/" + name);
+  if (!contents || GetFunctionFileName(AsBytes(*contents)) != name) return std::nullopt;
+  return SharedBytes::Copy(AsBytes(*contents));
+}
+
+void RepairFirstCall(const std::string& output_directory, const StoredCall& call) {
+  const std::string path = GetCallPath(output_directory, 0);
+  std::optional<StoredCall> stored = ReadCall(path);
+  if (!stored || stored->code_digests != call.code_digests ||
+      access(GetCallDirectory(output_directory).c_str(), W_OK) != 0 ||
+      ReadFunction(output_directory, *stored))
+    return;
+  stored->definition.function = call.definition.function;
+  WriteCall(path, std::move(*stored));
 }
 
 CallRows::CallRows(const StoredCall& call)

@@ -10,7 +10,7 @@ namespace metacomm::python {
 // The attributes in the job record of a Python run.
 constexpr const char* kJobAttributes = "python";
 
-constexpr uint32_t kCallFormatVersion = 2;
+constexpr uint32_t kCallFormatVersion = 3;
 
 // What a worker needs, apart from its input and the shared inputs.
 struct CallDefinition {
@@ -18,6 +18,15 @@ struct CallDefinition {
   SharedBytes input_type;  // A record with a field for each column.
   std::string options;     // JSON; only the Python client reads it.
   METACOMM_FIELDS(function, input_type, options)
+};
+
+// It follows a call from format version 3.
+struct FunctionRecord {
+  std::string name;       // Empty in earlier versions.
+  std::string file_name;  // Of the file beside the call's that has CallDefinition::function.
+  // The digests follow the rules of release 0.3.0. That holds for all calls of an output directory or none.
+  bool has_legacy_digests = true;
+  METACOMM_FIELDS(name, file_name, has_legacy_digests)
 };
 
 struct StoredCall {
@@ -29,6 +38,9 @@ struct StoredCall {
   SharedBytes shared_type, shared_inputs;
   std::vector<SharedBytes> columns;  // The packed values of each field of the input type, in row order.
   uint32_t format_version = kCallFormatVersion;
+  FunctionRecord function_record;
+  // These describe the environment variables in the function of a script's call, and are not stored.
+  bool has_variable_values = false, has_undigested_variables = false;
   METACOMM_FIELDS(is_table, row_count, code_digests, file_digests, definition, shared_type, shared_inputs,
                   columns)
 };
@@ -41,11 +53,16 @@ std::string GetCallDirectory(const std::string& output_directory);
 std::string GetCallPath(const std::string& output_directory, uint64_t first_unit_id);
 
 // Replaces the file durably.
-void WriteCall(const std::string& path, const StoredCall& call);
+void WriteCall(const std::string& path, StoredCall call);
 // Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of another version.
+// The function is empty if it has a file of its own.
 std::optional<StoredCall> ReadCall(const std::string& path);
 // Throws kInvalidArgument if the file does not exist.
 StoredCall ReadFirstCall(const std::string& output_directory);
+// Returns nullopt if its file does not exist or is damaged.
+std::optional<SharedBytes> ReadFunction(const std::string& output_directory, const StoredCall& call);
+// Replaces a missing or damaged function of the stored first call, if `call` has the same digests.
+void RepairFirstCall(const std::string& output_directory, const StoredCall& call);
 
 // Random access to the rows of a call. Immutable.
 class CallRows {

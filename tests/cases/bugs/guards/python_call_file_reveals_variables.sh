@@ -3,7 +3,6 @@
 # function starts a model with subprocess, and does not name that variable. The umask is 022.
 # Expected: another user finds the value in no file.
 # CONTROL=1 starts the script with the variable in its environment, so that only a digest is stored.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 marker=EXAMPLE-MARKER-7d41c2

@@ -4,7 +4,6 @@
 # own call of the function is right.
 # Expected: metacomm.map returns [2, 3, 4], and the other user's file is not executed.
 # CONTROL=1 sets PYTHONSAFEPATH=1 (Python 3.11 or later), which keeps the working directory off sys.path.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 run_as_other tee /tmp/statistics.py > /dev/null <<'PYTHON'

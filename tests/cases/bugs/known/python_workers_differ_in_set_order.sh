@@ -3,7 +3,6 @@
 # s, so the script does not repeat one. A serial loop has one order for all rows.
 # Expected: all results have one order, or the job has a nonzero status.
 # CONTROL=1 sets PYTHONHASHSEED.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 unset PYTHONHASHSEED

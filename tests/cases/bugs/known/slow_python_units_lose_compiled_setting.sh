@@ -2,7 +2,6 @@
 # The script sets a parameter of a compiled model through its setter, and maps the model. A unit takes 6 s.
 # Expected: results for the parameter that was set, or a refusal.
 # CONTROL=1 has units of 0.1 s.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > routing.c <<'C'

@@ -3,7 +3,6 @@
 # checkpoint is an instance of the class. One worker is killed once, and its unit continues from a checkpoint.
 # Expected: the values of a serial loop.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 printf 'checkpoint_interval = "1s"\n[[site]]\nname = "home"\nworkers = 1\n' > sites.toml

@@ -3,7 +3,6 @@
 # from a ProcessPoolExecutor. A method of the class reads the dict.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses a ThreadPoolExecutor.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

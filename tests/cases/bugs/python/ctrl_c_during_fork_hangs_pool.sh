@@ -3,7 +3,6 @@
 # SIGINT selects that moment. The script then repeats the call, as in a notebook.
 # Expected: KeyboardInterrupt and then the results, or just the results.
 # CONTROL=1 sends no interrupt.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # units of 60 s run.
 # Expected: the script and the job end within 15 s.
 # CONTROL=1 opens the Pool outside asyncio.run.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # function of metacomm.map sets that variable from its row, and then calls it. Row 0 has the default value.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 adds functools.wraps.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > channel.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # Pool. An inherited method reads the variable.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses the module's class itself.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > channel.py <<'PYTHON'

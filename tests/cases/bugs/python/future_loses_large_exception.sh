@@ -3,7 +3,6 @@
 # fails. The script catches subprocess.CalledProcessError, as with a ProcessPoolExecutor.
 # Expected: CalledProcessError with the model's exit status.
 # CONTROL=1 makes the model print 300 bytes.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

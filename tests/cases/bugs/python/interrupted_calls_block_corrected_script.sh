@@ -3,7 +3,6 @@
 # the script again with recompute=True.
 # Expected: the results of the corrected function, or a refusal.
 # CONTROL=1 removes the output directory after Ctrl-C.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # a Pool, beginning with their default values.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 keeps the settings in a variable of the module.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > channel.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # A script loads each scenario's settings.py with importlib.util.spec_from_file_location, and calls a Pool.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 registers each module in sys.modules.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 mkdir wet dry

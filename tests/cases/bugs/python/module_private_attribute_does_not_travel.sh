@@ -3,7 +3,6 @@
 # script sets it between calls of a Pool, beginning with its default value.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 names the attribute _roughness.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > channel.py <<'PYTHON'

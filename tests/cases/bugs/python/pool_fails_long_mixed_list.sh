@@ -2,7 +2,6 @@
 # A Pool's function returns a plain list of 150,000 flows, in which missing values are None.
 # Expected: an equal list.
 # CONTROL=1 returns 1,000 flows.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

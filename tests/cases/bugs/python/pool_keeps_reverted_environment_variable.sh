@@ -2,7 +2,6 @@
 # A script that was started with SCENARIO=base sets os.environ["SCENARIO"] to "wet", then to "base", between calls.
 # Expected: each call sees the value of its time, or a refusal.
 # CONTROL=1 runs "base" first.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

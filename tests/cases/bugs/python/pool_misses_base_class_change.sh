@@ -2,7 +2,6 @@
 # A script changes an attribute of a base class between calls of a Pool. The function names only the derived class.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 sets the attribute in the derived class.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

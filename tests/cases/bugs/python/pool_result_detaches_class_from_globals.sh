@@ -3,7 +3,6 @@
 # global variable, which a method of the class reads, between calls.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses defaultdict(float).
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

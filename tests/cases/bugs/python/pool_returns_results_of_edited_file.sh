@@ -3,7 +3,6 @@
 # of which the first run had too.
 # Expected: the results of the new file, or a refusal.
 # CONTROL=1 also repeats the first member, which is refused.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

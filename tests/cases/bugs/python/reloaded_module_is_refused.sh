@@ -3,7 +3,6 @@
 # reloads it, and calls the Pool again.
 # Expected: the result of the edited module.
 # CONTROL=1 imports the module before the first call.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # Each run is repeated without any change.
 # Expected: each repetition prints the same results.
 # CONTROL=1 uses a dataclass of the top level, and a sorted list.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

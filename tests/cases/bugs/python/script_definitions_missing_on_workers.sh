@@ -3,7 +3,6 @@
 # defined in the script.
 # Expected: the results of a ProcessPoolExecutor.
 # CONTROL=1 lets the function name Model and compute_area, so that they travel with it.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

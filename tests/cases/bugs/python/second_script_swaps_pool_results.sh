@@ -3,7 +3,6 @@
 # with the same output directory and other trials, and is refused.
 # Expected: the first script's futures have the results of their own arguments.
 # CONTROL=1 does not start the second script.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

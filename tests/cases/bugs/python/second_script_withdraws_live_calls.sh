@@ -3,7 +3,6 @@
 # is started up to six times, and is refused each time.
 # Expected: the first script gets all of its results, after about 15 s.
 # CONTROL=1 does not start the second script.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # A script changes a shared array of 80 MB in place before each Pool.submit.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses Pool.map, which is refused.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

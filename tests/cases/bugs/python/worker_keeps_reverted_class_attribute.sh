@@ -2,7 +2,6 @@
 # A script sets an inherited class attribute to True for one call of a Pool, and to False again for the next.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 makes the call with False first.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

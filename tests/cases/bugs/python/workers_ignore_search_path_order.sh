@@ -3,7 +3,6 @@
 # other with sys.path.insert(0, ...). A unit takes 5 s, so the script makes no check of its own.
 # Expected: the values of the selected version, or a refusal.
 # CONTROL=1 leaves the other version out of PYTHONPATH.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 for version in 1 2; do
