@@ -59,7 +59,7 @@ struct EnsembleDefinition {
   // The types in which this process packs inputs, shared input and results. The shared type may be null.
   // Without a result type, each result has its own.
   TypePtr input_type, shared_input_type, result_type;
-  // The lowest successful unit decides the result type, and others fail if they differ.
+  // The first saved result decides the result type, and others fail if they differ.
   bool selects_result_type = false;
 
   // The fingerprint has the process's arguments, executable, script and libraries and the shared input,

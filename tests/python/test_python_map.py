@@ -124,19 +124,19 @@ def test_unit_timeout_fails_only_the_unit_that_hangs(run_script):
     """)
 
 
-def test_lowest_successful_unit_fixes_the_result_type(workspace, run_script):
+def test_first_saved_result_fixes_the_result_type(workspace, run_script):
     run_script("""
         def simulate(index):
-            # Units of the other types are saved before unit 1 ends.
-            while index == 1 and not os.path.exists("release"):
+            # Unit 1 is saved before unit 0, which returns a text.
+            while index != 1 and not os.path.exists("release"):
                 time.sleep(0.02)
-            return [1 / index, 2.5, True, "4", 5.0][index % 5]
+            return [1 / index if index else "0", 2.5, True, "4", 5.0][index % 5]
 
         def release_unit():
             # A unit that read the log would depend on a file that changes.
             while True:
                 with contextlib.suppress(metacomm.Error, OSError):
-                    if metacomm.open("output").saved_count >= 5:
+                    if metacomm.open("output").saved_count >= 1:
                         return open("release", "w").close()
                 time.sleep(0.02)
 

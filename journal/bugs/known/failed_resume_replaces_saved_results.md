@@ -19,8 +19,9 @@ ensemble/master/contexts/failed_contexts.cc selects them for removal.
 
 ## Fix
 
-Open.
+The master holds the batches of a resumed, retried or revoked context, unlogged and unacknowledged, until its verdict.
+No master discards a saved result because of a verdict any more.
 
 ## Cost
 
-Unknown.
+A resume with other variables saves its first result one check later. Held batches beyond 64 MiB are computed again.

@@ -19,8 +19,8 @@ the outcomes of those leases.
 
 ## Fix
 
-Open.
+No unit is leased until a master of the launch has compared all recorded inputs, and a refusal discards nothing.
 
 ## Cost
 
-Unknown.
+A resume waits for one call of `make_input` per unit that was leased before.

@@ -19,8 +19,10 @@ ensemble/master/contexts/failed_contexts.cc selects them for removal at the next
 
 ## Fix
 
-Open.
+The master holds the batches of a resumed, retried or revoked context, unlogged and unacknowledged, until its verdict.
+No master discards a saved result because of a verdict any more. Batches that an earlier launch held are stale.
 
 ## Cost
 
-Unknown.
+A resume with other variables saves its first result one check later. Held batches beyond 64 MiB are computed again.
+Results that 0.3.0 saved during an interrupted check are disputed, and need `retry`.

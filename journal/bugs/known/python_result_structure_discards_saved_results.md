@@ -18,8 +18,9 @@ another structure.
 
 ## Fix
 
-Open.
+The first saved result fixes the structure. The master compares each batch before it logs it, and fails the units of
+another structure.
 
 ## Cost
 
-Unknown.
+If units return different structures, which of them fail depends on their order of completion.

@@ -19,8 +19,8 @@ InputFileGuard::CompareStagedFile in ensemble/master/input_file_guard.cc compare
 
 ## Fix
 
-Open.
+The files of a batch that causes a check are logged only once the batch is saved.
 
 ## Cost
 
-Unknown.
+None.

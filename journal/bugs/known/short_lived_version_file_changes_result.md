@@ -14,13 +14,15 @@ Observed: status 0 without a warning, and that member has the other version's re
 
 ## Cause
 
-Suspected: the new path makes the context pending (InputFileMonitor::FindChangedPath), but the check repeats another
-unit after the file is gone. It agrees, and so accepts the result that had read the file.
+The new path makes the context pending, but the check repeats another unit after the file is gone. It agrees, and so
+accepts the result that had read the file.
 
 ## Fix
 
-Open.
+An agreed check of a new or removed file begins a generation. Results of earlier generations that have such a file are
+computed again, unless a later one has shown that the file is still there.
 
 ## Cost
 
-Unknown.
+The units that have read a new file before the end of its check run twice, at most three times per master. Files that
+appended units find at the launch are exempt.

@@ -19,8 +19,9 @@ new path only if a common input is no longer read.
 
 ## Fix
 
-Open.
+If no saved unit can be repeated because of side effects, a new file that a unit reads from a directory whose listing
+has changed is a difference. Appended units are exempt.
 
 ## Cost
 
-Unknown.
+Such a run is refused also if the added file does not change the results. `--accept-changes` continues it.

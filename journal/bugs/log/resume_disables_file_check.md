@@ -19,8 +19,9 @@ never calls AdmitContext, and the contexts keep the master_environment_id of the
 
 ## Fix
 
-Open.
+A changed path or listing revokes every trusted context of the site, whichever master has admitted it. A revoked context
+is checked once it delivers a result.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,9 @@ do nothing any more.
 
 ## Fix
 
-Open.
+A changed path or listing revokes every trusted context of the site, whichever master has admitted it. A revoked context
+is checked once it delivers a result.
 
 ## Cost
 
-Unknown.
+None.

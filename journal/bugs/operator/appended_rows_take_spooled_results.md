@@ -20,8 +20,9 @@ only acknowledged results, and there were none.
 
 ## Fix
 
-Open.
+Each launch begins a generation that discards the units beyond the log's count, and those without an input hash or an
+outcome. Generation ids include the log's chained hash, so those of a lost launch are unknown, and their results stale.
 
 ## Cost
 
-Unknown.
+One record per launch.

@@ -8,7 +8,6 @@
 #include "bindings/python/call_comparison.h"
 #include "bindings/python/legacy_call_files.h"
 #include "ensemble/master/requested_steering.h"
-#include "ensemble/master/result_type_selector.h"
 
 namespace metacomm::python {
 
@@ -96,25 +95,14 @@ void CallClient::CheckFirstCall(const StoredCall& call) const {
   if (!refusal.empty()) throw Error(ErrorCode::kInvalidArgument, refusal);
 }
 
-bool CallClient::HaveOneResultType(const RangeSet& units) {
-  std::set<uint64_t> type_ids;
-  reader_->ScanResults(units, [&](uint64_t, const StoredResult& result) { type_ids.insert(result.type_id); });
-  const auto& types = reader_->state().types;
-  return std::ranges::all_of(type_ids, [&](uint64_t type_id) {
-    return HaveSameStructure(ParseType(types.at(type_id)), ParseType(types.at(*type_ids.begin())));
-  });
-}
-
 Json CallClient::GetProgress(uint64_t row_count, bool tolerates_damage) {
   if (!RefreshLog(tolerates_damage)) return {{"saved_count", 0}, {"failed_count", 0}, {"has_ended", false}};
   const LogState& state = reader_->state();
   const RangeSet units = RangeSet(0, row_count).Subtract(state.withdrawn_units);
   const uint64_t saved_count = units.Intersect(state.saved_units).size();
   const uint64_t failed_count = units.Intersect(state.failed_units).size();
-  // The master turns results of another type into failures, and may not have done so yet.
-  const bool has_ended = saved_count + failed_count == units.size() &&
-                         ListPendingRetries(output_directory_, state).empty() &&
-                         (HaveOneSignature(state.types) || HaveOneResultType(units));
+  const bool has_ended =
+      saved_count + failed_count == units.size() && ListPendingRetries(output_directory_, state).empty();
   return {{"saved_count", saved_count}, {"failed_count", failed_count}, {"has_ended", has_ended}};
 }
 

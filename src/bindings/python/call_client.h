@@ -30,7 +30,6 @@ class CallClient {
  private:
   // Returns whether the log has a job, after extending the snapshot.
   bool RefreshLog(bool tolerates_damage = false);
-  bool HaveOneResultType(const RangeSet& units);
 
   std::string output_directory_;
   CallFiles files_{output_directory_};

@@ -50,9 +50,10 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     }
   }
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
+  if (!differences.empty() && !revisions_.accepts_master_changes())
+    RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
+  BeginLaunchGeneration();
   if (!differences.empty()) {
-    if (!revisions_.accepts_master_changes())
-      RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
     revisions_.BeginRevision();
     // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
     if (!AddsDependentUnits() && !ensemble.recomputes_changed_inputs)
@@ -67,6 +68,29 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   Observer::GetInstance().TakeReport();
   CheckMasterFiles({});
   code.PinFiles(state.generations.GetRevision());
+}
+
+// Spools may have results of a history that this log lacks, as after the restoration of a backup. Their units
+// may have had other inputs, unless the log has recorded them.
+void ExperimentGuard::BeginLaunchGeneration() {
+  const LogState& state = log_.state();
+  if (state.FindLaunchGeneration() == nullptr) {
+    const uint64_t unit_count = state.job ? state.job->unit_count : 0;
+    RangeSet units(unit_count, INT64_MAX);
+    // Release 0.1.0 has recorded neither fingerprints nor inputs.
+    if (HashesInputs() && state.fingerprints.contains("")) {
+      units.Insert(state.inputs.SelectUnrecorded(0, unit_count)
+                       .Subtract(state.saved_units)
+                       .Subtract(state.failed_units));
+    }
+    BeginGeneration({.revision = state.generations.GetRevision(), .discarded_units = std::move(units)});
+  }
+  InvalidateHeldResults(log_, state.FindLaunchGeneration()->record.id);
+}
+
+bool ExperimentGuard::HashesInputs() const {
+  const Type& type = *ensemble_.input_type;
+  return !ensemble_.make_unit_source && (!type.has_fixed_size() || type.size() > 0);
 }
 
 void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
@@ -103,23 +127,16 @@ void ExperimentGuard::ApplyRetries() {
 
 void ExperimentGuard::ResolveSavedResults() {
   const LogState& state = log_.state();
+  DisputeInterruptedChecks(log_, ComputeMasterEnvironmentId(context_));
   ApplyTolerance(log_, context_.job.result_tolerance);
-  if (RangeSet units = SelectRejectedResults(state.contexts); !units.empty())
-    BeginGeneration(PlanDiscard(state, std::move(units)));
-  for (auto& [record, units] : ListInterruptedChecks(state, ComputeMasterEnvironmentId(context_))) {
-    LogMessage(
-        fmt::format("{} units of site {} run again, because the previous run ended before it had "
-                    "checked its changed files or environment",
-                    units.size(), record.site));
-    BeginGeneration(PlanDiscard(state, std::move(units)));
-    record.min_generation = state.generations.GetGeneration();
-    log_.AppendContext(record);
+  if (state.steering.acceptance_id != 0) {
+    if (HasFailedResume(state.contexts, ComputeMasterEnvironmentId(context_))) revisions_.BeginRevision();
+    if (RangeSet units = SelectResultsOfFailedResumes(state.contexts);
+        !units.empty() && revisions_.accepts_master_changes())
+      BeginGeneration(PlanDiscard(state, std::move(units)));
   }
   if (!state.steering.recomputes || !revisions_.accepts_master_changes())
     RefuseDisputedResults(state.contexts);
-  if (state.steering.acceptance_id != 0 &&
-      HasFailedResume(state.contexts, ComputeMasterEnvironmentId(context_)))
-    revisions_.BeginRevision();
   if (state.steering.recomputes) {
     RangeSet units(0, state.job.value().unit_count);
     units.Erase(state.generations.SelectUnitsOfRevision(units, state.generations.GetRevision()));
@@ -145,8 +162,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, Ti
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
-  if (const uint64_t version = earlier_inputs_.verified_version;
-      version != 0 && version != ensemble_.input_version)
+  if (const uint64_t version = earlier_inputs_.verified_version; version != 0 && version != input_version_)
     log_.AppendInputs({.verified_version = 0});
 }
 
@@ -175,6 +191,10 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
       verdict.kind =
           request->is_added ? AdmissionVerdict::Kind::kRejected : AdmissionVerdict::Kind::kExcluded;
   }
+  for (const auto& [id, context] : log_.state().contexts.contexts()) {
+    if (context.record.site == context_.job.sites.at(site).name)
+      verdict.min_generation = std::max(verdict.min_generation, context.record.min_generation);
+  }
   RunWhenDurable([this, gateway_index, session = envelope->session, verdict] {
     environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
   });
@@ -199,21 +219,31 @@ void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& compa
     RefuseRunningUnits(FormatRefusal(comparison.differences, revision));
 }
 
-void ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
-  if (log_.state().generations.SelectStaleUnits(batch.units, batch.generation) == batch.units ||
-      log_.state().contexts.IsStale(batch.context_id, batch.generation))
-    return;
-  // A new revision makes the batch stale.
+BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
   ContextChecker& checker = contexts().checker();
-  InputFileMonitor::BatchContext batch_context{.can_repeat_unit = checker.CanRepeatUnit(batch.site)};
-  if (const auto* context = log_.state().contexts.FindContext(batch.context_id)) {
-    batch_context.is_new = context->record.is_resume && !context->record.IsTrusted();
-    batch_context.working_directory = context->record.working_directory;
+  // A new revision makes the batch stale. The monitor reports each change once.
+  while (log_.state().SelectStaleUnits(batch) != batch.units) {
+    const bool can_repeat_unit = checker.CanRepeatUnit(batch.site);
+    InputFileMonitor::BatchContext batch_context{.can_repeat_unit = can_repeat_unit,
+                                                 .defers_changes = can_repeat_unit,
+                                                 .precedes_check = checker.PrecedesFileCheck(batch)};
+    if (const auto* context = log_.state().contexts.FindContext(batch.context_id)) {
+      batch_context.is_new = context->record.is_resume && !context->record.IsTrusted();
+      batch_context.working_directory = context->record.working_directory;
+    }
+    const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
+    if (!comparison.differences.empty()) {
+      HandleChangedFiles(comparison);
+      break;
+    }
+    if (comparison.path_change) checker.HandleChangedPath(batch.site, *comparison.path_change);
+    if (comparison.has_changed_listing) checker.HandleChangedListing(batch.site);
+    if (comparison.is_applied) break;
+    if (!comparison.path_change && !comparison.has_changed_listing) return BatchDecision::kDiscard;
+    if (const BatchDecision decision = checker.CheckBatch(batch); decision != BatchDecision::kAppend)
+      return decision;
   }
-  const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
-  if (!comparison.differences.empty()) return HandleChangedFiles(comparison);
-  if (comparison.path_change) checker.HandleChangedPath(batch.site, *comparison.path_change);
-  if (comparison.has_changed_listing) checker.HandleChangedListing(batch.site);
+  return BatchDecision::kAppend;
 }
 
 void ExperimentGuard::CheckMasterFiles(const std::vector<ObservedFile>& files) {
@@ -236,12 +266,10 @@ void ExperimentGuard::HandleCommit(uint64_t sequence) {
 }
 
 void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
-  if (ensemble_.make_unit_source) return;
-  if (ensemble_.input_type->has_fixed_size() && ensemble_.input_type->size() == 0) return;
+  if (!HashesInputs()) return;
   InputsRecord record;
   for (const InputBlock& block : inputs) {
     const RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
-    recorded_units_.Insert(units);
     for (const auto& [begin, end] : units.ranges()) {
       InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
       if (block.end_offsets.empty()) {
@@ -283,6 +311,10 @@ InputAudit ExperimentGuard::MakeInputAudit() const {
           std::bind_front(&ExperimentGuard::MakeAuditedInput, this)};
 }
 
+bool ExperimentGuard::AuditsInputsFirst() const {
+  return revisions_.accepts_master_changes() || earlier_inputs_.verified_version != input_version_;
+}
+
 bool ExperimentGuard::AddsDependentUnits() const {
   return ensemble_.plan_next_round || !log_.state().dependent_units.empty();
 }
@@ -312,8 +344,6 @@ void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
   node_ = nullptr;
   const LogState& state = log_.state();
   if (!revisions_.accepts_master_changes()) {
-    // What this master has leased may have changed too, and nothing else would show that.
-    if (!recorded_units_.empty()) BeginGeneration(PlanDiscard(state, recorded_units_));
     RefuseRun(FormatRefusal({change.what()}, state.generations.GetRevision()) +
               (AddsDependentUnits() ? ", which computes those units and all later rounds again"
                : ensemble_.recomputes_changed_inputs ? ", which computes those units again"

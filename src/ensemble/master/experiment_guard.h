@@ -32,7 +32,8 @@ class ExperimentGuard {
 
   // Applies the log's pending retries. After Start, it may throw RestartRequired instead.
   void ApplyRetries();
-  // Discards the results that this launch must not keep. Call it after the first ApplyRetries.
+  // Discards the results that the user's options replace, and refuses disputed ones. Call it after the first
+  // ApplyRetries.
   void ResolveSavedResults();
   // From now on, the program may have handled outcomes.
   void Start(MasterNode& node, MasterEnvironment& environment, TimePoint now);
@@ -43,7 +44,7 @@ class ExperimentGuard {
   bool HandleMessage(uint16_t gateway_index, const Message& message);
   void HandleCommit(uint64_t sequence);
   // These log the files that a batch's units, or the master's callbacks, have used, unless one has changed.
-  void CheckBatchFiles(const ResultBatch& batch);
+  BatchDecision CheckBatchFiles(const ResultBatch& batch);
   void CheckMasterFiles(const std::vector<ObservedFile>& files);
   InputFileGuard& files() { return files_; }
   // The inputs may be leased only by RunWhenDurable. Otherwise a crash could lose their hashes, and the next
@@ -61,7 +62,8 @@ class ExperimentGuard {
   // ---- For the callback thread. ----
   // The audit of the inputs that earlier masters made.
   InputAudit MakeInputAudit() const;
-  bool accepts_changes() const { return revisions_.accepts_master_changes(); }
+  // Whether no unit may be leased before the audit has ended.
+  bool AuditsInputsFirst() const;
 
   // ---- After the progress thread has ended. ----
   // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
@@ -73,9 +75,11 @@ class ExperimentGuard {
     std::function<void()> action;
   };
 
+  void BeginLaunchGeneration();
   void BeginGeneration(const GenerationRecord& generation);
   void HandleChangedFiles(const InputFileGuard::Comparison& comparison);
   [[noreturn]] void RefuseRunningUnits(const std::string& message);
+  bool HashesInputs() const;
   bool AddsDependentUnits() const;
   bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
@@ -84,7 +88,9 @@ class ExperimentGuard {
   ResultLog& log_;
   EventScheduler& scheduler_;
   const uint64_t description_hash_;  // Without the generation.
-  uint64_t input_version_ = ensemble_.input_version;
+  // A program without a version is assumed to make the same inputs throughout one launch.
+  uint64_t input_version_ =
+      ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
   InputFileGuard files_;
   MasterNode* node_ = nullptr;
@@ -93,7 +99,6 @@ class ExperimentGuard {
   std::optional<ContextService> contexts_;
   bool has_discarded_outcomes_ = false;  // That the program may have handled.
   InputLedger earlier_inputs_;           // As of Start; constant afterwards.
-  RangeSet recorded_units_;              // This master has made their first inputs.
 };
 
 }  // namespace metacomm

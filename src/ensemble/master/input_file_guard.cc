@@ -172,7 +172,7 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   if (comparison.differences.size() > kMaxListedDifferenceCount)
     comparison.differences.resize(kMaxListedDifferenceCount);
   // The first record tells this log from one of release 0.2.0.
-  if (comparison.differences.empty() &&
+  if (comparison.is_applied &&
       (!record.files.empty() || record.forgets_site || state.observation_position == 0))
     log_.AppendObservation(Serialize(record));
   return comparison;

@@ -9,8 +9,8 @@
 namespace metacomm {
 namespace {
 
-// A restarted master checks inputs for this long during its replay, and again before it opens the last stored
-// units. It checks the others meanwhile.
+// Once a master of the launch has checked all inputs, a restarted one checks inputs for this long during its
+// replay, and again before it opens the last stored units. It checks the others meanwhile.
 constexpr Duration kAuditSampleTime = 1s;
 constexpr Duration kAuditStepTime = 10ms;
 
@@ -55,7 +55,7 @@ std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
 
 MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
                                  const std::string& log_directory, const LogState& stored, InputAudit audit,
-                                 bool accepts_changes, Environment& environment)
+                                 bool audits_first, Environment& environment)
     : ensemble_(ensemble),
       file_system_(file_system),
       environment_(environment),
@@ -67,7 +67,7 @@ MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem&
                  HandleOutcome(unit_id, [&] { return ensemble_.handle_failure(unit_id, message); });
                }},
       audit_(std::move(audit)),
-      accepts_changes_(accepts_changes),
+      audits_first_(audits_first),
       replay_audit_time_(kAuditSampleTime),
       audit_marker_path_(log_directory + "/audit_each_round"),
       audits_each_round_(ReadFileIfExists(audit_marker_path_, file_system).has_value()) {
@@ -156,7 +156,7 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   CheckUnitCount(unit_count_ + count);
   const AdditionRecord addition{kind, unit_count_, unit_count_ + count};
   audit_.OpenUnits(unit_count_ = addition.end_unit);
-  if (accepts_changes_) {
+  if (audits_first_) {
     AuditInputs(Duration::max());
   } else if (unit_count_ < stored_job_.unit_count) {
     const TimePoint start_time = environment_.GetCallbackTime();
@@ -165,7 +165,7 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   } else if (addition.first_unit < stored_job_.unit_count) {
     AuditInputs(kAuditSampleTime);
   }
-  if (addition.first_unit == 0 && !audit_.FindNextUnit()) environment_.HandleAuditEnd();
+  if (addition.first_unit == 0 || addition.first_unit < stored_job_.unit_count) ReportAuditEnd();
   environment_.OpenUnits(addition);
 }
 
@@ -212,7 +212,11 @@ void MasterCallbacks::AuditInputs(Duration duration) {
   }
   if (const RangeSet& units = audit_.changed_units(); !units.empty())
     throw InputsChanged(units, "inputs (among units " + FormatUnitIds(units) + ")");
-  if (!audit_.FindNextUnit()) environment_.HandleAuditEnd();
+  ReportAuditEnd();
+}
+
+void MasterCallbacks::ReportAuditEnd() {
+  if (!audit_.FindNextUnit() && unit_count_ >= stored_job_.unit_count) environment_.HandleAuditEnd();
 }
 
 // A program may keep only the state of its latest round, and then makes other inputs for an earlier one, or

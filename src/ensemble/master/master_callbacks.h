@@ -29,15 +29,15 @@ class MasterCallbacks {
     virtual void OpenUnits(const AdditionRecord& addition) = 0;
     // Precedes OpenUnits for appended rows.
     virtual void RecordExtendedTable(ExtendedTable table) = 0;
-    // All stored inputs of the open units match.
+    // All stored inputs match.
     virtual void HandleAuditEnd() = 0;
   };
 
-  // `stored` is the state of the log at the start. With `accepts_changes`, every stored input is checked
+  // `stored` is the state of the log at the start. With `audits_first`, every stored input is checked
   // before its unit is opened.
   MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
                   const std::string& log_directory, const LogState& stored, InputAudit audit,
-                  bool accepts_changes, Environment& environment);
+                  bool audits_first, Environment& environment);
 
   // ---- On the progress thread. ----
   void RequestInputs(InputRequest request);
@@ -80,6 +80,7 @@ class MasterCallbacks {
   // Checks stored inputs until `duration` has passed, or none is left.
   void AuditInputs(Duration duration);
   void AuditEarlierRound();
+  void ReportAuditEnd();
 
   const EnsembleDefinition& ensemble_;
   FileSystem& file_system_;
@@ -94,7 +95,7 @@ class MasterCallbacks {
   uint64_t round_begin_ = 0;  // The first unit of the latest round.
   TimePoint next_input_time_;
   InputAudit audit_;
-  const bool accepts_changes_;
+  const bool audits_first_;
   Duration replay_audit_time_;  // What is left for the audit of units that later ones depend on.
   // While this file exists, the inputs of a round are checked before the next round is planned.
   const std::string audit_marker_path_;

@@ -37,9 +37,9 @@ void MasterCore::Start(ResultLog& log, EnsembleDescription description,
   guard_->Start(*node_, *this, GetRunningTime());
   ApplySteering();
   callbacks_.emplace(ensemble_, host_.file_system, context_.data_directory, log.state(),
-                     guard_->MakeInputAudit(), guard_->accepts_changes(),
+                     guard_->MakeInputAudit(), guard_->AuditsInputsFirst(),
                      static_cast<MasterCallbacks::Environment&>(*this));
-  if (ensemble_.selects_result_type) type_selector_.emplace(log.state(), context_.data_directory);
+  if (ensemble_.selects_result_type) type_selector_.emplace(log, context_.data_directory);
   scheduler_.StartPeriodicTimer(MasterNode::kTickInterval,
                                 [this] { Update([&](TimePoint) { clock_.Update(scheduler_.GetTime()); }); });
   scheduler_.StartPeriodicTimer(kSteeringInterval, [this] { Update([&](TimePoint) { ApplySteering(); }); });
@@ -67,7 +67,6 @@ void MasterCore::HandleDisconnected(uint16_t gateway_index) {
 
 void MasterCore::HandleSaved(const ResultBatch& batch, const RangeSet& units,
                              const std::vector<uint64_t>& positions) {
-  if (type_selector_) type_selector_->AddResults(batch.type_id, units);
   callbacks_->AddResults(batch, units, positions, log_->state());
 }
 
@@ -124,7 +123,6 @@ void MasterCore::Flush() {
     is_verified_ = true;
     callbacks_->AllowReplay();
   }
-  if (type_selector_ && is_verified_) type_selector_->CheckResults(*log_, *node_, scheduler_.GetTime());
   if (!is_round_open_ || !is_verified_) return;
   const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
   const bool awaits_check =

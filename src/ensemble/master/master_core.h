@@ -53,7 +53,13 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   bool ReadsPayloads() const override { return static_cast<bool>(ensemble_.handle_result); }
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override;
-  void CheckObservation(const ResultBatch& batch) override { guard_->CheckBatchFiles(batch); }
+  BatchDecision CheckContext(const ResultBatch& batch) override {
+    return guard_->contexts().checker().CheckBatch(batch);
+  }
+  BatchDecision CheckObservation(const ResultBatch& batch) override { return guard_->CheckBatchFiles(batch); }
+  std::optional<std::string> CheckResultType(const ResultBatch& batch) override {
+    return type_selector_ ? type_selector_->CheckBatch(batch) : std::nullopt;
+  }
   void HandleFailed(const UnitFailure& failure) override { callbacks_->AddFailure(failure, log_->state()); }
 
   // ---- On the callback thread. ----

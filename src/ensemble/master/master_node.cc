@@ -10,12 +10,15 @@ namespace {
 // With the gateways' outstanding credit, this bounds the master's buffers.
 constexpr size_t kMaxUncommittedSize = size_t{24} << 20;
 constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
+// Further batches are discarded instead of held, so that they do not block those of other contexts.
+constexpr size_t kMaxHeldSize = size_t{64} << 20;
 
 }  // namespace
 
 MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescription ensemble,
                        MasterEnvironment& environment, bool accepts_loss, TimePoint now)
-    : log_(log),
+    : job_(job),
+      log_(log),
       environment_(environment),
       accepts_loss_(accepts_loss),
       gateways_(job.sites.at(job.master_site).gateways.size()),
@@ -25,6 +28,14 @@ MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescri
 void MasterNode::HandleDisconnected(uint16_t gateway_index) {
   Gateway& gateway = gateways_.at(gateway_index);
   gateway = {.connection_count = gateway.connection_count + 1};
+  // The gateway sends them again.
+  for (auto& [context_id, batches] : held_batches_) {
+    std::erase_if(batches, [&](const HeldBatch& held) {
+      if (held.gateway_index == gateway_index) held_size_ -= held.results.tail.size();
+      return held.gateway_index == gateway_index;
+    });
+  }
+  std::erase_if(held_batches_, [](const auto& entry) { return entry.second.empty(); });
   scheduler_.HandleGatewayLost(gateway_index);
 }
 
@@ -93,9 +104,27 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
       batch->units.back() >= state.job.value().unit_count) {
     // Sending it again would not help. Its site computes the units again, if they are the job's.
     LogMessage("discarding a result batch with a wrong checksum, an unknown type or an unknown unit");
-    gateway.acknowledgement.finished_batches.Insert(results.batch_id);
-    gateway.acknowledgement.incomplete_batches.Insert(results.batch_id);
+    return DiscardBatch(gateway_index, results.batch_id);
+  }
+  BatchDecision decision = environment_.CheckContext(*batch);
+  // A result's fragments stay in order, since the first one has its observation.
+  if (held_batches_.contains(batch->context_id)) decision = BatchDecision::kHold;
+  if (decision == BatchDecision::kAppend && !batch->observation.empty())
+    decision = environment_.CheckObservation(*batch);
+  if (decision == BatchDecision::kHold && held_size_ < kMaxHeldSize) {
+    held_size_ += results.tail.size();
+    // The message may share a much larger read buffer.
+    Results copy = results;
+    copy.tail = SharedBytes::Copy(results.tail);
+    held_batches_[batch->context_id].push_back({gateway_index, copy, ParseResultBatch(copy.tail)});
     return;
+  }
+  if (decision != BatchDecision::kAppend) return DiscardBatch(gateway_index, results.batch_id);
+  if (const std::optional<std::string> message = environment_.CheckResultType(*batch)) {
+    state.SelectAcceptedUnits(*batch).ForEach([&](uint64_t unit_id) {
+      AppendFailure({unit_id, *message, job_.sites.at(batch->site).name, batch->host, 1});
+    });
+    return DiscardBatch(gateway_index, results.batch_id);
   }
   if (!batch->fragment || batch->fragment->offset == 0) {
     scheduler_.RecordResults(batch->units.size(),
@@ -103,7 +132,6 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   }
   SharedBytes encoded = results.tail;
   if (!batch->observation.empty()) {
-    environment_.CheckObservation(*batch);
     batch->observation = {};
     encoded = EncodeResultBatch(*batch);
   }
@@ -118,6 +146,26 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   pending_records_.push_back({outcome.sequence, gateway_index, gateway.connection_count, results.batch_id,
                               is_complete, std::move(*batch), std::move(outcome.new_units),
                               std::move(outcome.positions)});
+}
+
+void MasterNode::DiscardBatch(uint16_t gateway_index, uint64_t batch_id) {
+  BatchAcknowledgement& acknowledgement = gateways_.at(gateway_index).acknowledgement;
+  acknowledgement.finished_batches.Insert(batch_id);
+  acknowledgement.incomplete_batches.Insert(batch_id);
+}
+
+void MasterNode::ReleaseHeldBatches() {
+  std::vector<HeldBatch> released_batches;
+  std::erase_if(held_batches_, [&](const auto& entry) {
+    const std::vector<HeldBatch>& batches = entry.second;
+    if (environment_.CheckContext(batches.front().batch) == BatchDecision::kHold) return false;
+    std::ranges::copy(batches, std::back_inserter(released_batches));
+    return true;
+  });
+  for (const HeldBatch& held : released_batches) {
+    held_size_ -= held.results.tail.size();
+    HandleResults(held.gateway_index, held.results);
+  }
 }
 
 uint64_t MasterNode::BeginGeneration(const GenerationRecord& generation) {
@@ -155,14 +203,6 @@ bool MasterNode::ApplyUnitLimit() {
   return limit > applied_limit;
 }
 
-void MasterNode::ReplaceByFailures(const RangeSet& units, const std::string& message) {
-  BeginGeneration({.revision = log_.state().generations.GetRevision(), .discarded_units = units});
-  units.ForEach([&](uint64_t unit_id) {
-    const UnitFailure failure{.unit_id = unit_id, .message = message, .attempt_count = 1};
-    AppendFailure(failure);
-  });
-}
-
 void MasterNode::AppendFailure(const UnitFailure& failure) {
   const uint64_t sequence = log_.AppendFailure(failure);
   ++uncommitted_failed_count_;
@@ -195,6 +235,7 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
 }
 
 TimePoint MasterNode::Flush(TimePoint now) {
+  ReleaseHeldBatches();
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
     if (!gateway.acknowledgement.finished_batches.empty())

@@ -7,6 +7,13 @@
 
 namespace metacomm {
 
+// What the master does with a batch of results.
+enum class BatchDecision : uint8_t {
+  kAppend,
+  kHold,     // It is neither appended nor acknowledged until CheckContext decides otherwise.
+  kDiscard,  // Its site computes the units again.
+};
+
 class MasterEnvironment {
  public:
   virtual ~MasterEnvironment() = default;
@@ -19,8 +26,12 @@ class MasterEnvironment {
   // ResultLog::AppendOutcome.
   virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                            const std::vector<uint64_t>& positions) = 0;
-  // Precedes the append of a batch that has an observation. It may begin a generation, or throw.
-  virtual void CheckObservation(const ResultBatch& /*batch*/) {}
+  // These precede the append of a batch, in this order. CheckContext has no side effect on the log.
+  virtual BatchDecision CheckContext(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
+  // Only for a batch that has an observation. It may begin a generation, or throw.
+  virtual BatchDecision CheckObservation(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
+  // Returns the message with which the batch's units fail, if they do.
+  virtual std::optional<std::string> CheckResultType(const ResultBatch& /*batch*/) { return std::nullopt; }
   // The failure is now durable.
   virtual void HandleFailed(const UnitFailure& failure) = 0;
 };
@@ -51,8 +62,6 @@ class MasterNode : private LeaseScheduler::Environment {
   void RestoreUnits(const RangeSet& units);
   // Does that for the latest `metacomm limit`. Returns whether it has restored units.
   bool ApplyUnitLimit();
-  // Discards the results of `units`, and records that they have failed.
-  void ReplaceByFailures(const RangeSet& units, const std::string& message);
 
   // Returns when the scheduler needs the next call.
   TimePoint Flush(TimePoint now);
@@ -89,6 +98,12 @@ class MasterNode : private LeaseScheduler::Environment {
     std::unique_ptr<UnitFailure> failure;  // If set, the record is this failure and not a batch.
   };
 
+  struct HeldBatch {
+    uint16_t gateway_index = 0;
+    Results results;
+    ResultBatch batch;
+  };
+
   void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override { environment_.MakeInputs(std::move(request)); }
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override {
@@ -97,15 +112,20 @@ class MasterNode : private LeaseScheduler::Environment {
   void AppendFailure(const UnitFailure& failure) override;
   uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
   void HandleResults(uint16_t gateway_index, const Results& results);
+  void DiscardBatch(uint16_t gateway_index, uint64_t batch_id);
+  void ReleaseHeldBatches();
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
 
+  const JobDescription& job_;
   ResultLog& log_;
   MasterEnvironment& environment_;
   const bool accepts_loss_;
   std::vector<Gateway> gateways_;
   std::deque<PendingRecord> pending_records_;
   size_t pending_payload_size_ = 0;
+  std::map<uint32_t, std::vector<HeldBatch>> held_batches_;  // By context id. No list is empty.
+  size_t held_size_ = 0;
   CommitPoint acknowledged_point_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;

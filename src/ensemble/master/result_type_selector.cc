@@ -68,66 +68,35 @@ bool HaveSameStructure(const TypePtr& left, const TypePtr& right) {
 
 TypePtr MakeUndeterminedType() { return Type::MakeRecord({}); }
 
-bool HaveOneSignature(const std::map<uint64_t, SharedBytes>& types) {
-  return types.size() <= 1 || std::ranges::all_of(types, [&](const auto& entry) {
-           return HaveSameStructure(ParseType(entry.second), ParseType(types.begin()->second));
-         });
+ResultTypeSelector::ResultTypeSelector(ResultLog& log, const std::string& log_directory) : log_(log) {
+  const LogState& state = log.state();
+  if (state.saved_units.empty() || ParseType(state.job->result_type)->id() != MakeUndeterminedType()->id())
+    return;
+  // Up to release 0.3.0, results were saved before the type was decided.
+  SetType(ResultReader(GetPosixFileSystem(), log_directory).ReadResult(state.saved_units.front()).type_id);
 }
 
-ResultTypeSelector::ResultTypeSelector(const LogState& state, std::string log_directory)
-    : log_directory_(std::move(log_directory)), earlier_units_(state.saved_units) {
-  const TypePtr job_type = ParseType(state.job->result_type);
-  if (job_type->id() != MakeUndeterminedType()->id()) type_ = job_type;
+void ResultTypeSelector::SetType(uint64_t type_id) {
+  JobRecord job = log_.state().job.value();
+  job.result_type = log_.state().types.at(type_id);
+  log_.AppendJob(job);
+  accepted_type_ids_ = {type_id};
 }
 
-void ResultTypeSelector::AddResults(uint64_t type_id, const RangeSet& units) {
-  // A unit that was retried may have had another type before.
-  earlier_units_.Erase(units);
-  for (auto& [other_id, other_units] : unchecked_units_) other_units.Erase(units);
-  unchecked_units_[type_id].Insert(units);
-}
-
-void ResultTypeSelector::AddEarlierResults(const LogState& state) {
-  const RangeSet units = std::exchange(earlier_units_, {});
-  if (HaveOneSignature(state.types)) return AddResults(state.types.begin()->first, units);
-  ResultReader(GetPosixFileSystem(), log_directory_)
-      .ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
-        unchecked_units_[result.type_id].Insert(unit_id);
-      });
-}
-
-const TypePtr& ResultTypeSelector::GetType(const LogState& state, uint64_t type_id) {
-  TypePtr& type = parsed_types_[type_id];
-  if (!type) type = ParseType(state.types.at(type_id));
-  return type;
-}
-
-void ResultTypeSelector::DecideType(ResultLog& log) {
-  const RangeSet candidates = RangeSet(0, log.state().job->unit_count).Subtract(log.state().failed_units);
-  for (const auto& [type_id, units] : unchecked_units_) {
-    if (!candidates.empty() && units.Contains(candidates.front())) type_ = GetType(log.state(), type_id);
+std::optional<std::string> ResultTypeSelector::CheckBatch(const ResultBatch& batch) {
+  const LogState& state = log_.state();
+  if (state.saved_units.empty()) {
+    if (!state.SelectAcceptedUnits(batch).empty()) SetType(batch.type_id);
+    return std::nullopt;
   }
-  if (!type_) return;
-  JobRecord job = *log.state().job;
-  job.result_type = SerializeType(*type_);
-  log.AppendJob(job);
-}
-
-void ResultTypeSelector::CheckResults(ResultLog& log, MasterNode& node, TimePoint now) {
-  if (!earlier_units_.empty()) AddEarlierResults(log.state());
-  if (unchecked_units_.empty()) return;
-  if (!type_) DecideType(log);
-  if (!type_ || (now < next_check_time_ && !node.HasAllOutcomes(log.state().job->unit_count))) return;
-  for (const auto& [type_id, units] : std::exchange(unchecked_units_, {})) {
-    const TypePtr& type = GetType(log.state(), type_id);
-    if (units.empty() || HaveSameStructure(type, type_)) continue;
-    node.ReplaceByFailures(
-        units.Intersect(log.state().saved_units),
-        fmt::format("the result has the type {}, but the lowest unit that succeeded returned {}",
-                    DescribeResultType(type), DescribeResultType(type_)));
-    next_check_time_ = now + check_interval_;
-    check_interval_ = std::min<Duration>(2 * check_interval_, 1h);
+  if (accepted_type_ids_.contains(batch.type_id)) return std::nullopt;
+  const TypePtr type = ParseType(state.types.at(batch.type_id)), job_type = ParseType(state.job->result_type);
+  if (!HaveSameStructure(type, job_type)) {
+    return fmt::format("the result has the type {}, but the first saved result has {}",
+                       DescribeResultType(type), DescribeResultType(job_type));
   }
+  accepted_type_ids_.insert(batch.type_id);
+  return std::nullopt;
 }
 
 }  // namespace metacomm

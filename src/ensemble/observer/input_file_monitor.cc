@@ -1,6 +1,7 @@
 #include "ensemble/observer/input_file_monitor.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 namespace metacomm {
@@ -31,7 +32,9 @@ void InputFileMonitor::SetRevision(uint32_t revision) {
 }
 
 InputFileMonitor::Site& InputFileMonitor::UpdateSite(const LoggedObservation& record) {
-  Site& site = sites_.try_emplace(record.site, Site{.start_time = std::min(record.time, options_.start_time)})
+  Site& site = sites_
+                   .try_emplace(record.site, Site{.start_time = std::min(record.time, options_.start_time),
+                                                  .initial_unit_count = record.unit_count})
                    .first->second;
   if (options_.allows_changes_between_rounds && record.first_unit >= site.unit_count) {
     site.start_time = record.time;
@@ -131,9 +134,11 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
     if (entry == site.entries.end()) {
       // Another PATH also selects a program that was always there.
       const bool is_selected_code = is_first_report && is_new_context && file.kind != Kind::kData;
-      if (file.is_input() && (file.change_time > site.start_time || is_selected_code))
+      if (file.is_input() &&
+          (file.change_time > std::max(site.start_time, site.replacement_time) || is_selected_code))
         return DescribeNewFile(file, true);
-    } else if (file.kind == Kind::kRemoved && std::ranges::binary_search(unused_keys, key) &&
+    } else if (file.kind == Kind::kRemoved && !entry->second.is_removed &&
+               std::ranges::binary_search(unused_keys, key) &&
                !MayChange(record, {Kind::kData}, entry->second)) {
       return PathChange{"the removed file " + file.path, false, true};
     }
@@ -165,6 +170,51 @@ std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
     }
   }
   return std::nullopt;
+}
+
+// A unit that the job had before lists a directory with other entries, and reads a new file in it.
+std::optional<PathChange> InputFileMonitor::FindAddedInput(const Site& site,
+                                                           const LoggedObservation& record) const {
+  std::set<std::filesystem::path> directories;
+  for (const ObservedFile& file : record.files) {
+    const Entry* entry = file.kind == Kind::kListing ? FindEntry(sites_, record.site, file) : nullptr;
+    if (entry != nullptr && entry->digest != file.digest && record.first_unit < entry->unit_count)
+      directories.insert(file.path == "." ? "" : file.path);
+  }
+  if (directories.empty()) return std::nullopt;
+  for (const ObservedFile& file : record.files) {
+    const uint64_t key = ComputePathKey(file.path);
+    if (file.is_input() && file.change_time > site.start_time && !site.entries.contains(key) &&
+        !output_keys_.contains(key) && directories.contains(std::filesystem::path(file.path).parent_path()))
+      return DescribeNewFile(file, true);
+  }
+  return std::nullopt;
+}
+
+bool InputFileMonitor::HasNewFiles(const Site& site, const LoggedObservation& record) const {
+  // Appended units bring their own files.
+  const Duration start_time =
+      std::max(site.start_time, record.first_unit >= site.initial_unit_count ? options_.start_time : 0s);
+  return std::ranges::any_of(record.files, [&](const ObservedFile& file) {
+    return site.entries.contains(ComputePathKey(file.path))
+               ? file.kind == Kind::kRemoved
+               : file.is_input() && file.change_time > start_time;
+  });
+}
+
+// One check covers all changes of the record.
+void InputFileMonitor::RecordChange(Site& site, const LoggedObservation& record, const PathChange& change) {
+  ++site.change_count;
+  site.change_time = record.time;
+  for (const ObservedFile& file : record.files) {
+    // The clock of a file server may be ahead.
+    if (file.is_input()) site.change_time = std::max(site.change_time, file.change_time);
+    const auto entry = site.entries.find(ComputePathKey(file.path));
+    if (file.kind == Kind::kRemoved && entry != site.entries.end()) entry->second.is_removed = true;
+  }
+  if (!change.is_replacement) return;
+  site.replacement_time = site.change_time;
+  site.removed_common_paths.clear();
 }
 
 InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record,
@@ -202,14 +252,18 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
       file.change_time = site.start_time + 1ns;
   }
   std::optional<PathChange>& change = comparison.path_change = FindReplacement(site, record, context.is_new);
+  if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};
   if (!change && has_earlier_units && site.change_count < kMaxPathChangeCount)
     change = FindChangedPath(site, record);
-  if (change) {
-    site.change_time = record.time;
-    ++site.change_count;
-  }
+  if (change) RecordChange(site, record, *change);
+  if (comparison.has_changed_listing)
+    comparison.has_changed_listing = !std::exchange(site.has_changed_listing, true);
+  if ((context.defers_changes && (change || comparison.has_changed_listing)) ||
+      (context.precedes_check && HasNewFiles(site, record)))
+    return comparison;
+  comparison.is_applied = true;
   std::erase_if(record.files, [&](const ObservedFile& file) { return IsLogged(record, file); });
   ApplyRecord(record);
   return comparison;

@@ -19,6 +19,10 @@ class InputFileMonitor {
   struct BatchContext {
     bool can_repeat_unit = true;  // A saved unit would show whether other files matter.
     bool is_new = false;          // It has not been shown to agree with the site's earlier context.
+    // A record with a change is not applied, since its batch will be held, and then added again.
+    bool defers_changes = false;
+    // A record with new or removed files is not applied, since a check may have run without that change.
+    bool precedes_check = false;
     std::string working_directory;
   };
   // The site's units find other files than its earlier units did.
@@ -27,12 +31,14 @@ class InputFileMonitor {
     bool is_acceptable = false;  // It precedes the command that had `--accept-changes`.
     // They no longer read a file that all earlier ones did, and that one is gone or a new one has appeared.
     bool is_replacement = false;
+    bool is_listing = false;  // They have read no other file.
   };
   struct Comparison {
     std::vector<std::string> differences;
     bool is_accepted = true;  // The acceptance covers all of them.
     std::optional<PathChange> path_change;
     bool has_changed_listing = false;  // A directory that the units list has other names than before.
+    bool is_applied = false;
   };
 
   explicit InputFileMonitor(Options options) : options_(options) {}
@@ -41,7 +47,8 @@ class InputFileMonitor {
   // Takes each record that the log has, in its order.
   void ApplyRecord(const LoggedObservation& record);
   // Compares the files of a new record with the logged ones. If none differs, it removes those that need not
-  // be logged, and applies the record. A replacement that no unit can check is a difference.
+  // be logged, and applies the record. A replacement that no unit can check is a difference. It returns each
+  // other change once.
   Comparison AddRecord(LoggedObservation& record, const BatchContext& context);
   // The logged input at `path` was gone when this master started.
   void RecordRemoval(const std::string& site, const std::string& path);
@@ -76,9 +83,11 @@ class InputFileMonitor {
     // A file that is older than `start_time` was there for all of its units below `unit_count`.
     Duration start_time{};
     uint64_t unit_count = 0;
+    uint64_t initial_unit_count = 0;  // Of the job, at its first record.
     // Of the path changes that AddRecord has returned.
-    Duration change_time{};
+    Duration change_time{}, replacement_time{};
     uint32_t change_count = 0;
+    bool has_changed_listing = false;
   };
   using Sites = std::map<std::string, Site>;
 
@@ -90,6 +99,9 @@ class InputFileMonitor {
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
   std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context);
+  std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
+  bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
+  static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);
   std::optional<PathChange> FindChangedPath(Site& site, const LoggedObservation& record) const;
 
   const Options options_;

@@ -124,6 +124,22 @@ TEST(InputFileMonitorTest, NamesAFewInputsThatAreNewerThanEarlierUnits) {
   EXPECT_EQ(FindChangedPath(monitor, {Kind::kData, "rain/5", 1, 1, 27s}, 28s), "");
 }
 
+TEST(InputFileMonitorTest, LogsANewFileOnlyFromAUnitThatHasBegunAfterItsCheck) {
+  InputFileMonitor monitor({.start_time = 10s});
+  monitor.ApplyRecord(MakeRecord(1));
+  const auto add_record = [&](const InputFileMonitor::BatchContext& context) {
+    LoggedObservation record = MakeRecord(1);
+    record.time = 12s;
+    record.files.push_back({Kind::kData, ".python-version", 1, 1, 11s});
+    return monitor.AddRecord(record, context);
+  };
+  const InputFileMonitor::Comparison first = add_record({.defers_changes = true});
+  EXPECT_TRUE(first.path_change && !first.is_applied);
+  const InputFileMonitor::Comparison held = add_record({.defers_changes = true, .precedes_check = true});
+  EXPECT_TRUE(!held.path_change && !held.is_applied);
+  EXPECT_TRUE(add_record({.defers_changes = true}).is_applied);
+}
+
 TEST(InputFileMonitorTest, NamesARemovedInputOnceAndKeepsItsDigest) {
   InputFileMonitor monitor({});
   monitor.ApplyRecord(MakeRecord(1));

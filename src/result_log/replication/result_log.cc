@@ -132,9 +132,7 @@ uint64_t ResultLog::FinishAppend() {
 }
 
 ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
-  const RangeSet stale_units = state().contexts.IsStale(parsed.context_id, parsed.generation)
-                                   ? parsed.units
-                                   : state().generations.SelectStaleUnits(parsed.units, parsed.generation);
+  const RangeSet stale_units = state().SelectStaleUnits(parsed);
   AppendOutcome outcome{.has_stale_units = !stale_units.empty(), .positions = {state().end_position}};
   if (parsed.fragment) {
     const uint64_t unit_id = parsed.units.front();
@@ -201,8 +199,12 @@ uint64_t ResultLog::AppendFailure(const UnitFailure& failure) {
 }
 
 uint64_t ResultLog::AppendGeneration(GenerationRecord record) {
-  constexpr int kGenerationBitsPerEpoch = 16;
-  record.id = std::max(state().generations.GetGeneration() + 1, epoch() << kGenerationBitsPerEpoch);
+  // A log that was lost or restored repeats an epoch, but not the hash of its records.
+  constexpr int kGenerationBitsPerEpoch = 40;
+  const uint64_t offset = state().chained_hash >> (64 - kGenerationBitsPerEpoch + 1);
+  const uint64_t first_id = epoch() << kGenerationBitsPerEpoch,
+                 latest_id = state().generations.GetGeneration();
+  record.id = latest_id < first_id ? first_id + offset : latest_id + 1;
   return AppendRecord(RecordType::kGeneration, Serialize(record));
 }
 

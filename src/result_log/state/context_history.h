@@ -26,9 +26,9 @@ struct ContextRecord {
   bool is_resume = false;          // It follows the reference, as the configured workers of the same site.
   bool has_changed_files = false;  // Its units may find other files than before its verdict.
   bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
-  bool is_being_checked = false;   // It has been since it became pending, so it has few results.
+  bool is_being_checked = false;   // While it is pending, it has no results and the master holds its batches.
   uint64_t min_generation = 0;     // If not 0, its results of earlier generations are stale.
-  bool is_disputed = false;        // It has failed, and the user must decide on its results.
+  bool is_disputed = false;        // Unused. The results of every failed context are disputed.
   double difference = 0;           // As in Reproduction::Outcome.
   Duration unit_time{};            // Of the reference.
   std::string message;             // Why it has failed, or what the user should know about its results.
@@ -38,6 +38,10 @@ struct ContextRecord {
 
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;
+  }
+  // Whether its results may be saved only after its verdict.
+  bool AwaitsVerdict() const {
+    return verdict == ContextVerdict::kPending && (is_being_checked || has_replaced_file);
   }
 };
 

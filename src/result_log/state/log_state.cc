@@ -8,6 +8,25 @@ uint64_t JobRecord::CountRoundsBelow(uint64_t unit_id) const {
   return std::ranges::upper_bound(round_ends, unit_id) - round_ends.begin();
 }
 
+RangeSet LogState::SelectStaleUnits(const ResultBatch& batch) const {
+  return contexts.IsStale(batch.context_id, batch.generation)
+             ? batch.units
+             : generations.SelectStaleUnits(batch.units, batch.generation);
+}
+
+RangeSet LogState::SelectAcceptedUnits(const ResultBatch& batch) const {
+  return batch.units.Subtract(saved_units).Subtract(failed_units).Subtract(SelectStaleUnits(batch));
+}
+
+const Generation* LogState::FindLaunchGeneration() const {
+  const auto epoch = std::ranges::find(epochs, launch_epoch, &EpochStart::epoch);
+  const uint64_t position = epoch != epochs.end() ? epoch->position : 0;
+  const auto generation = std::ranges::find_if(generations.generations(), [&](const Generation& other) {
+    return other.position > position && other.record.request_id == 0;
+  });
+  return generation != generations.generations().end() ? &*generation : nullptr;
+}
+
 RangeSet LogState::ListDependentUnits() const {
   RangeSet units = dependent_units;
   for (size_t index = 1; index < job.value().round_ends.size(); ++index)

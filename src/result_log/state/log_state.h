@@ -140,6 +140,12 @@ struct LogState {
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);
   }
+  // Returns those of the batch's units that accept no result of its generation or its context.
+  RangeSet SelectStaleUnits(const ResultBatch& batch) const;
+  // Returns those that are not stale, and have no outcome.
+  RangeSet SelectAcceptedUnits(const ResultBatch& batch) const;
+  // Returns the first generation of the latest launch that is no retry, or null if there is none.
+  const Generation* FindLaunchGeneration() const;
   // These need a job. Returns dependent_units, with the rounds that format version 2 has stored.
   RangeSet ListDependentUnits() const;
   // Returns the first unit that may depend on the outcome of `unit_id`, or the unit count.

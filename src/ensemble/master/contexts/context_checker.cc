@@ -36,6 +36,12 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
       count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
 }
 
+// Returns the units below `unit_count` of the round that contains the last of them.
+RangeSet GetRoundUnits(const JobRecord& job, uint64_t unit_count) {
+  const auto round_end = std::ranges::lower_bound(job.round_ends, unit_count);
+  return {round_end == job.round_ends.begin() ? 0 : round_end[-1], unit_count};
+}
+
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
@@ -72,6 +78,7 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
   const bool follows_reference = std::ranges::any_of(site_records, [&](const ContextRecord& other) {
     return other.epoch < log_.epoch() && (other.verdict == kReference || other.is_resume);
   });
+  const bool is_resume = follows_reference && !request.is_added;
   log_.AppendContext({.id = id,
                       .site = site_name,
                       .host = request.host,
@@ -79,17 +86,41 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                       .environment = request.environment,
                       .master_environment_id = master_environment_id_,
                       .epoch = log_.epoch(),
-                      .is_resume = follows_reference && !request.is_added,
+                      .is_resume = is_resume,
                       .has_changed_files = known != nullptr && known->record.has_changed_files,
                       .has_replaced_file = known != nullptr && known->record.has_replaced_file,
+                      .is_being_checked = (is_resume || known != nullptr) && CanCompareResults(),
                       .min_generation = known != nullptr ? known->record.min_generation : 0});
   return std::nullopt;
+}
+
+bool ContextChecker::CanCompareResults() const {
+  return std::isfinite(job_.result_tolerance) && !history().reference_units().empty();
+}
+
+BatchDecision ContextChecker::CheckBatch(const ResultBatch& batch) {
+  const auto* context = history().FindContext(batch.context_id);
+  if (context == nullptr || !context->record.AwaitsVerdict() || !CanCompareResults() ||
+      log_.state().SelectStaleUnits(batch) == batch.units)
+    return BatchDecision::kAppend;
+  held_context_ids_.insert(batch.context_id);
+  // The context's workers may be gone, and others must then compute the units.
+  const auto check = checks_.find(batch.context_id);
+  const bool is_overdue = check != checks_.end() && check->second.task.id != 0 &&
+                          progress_.now > check->second.stage_start_time + 2 * GetStageTimeout(batch.site);
+  return is_overdue ? BatchDecision::kDiscard : BatchDecision::kHold;
+}
+
+bool ContextChecker::PrecedesFileCheck(const ResultBatch& batch) const {
+  const auto generation = file_check_generations_.find(batch.context_id);
+  return generation != file_check_generations_.end() && batch.generation < generation->second;
 }
 
 void ContextChecker::HandleChangedListing(SiteIndex site) {
   // Units with side effects may have made the change themselves.
   if (environment_.GetSiteView(site).unrepeatable_reason.empty())
-    RevokeTrust(site, log_.epoch(), {"the entries of a directory", true});
+    RevokeTrust(site, log_.epoch(),
+                {.description = "the entries of a directory", .is_acceptable = true, .is_listing = true});
 }
 
 void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change) {
@@ -100,12 +131,8 @@ void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathC
   for (const auto& [id, context] : history().contexts()) {
     ContextRecord record = context.record;
     const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
-    if (record.site != job_.sites.at(site).name || !is_revocable || record.epoch >= end_epoch ||
-        record.master_environment_id != master_environment_id_) {
-      continue;
-    }
-    record.is_being_checked |=
-        context.units.empty() && std::isfinite(job_.result_tolerance) && CanRepeatUnit(site);
+    if (record.site != job_.sites.at(site).name || !is_revocable || record.epoch >= end_epoch) continue;
+    record.is_being_checked = context.units.empty() && CanCompareResults();
     record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
     record.has_changed_files = true;
     record.has_replaced_file |= change.is_replacement;
@@ -168,8 +195,10 @@ std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory
     auto differences = ListDifferences(other.record, context.record);
     if (!fewest || differences.size() < fewest->size()) fewest = std::move(differences);
   }
-  // A trial of `preflight` is resumed only if the results differ.
-  if (fewest && !(fewest->empty() && IsPreflightResume())) return *fewest;
+  // A trial of `preflight` is resumed only if the results differ. The files of a context that has failed are
+  // unknown while its batches are held.
+  const bool must_reproduce = IsPreflightResume() || context.record.min_generation != 0;
+  if (fewest && !(fewest->empty() && must_reproduce)) return *fewest;
   return {"an unknown way"};
 }
 
@@ -199,6 +228,11 @@ Duration ContextChecker::GetUnitTime(SiteIndex site) const {
   return unit_time;
 }
 
+// The worker finishes its running unit first, and the site may be slower than its mean.
+Duration ContextChecker::GetStageTimeout(SiteIndex site) const {
+  return kResponseTimeout + 4 * GetUnitTime(site);
+}
+
 Duration ContextChecker::GetAllowedDelay(Duration remaining_time) const {
   return std::max(kAllowedDelay,
                   FromSeconds(kAllowedDelayShare * ToSeconds(progress_.now - start_time_ + remaining_time)));
@@ -223,8 +257,12 @@ bool ContextChecker::IsAffordable(SiteIndex site) const {
 }
 
 bool ContextChecker::CanRepeatUnit(SiteIndex site) const {
+  // Batches arrive before the first Update too.
+  const RangeSet open_units = progress_.open_units.empty()
+                                  ? GetRoundUnits(log_.state().job.value(), log_.state().job->unit_count)
+                                  : progress_.open_units;
   return environment_.GetSiteView(site).unrepeatable_reason.empty() && IsAffordable(site) &&
-         !history().reference_units().Intersect(progress_.open_units).empty();
+         !history().reference_units().Intersect(open_units).empty();
 }
 
 void ContextChecker::HandleReference(std::optional<Reference> reference) {
@@ -262,6 +300,12 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
                          ? ""
                          : DescribeContext(record, change + ", which may be rounding", check.differences);
     log_.AppendContext(record);
+    held_context_ids_.erase(record.id);
+    if (const auto path_change = path_changes_.extract(record.id);
+        path_change && !path_change.mapped().is_listing) {
+      environment_.RevokeAdmissions();
+      file_check_generations_[record.id] = log_.state().generations.GetGeneration();
+    }
     return;
   }
   record.message =
@@ -274,8 +318,7 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   environment_.RevokeAdmissions();
   record.verdict = kFailed;
   record.epoch = log_.epoch();
-  // The user has chosen the reference's results over this context's before, or has only just created it.
-  record.is_disputed = !record.is_resume && record.min_generation == 0 && !IsPreflightResume();
+  record.master_environment_id = master_environment_id_;
   record.min_generation = log_.state().generations.GetGeneration();
   log_.AppendContext(record);
   LogMessage(record.message);
@@ -288,20 +331,18 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   const bool is_accepted =
       log_.state().steering.acceptance_id != 0 && (!path_change || path_change.mapped().is_acceptable);
   const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
-  // The next master discards its results, before the program handles any.
-  const bool must_restart =
-      record.is_resume || (!record.is_disputed && !history().FindContext(record.id)->units.empty());
-  is_ending_ = is_refused || must_restart;
-  if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(record));
+  // After an accepted resume, the next master begins a revision.
+  is_ending_ = is_refused || record.is_resume;
+  if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(*history().FindContext(record.id)));
 }
 
 bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, bool is_required) {
   const std::optional<SessionId> session = environment_.GetSiteView(site).session;
-  // The worker finishes its running unit first, and the site may be slower than its mean.
-  const Duration stage_timeout = kResponseTimeout + 4 * GetUnitTime(site);
+  const Duration stage_timeout = GetStageTimeout(site);
   if (check.task.id == 0) {
     check.task.id = log_.epoch() << 32 | ++task_count_;
     check.task.stage = check.reproduction->stage();
+    check.stage_start_time = progress_.now;
     check.session.reset();
     check.deadline.reset();
   }
@@ -324,21 +365,23 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   ContextRecord record = context.record;
   const std::optional<SiteIndex> site = FindSite(record);
   // Otherwise it does not matter yet what the context computes.
+  const bool has_results = !context.units.empty() || held_context_ids_.contains(record.id);
   const bool is_relevant =
-      !context.units.empty() || (record.master_environment_id == master_environment_id_ &&
-                                 (record.is_resume || site == job_.master_site || IsPreflightResume()));
+      has_results || (record.master_environment_id == master_environment_id_ &&
+                      (record.is_resume || site == job_.master_site || IsPreflightResume()));
   if (!site || !is_relevant) return false;
   Check& check = checks_[record.id];
   if (check.differences.empty()) check.differences = CompareWithTrusted(context);
   if (check.differences.empty()) {
     record.verdict = kAgreed;
-    if (!context.units.empty()) log_.AppendContext(record);
+    record.is_being_checked = false;
+    if (has_results) log_.AppendContext(record);
     return false;
   }
   const auto give_up = [&](const std::string& reason) {
-    check.was_given_up = true;
     if (std::exchange(record.is_being_checked, false)) log_.AppendContext(record);
-    if (progress_.has_round_ended || record.verdict == kUnchecked) RecordUnchecked(record, check, reason);
+    if (progress_.has_round_ended || record.verdict == kUnchecked || record.has_replaced_file)
+      RecordUnchecked(record, check, reason);
     return false;
   };
   if (!check.reproduction) {
@@ -348,8 +391,6 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     }
     if (!record.has_replaced_file && !IsAffordable(*site))
       return give_up("that would lengthen the run by more than 2% and 5 s");
-    if (record.epoch == log_.epoch() && !check.was_given_up && !std::exchange(record.is_being_checked, true))
-      log_.AppendContext(record);
     const RangeSet candidates = history().reference_units().Intersect(progress_.open_units);
     if (!reference_ && !is_loading_reference_ && !candidates.empty() && candidates != requested_units_) {
       is_loading_reference_ = true;
@@ -359,9 +400,14 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     check.reproduction.emplace(reference_->sample, job_.result_tolerance);
     check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
   }
-  if (check.reproduction->stage() != ReproductionStage::kEnded)
-    return ContinueReproduction(*site, check, record.has_replaced_file || IsPreflightResume()) ||
-           give_up("none of its workers has answered");
+  if (check.reproduction->stage() != ReproductionStage::kEnded) {
+    if (ContinueReproduction(*site, check, record.has_replaced_file || IsPreflightResume())) return true;
+    // Its batches stay held, and no saved result is in doubt unless it has some.
+    if (!context.units.empty() || !record.AwaitsVerdict() ||
+        record.master_environment_id == master_environment_id_)
+      RecordUnchecked(record, check, "none of its workers has answered");
+    return false;
+  }
   if (!check.reproduction->outcome().is_compared)
     return give_up(fmt::format("unit {} fails there", check.task.unit_id));
   RecordOutcome(record, check);
@@ -398,9 +444,7 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   if (is_ending_ || std::isinf(job_.result_tolerance)) return is_ending_;
   if (!has_round_ended && now < next_update_time_) return false;
   next_update_time_ = now + kUpdateInterval;
-  const std::vector<uint64_t>& round_ends = log_.state().job.value().round_ends;
-  const auto round_end = std::ranges::lower_bound(round_ends, open_unit_count);
-  progress_ = {{round_end == round_ends.begin() ? 0 : round_end[-1], open_unit_count}, has_round_ended, now};
+  progress_ = {GetRoundUnits(log_.state().job.value(), open_unit_count), has_round_ended, now};
   if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
     checks_.clear();
     reference_.reset();
@@ -408,7 +452,9 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     is_loading_reference_ = false;
   }
   SelectReferenceContext(has_round_ended);
-  if (history().reference_units().empty()) return false;
+  // A replay has yet to reach the round of the reference.
+  if (history().reference_units().empty() || history().reference_units().front() >= open_unit_count)
+    return false;
   bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {
     if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/master/master_node.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "ensemble/protocol/messages.h"
 #include "result_log/replication/result_log.h"
@@ -43,6 +44,11 @@ class ContextChecker {
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
+  // Holds the batches of a resumed, retried or revoked context until its verdict.
+  BatchDecision CheckBatch(const ResultBatch& batch);
+  // Whether the batch's units may have begun before the latest check of their context's changed files, which
+  // then says nothing about a file that has existed only briefly.
+  bool PrecedesFileCheck(const ResultBatch& batch) const;
   // Whether a check of the site could run now.
   bool CanRepeatUnit(SiteIndex site) const;
   // The units of the site list a directory whose entries have changed since an earlier launch.
@@ -61,12 +67,11 @@ class ContextChecker {
 
  private:
   struct Check {
-    bool was_given_up = false;
     std::vector<std::string> differences;  // From the trusted contexts.
     std::optional<Reproduction> reproduction;
     ContextTask task;
     std::optional<SessionId> session;  // To which the task was sent.
-    TimePoint resend_time;
+    TimePoint stage_start_time, resend_time;
     Duration resend_interval{};
     std::optional<TimePoint> deadline;  // Until which the end of a round waits for this stage.
   };
@@ -87,7 +92,9 @@ class ContextChecker {
   std::vector<std::string> CompareWithTrusted(const ContextHistory::Context& context) const;
   void SelectReferenceContext(bool has_round_ended);
   Duration GetUnitTime(SiteIndex site) const;
+  Duration GetStageTimeout(SiteIndex site) const;
   Duration GetAllowedDelay(Duration remaining_time) const;
+  bool CanCompareResults() const;
   bool IsAffordable(SiteIndex site) const;
   bool IsNewEnvironment() const;
   bool IsAwaitingWorker();
@@ -107,6 +114,9 @@ class ContextChecker {
   Progress progress_;                            // Of the latest Update.
   std::map<uint32_t, Check> checks_;             // By context id, in checked_revision_.
   std::map<uint32_t, PathChange> path_changes_;  // From RevokeTrust, by context id.
+  // By context id: the generation that followed the latest check of a PathChange.
+  std::map<uint32_t, uint64_t> file_check_generations_;
+  std::set<uint32_t> held_context_ids_;  // CheckBatch has held a batch of each since its latest verdict.
   uint32_t checked_revision_ = 0;
   std::optional<Reference> reference_;
   RangeSet requested_units_;  // Of the latest LoadReference.

@@ -48,8 +48,11 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   }
   RangeSet Save(SiteIndex site, const std::string& value, const RangeSet& units, uint64_t generation = 0) {
     ResultBatch batch = MakeTestBatch(units, 1, 8);
+    batch.site = site;
     batch.context_id = ComputeContextId(job_.sites[site].name, {{"$SCALE", value}});
     batch.generation = generation;
+    decision_ = checker_->CheckBatch(batch);
+    if (decision_ != BatchDecision::kAppend) return {};
     return GetLog().AppendBatch(EncodeResultBatch(batch), batch).new_units;
   }
   // Returns whether the master waits.
@@ -72,12 +75,21 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     Update();
     Save(kHome, "1", {5, 10});
   }
+  void StartResume() {
+    Admit(kHome, "1");
+    Save(kHome, "1", {0, 5});
+    Update();
+    Relaunch("2");
+    Admit(kHome, "2");
+  }
+  uint64_t GetGeneration() { return GetLog().state().generations.GetGeneration(); }
   Completeness Assess() { return AssessCompleteness(GetLog().state()); }
 
   JobDescription job_;
   ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
   std::optional<ContextChecker> checker_;
   std::optional<ContextTask> task_;
+  BatchDecision decision_{};        // Of the latest Save.
   std::optional<bool> is_restart_;  // Set by EndMaster.
   TimePoint now_;
 
@@ -128,7 +140,7 @@ TEST_F(ContextCheckerTest, FailureOutlivesTheMasterUntilTheToleranceIsRaised) {
   EXPECT_TRUE(Admit(kAway, "2"));
 }
 
-TEST_F(ContextCheckerTest, RetriedSiteIsCheckedAgainAndLosesItsResultsIfItStillDiffers) {
+TEST_F(ContextCheckerTest, RetriedSiteIsCheckedAgainAndSavesNothingIfItStillDiffers) {
   StartBothSites("2");
   AnswerTasks(109);
   GetLog().AppendGeneration({.discarded_units = {0, 5}});
@@ -139,8 +151,9 @@ TEST_F(ContextCheckerTest, RetriedSiteIsCheckedAgainAndLosesItsResultsIfItStillD
   EXPECT_TRUE(Save(kAway, "2", {20, 22}).empty());
   Save(kAway, "2", {0, 2}, GetLog().state().generations.GetGeneration());
   EXPECT_EQ(AnswerTasks(109), 3);
-  EXPECT_EQ(is_restart_, true);
-  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(0, 2));
+  EXPECT_FALSE(is_restart_);
+  EXPECT_FALSE(Admit(kAway, "2"));
+  EXPECT_EQ(GetLog().state().saved_units, RangeSet(5, 10));
 }
 
 TEST_F(ContextCheckerTest, ResumeOfAFinishedJobWaitsForAWorkerAndIsRefused) {
@@ -165,7 +178,8 @@ TEST_F(ContextCheckerTest, ChangedListingMakesTheReferenceReproduceItsOwnResult)
   Save(kHome, "1", {10, 12});
   EXPECT_EQ(AnswerTasks(200), 3);
   EXPECT_EQ(is_restart_, false);
-  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
+  Save(kHome, "1", {10, 12});
+  EXPECT_EQ(GetLog().state().saved_units, RangeSet(0, 10));
 }
 
 TEST_F(ContextCheckerTest, ReplacedFileIsRefusedIfTheSavedUnitFails) {
@@ -178,24 +192,55 @@ TEST_F(ContextCheckerTest, ReplacedFileIsRefusedIfTheSavedUnitFails) {
   checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
   Update(true);
   EXPECT_EQ(is_restart_, false);
-  EXPECT_EQ(SelectRejectedResults(GetLog().state().contexts), RangeSet(10, 12));
+  Save(kHome, "1", {10, 12});
+  EXPECT_EQ(GetLog().state().saved_units, RangeSet(0, 10));
 }
 
-TEST_F(ContextCheckerTest, CheckOfChangedFilesIsContinuedOnlyInItsLaunch) {
+TEST_F(ContextCheckerTest, ResumeSavesResultsOnlyAfterItsVerdict) {
+  StartResume();
+  Save(kHome, "2", {10, 12});
+  EXPECT_EQ(decision_, BatchDecision::kHold);
+  // As after a takeover by a host with other variables.
+  RestartMaster("3");
+  Save(kHome, "2", {10, 12});
+  EXPECT_EQ(decision_, BatchDecision::kHold);
+  EXPECT_EQ(AnswerTasks(100), 1);
+  EXPECT_EQ(Save(kHome, "2", {10, 12}), RangeSet(10, 12));
+}
+
+TEST_F(ContextCheckerTest, ResultsOfAContextThatDoesNotAnswerAreDiscarded) {
+  StartResume();
+  Update();
+  now_ += 30s;
+  Update();
+  Save(kHome, "2", {10, 12});
+  EXPECT_EQ(decision_, BatchDecision::kDiscard);
+}
+
+TEST_F(ContextCheckerTest, HeldResultsAreStaleInTheNextLaunch) {
   StartBothSites("1");
   Update();
   checker_->HandleChangedPath(kHome, {.description = "the new file model"});
   Save(kHome, "1", {10, 12});
-  RestartMaster();
-  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
   Relaunch();
-  const auto contexts = ListInterruptedChecks(GetLog().state(), 0);
-  ASSERT_EQ(contexts.size(), 1);
-  EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
+  GetLog().AppendGeneration({});
+  InvalidateHeldResults(GetLog(), GetGeneration());
+  EXPECT_EQ(AnswerTasks(100), 1);
+  EXPECT_TRUE(Save(kHome, "1", {10, 12}).empty());
+  EXPECT_EQ(Save(kHome, "1", {10, 12}, GetGeneration()), RangeSet(10, 12));
 }
 
-// Otherwise the next launch would discard every result of a long run.
-TEST_F(ContextCheckerTest, CheckThatCannotBeMadeIsNotInterrupted) {
+TEST_F(ContextCheckerTest, ChangedPathIsCheckedByAMasterWithOtherVariables) {
+  StartBothSites("1");
+  Update();
+  RestartMaster("3");
+  checker_->HandleChangedPath(kHome, {.description = "the new file model"});
+  Save(kHome, "1", {10, 12});
+  EXPECT_EQ(AnswerTasks(200), 3);
+  EXPECT_EQ(is_restart_, false);
+}
+
+TEST_F(ContextCheckerTest, CheckThatCannotBeMadeReleasesTheResults) {
   StartBothSites("1");
   Update();
   checker_->HandleChangedPath(kHome, {.description = "the new file model"});
@@ -203,26 +248,26 @@ TEST_F(ContextCheckerTest, CheckThatCannotBeMadeIsNotInterrupted) {
   Update();
   checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
   Update();
+  EXPECT_EQ(Save(kHome, "1", {10, 12}), RangeSet(10, 12));
   Relaunch();
-  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
+  DisputeInterruptedChecks(GetLog(), 0);
+  EXPECT_TRUE(Assess().disputed_units.empty());
 }
 
-TEST_F(ContextCheckerTest, CheckOfAResumeIsContinuedInItsLaunchOrItsEnvironment) {
-  Admit(kHome, "1");
-  Save(kHome, "1", {0, 5});
-  Update();
-  Relaunch("2");
-  Admit(kHome, "2");
-  Update();
-  Save(kHome, "2", {10, 12});
-  // As after a takeover by a host with other variables.
+TEST_F(ContextCheckerTest, ResultsThatAnEarlierReleaseSavedDuringAnInterruptedCheckAreDisputed) {
+  StartResume();
+  ResultBatch batch = MakeTestBatch({10, 12}, 1, 8);
+  batch.context_id = ComputeContextId("home", {{"$SCALE", "2"}});
+  GetLog().AppendBatch(EncodeResultBatch(batch), batch);
   RestartMaster("3");
-  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), 0).empty());
+  DisputeInterruptedChecks(GetLog(), 0);
+  EXPECT_TRUE(Assess().disputed_units.empty());
   Relaunch();
-  const auto contexts = ListInterruptedChecks(GetLog().state(), 0);
-  ASSERT_EQ(contexts.size(), 1);
-  EXPECT_EQ(contexts[0].units, RangeSet(10, 12));
-  EXPECT_TRUE(ListInterruptedChecks(GetLog().state(), contexts[0].record.master_environment_id).empty());
+  DisputeInterruptedChecks(GetLog(), ComputeContextId("", {{"$SCALE", "2"}}));
+  EXPECT_TRUE(Assess().disputed_units.empty());
+  DisputeInterruptedChecks(GetLog(), 0);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(10, 12));
+  EXPECT_THAT([&] { RefuseDisputedResults(GetLog().state().contexts); }, ThrowsWithText("--units 10-11"));
 }
 
 TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {

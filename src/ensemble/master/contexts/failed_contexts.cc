@@ -1,24 +1,37 @@
 #include "ensemble/master/contexts/failed_contexts.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "ensemble/master/run_stopped.h"
 
 namespace metacomm {
+namespace {
 
 using enum ContextVerdict;
 
-std::string DescribeRemedy(const ContextRecord& record) {
-  const std::string remedy =
-      record.is_resume ? "Restore that. Or add --recompute to compute the saved units again, or "
-                         "--accept-changes to keep them"
-      : record.is_disputed
-          ? fmt::format("Correct the site, and compute its results again with `metacomm retry DIR --site {}`",
-                        record.site)
-          : "Correct the site";
+// The whole argument of `metacomm retry --units`.
+std::string FormatUnitRanges(const RangeSet& units) {
+  std::vector<std::string> ranges;
+  for (const auto& [begin, end] : units.ranges()) ranges.push_back(fmt::format("{}-{}", begin, end - 1));
+  return fmt::to_string(fmt::join(ranges, ","));
+}
+
+}  // namespace
+
+std::string DescribeRemedy(const ContextHistory::Context& context) {
+  const auto& [record, units] = context;
+  std::string remedy = record.is_resume ? "Restore that" : "Correct the site";
+  if (!units.empty()) {
+    remedy += fmt::format(", and compute its results again with `metacomm retry DIR {}`",
+                          record.is_resume ? "--units " + FormatUnitRanges(units) : "--site " + record.site);
+  }
+  if (record.is_resume)
+    remedy += ". Or add --recompute to compute the saved units again, or --accept-changes to keep them";
   return fmt::format("{}. {}. To accept the difference, set result_tolerance = {:.3g}", record.message,
                      remedy, record.difference * 1.1);
 }
@@ -35,32 +48,44 @@ void ApplyTolerance(ResultLog& log, double tolerance) {
 
 void RefuseDisputedResults(const ContextHistory& history) {
   for (const auto& [id, context] : history.contexts()) {
-    if (context.record.verdict == kFailed && context.record.is_disputed && !context.units.empty())
-      RefuseRun(DescribeRemedy(context.record));
+    if (context.record.verdict == kFailed && !context.units.empty()) RefuseRun(DescribeRemedy(context));
   }
 }
 
-RangeSet SelectRejectedResults(const ContextHistory& history) {
+RangeSet SelectResultsOfFailedResumes(const ContextHistory& history) {
   RangeSet units;
   for (const auto& [id, context] : history.contexts()) {
-    if (context.record.verdict == kFailed && !context.record.is_disputed) units.Insert(context.units);
+    if (context.record.verdict == kFailed && context.record.is_resume) units.Insert(context.units);
   }
   return units;
 }
 
-std::vector<ContextHistory::Context> ListInterruptedChecks(const LogState& state,
-                                                           uint32_t master_environment_id) {
-  std::vector<ContextHistory::Context> contexts;
-  for (const auto& [id, context] : state.contexts.contexts()) {
-    const ContextRecord& record = context.record;
-    // A master that restarts or takes over keeps the workers, and so continues the check.
-    if (record.epoch >= state.launch_epoch) continue;
-    const bool is_gone = record.is_resume && record.master_environment_id != master_environment_id;
-    if (record.verdict == kPending && record.is_being_checked && !context.units.empty() &&
-        (record.has_changed_files || is_gone))
-      contexts.push_back(context);
+void InvalidateHeldResults(ResultLog& log, uint64_t launch_generation) {
+  for (const auto& [id, context] : log.state().contexts.contexts()) {
+    ContextRecord record = context.record;
+    if (!record.AwaitsVerdict() || record.epoch >= log.state().launch_epoch ||
+        record.min_generation >= launch_generation)
+      continue;
+    record.min_generation = launch_generation;
+    log.AppendContext(record);
   }
-  return contexts;
+}
+
+void DisputeInterruptedChecks(ResultLog& log, uint32_t master_environment_id) {
+  for (const auto& [id, context] : log.state().contexts.contexts()) {
+    ContextRecord record = context.record;
+    const bool is_gone = record.is_resume && record.master_environment_id != master_environment_id;
+    // A master that restarts or takes over keeps the workers, and so continues the check.
+    if (record.epoch >= log.state().launch_epoch || record.verdict != kPending || !record.is_being_checked ||
+        context.units.empty() || !(record.has_changed_files || is_gone))
+      continue;
+    record.verdict = kFailed;
+    record.difference = INFINITY;
+    record.message = fmt::format(
+        "an earlier run ended before it had checked the changed files or variables of site {} (host {})",
+        record.site, record.host);
+    log.AppendContext(record);
+  }
 }
 
 bool HasFailedResume(const ContextHistory& history, uint32_t master_environment_id) {

@@ -6,18 +6,20 @@
 namespace metacomm {
 
 // The record's message, and what the user can do.
-std::string DescribeRemedy(const ContextRecord& record);
+std::string DescribeRemedy(const ContextHistory::Context& context);
 
 // Lets the failed contexts agree whose difference is within `tolerance`.
 void ApplyTolerance(ResultLog& log, double tolerance);
-// Throws RunStopped if a failed context has results on which the user must decide.
+// Throws RunStopped if a failed context has results. The user must decide on them.
 void RefuseDisputedResults(const ContextHistory& history);
-// The saved results of the other failed contexts.
-RangeSet SelectRejectedResults(const ContextHistory& history);
-// The contexts with results whose check was interrupted by the end of an earlier launch, and cannot be
-// continued. Their files may have been restored since, or their environment is gone.
-std::vector<ContextHistory::Context> ListInterruptedChecks(const LogState& state,
-                                                           uint32_t master_environment_id);
+// The saved results of the failed contexts that followed the reference.
+RangeSet SelectResultsOfFailedResumes(const ContextHistory& history);
+// Makes the results stale that earlier launches held for a check. The files that they have read may have been
+// restored since. `launch_generation` is the first one of this launch.
+void InvalidateHeldResults(ResultLog& log, uint64_t launch_generation);
+// Lets the contexts fail that have saved results during a check which cannot be continued, because its files
+// may have been restored or its environment is gone. Release 0.3.0 has not held such results.
+void DisputeInterruptedChecks(ResultLog& log, uint32_t master_environment_id);
 // Whether a resume with this environment has failed its check.
 bool HasFailedResume(const ContextHistory& history, uint32_t master_environment_id);
 // Whether the site has had only failed contexts, and none of their results is left.

@@ -3,7 +3,6 @@
 # repeats the command without `retry`, --recompute or --accept-changes.
 # Expected: `handle_result` never gets two values for one unit, and no scaled value is saved with status 0.
 # CONTROL=1 does not change the variable.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # input, and repeats the command without `retry`, --recompute or --accept-changes.
 # Expected: `handle_result` never gets two results for one unit.
 # CONTROL=1 does not change the input.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # is being checked. It is then resumed without the variable.
 # Expected: every result that was exported after the cancellation is in the final export.
 # CONTROL=1 does not set the variable.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 compile_scaled_model

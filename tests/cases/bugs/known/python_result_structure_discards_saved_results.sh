@@ -2,7 +2,6 @@
 # Unit 0 of `metacomm.map` is slow, and returns one more field than the others.
 # Expected: a unit that `metacomm export` has shown as saved stays saved.
 # CONTROL=1 returns the same fields from every unit.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > script.py <<'PYTHON'

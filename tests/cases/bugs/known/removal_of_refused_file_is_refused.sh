@@ -3,7 +3,6 @@
 # the file, as the message says, and repeats the command.
 # Expected: the last resume has status 0, and every result is that of the original files.
 # CONTROL=1 does not resume with the added file.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir inflows

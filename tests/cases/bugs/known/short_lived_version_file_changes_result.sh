@@ -3,7 +3,6 @@
 # member runs.
 # Expected: every result is that of the default version, or the job has a nonzero status.
 # CONTROL=1 does not create the file.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # cancellation and the resume.
 # Expected: every result is that of the first set of files, or the resume has a nonzero status.
 # CONTROL=1 writes no reports.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir inflows reports

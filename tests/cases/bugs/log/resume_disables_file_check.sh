@@ -3,7 +3,6 @@
 # added, and the job is resumed from a shell that has one more variable. The workers' variables do not change.
 # Expected: the resume ends with status 2, as it does from the same shell, or all results come from one file.
 # CONTROL=1 resumes with the same variables.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 use_remote_shell

@@ -3,7 +3,6 @@
 # a newer file. The shell in which the job was started has one variable that an ssh login lacks.
 # Expected: the run ends with status 2, as it does without the takeover, or all results come from one file.
 # CONTROL=1 has no takeover. CONTROL=2 has a takeover, but no such variable.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 use_remote_shell

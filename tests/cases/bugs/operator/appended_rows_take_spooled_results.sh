@@ -3,7 +3,6 @@
 # them is saved. The user restores the backup, which has every saved result, and appends other rows.
 # Expected: every exported row has the result of its own parameters, or the run is refused.
 # CONTROL=1 appends the same rows again.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cat > sites.toml <<CONFIG

@@ -3,7 +3,6 @@
 # disk. The user restores the backup, runs `recover`, and appends other rows.
 # Expected: every exported row has the result of its own parameters.
 # CONTROL=1 appends the same rows again.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_ssh_site
