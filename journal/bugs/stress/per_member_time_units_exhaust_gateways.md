@@ -23,8 +23,9 @@ types for each group, at both ends. Confirmed by the control.
 
 ## Fix
 
-Open.
+A compressed stream models at most 256 types. A sender relies on its latest 256 definitions only, so a relay prunes the
+others. In the script, the largest gateway took 83 MB. The master's log state still has every type.
 
 ## Cost
 
-Unknown.
+Results of further types are compressed as bytes.

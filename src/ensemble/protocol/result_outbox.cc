@@ -52,8 +52,11 @@ void ResultOutbox::SendBatches(const TypeRegistry& types, const SendFunction& se
     }
     if (entry.encoded.empty()) break;
     const auto type = types.find(entry.type_id);
-    if (type != types.end() && sent_types_.insert(entry.type_id).second)
+    if (type != types.end() && !sent_types_.contains(entry.type_id)) {
+      if (sent_types_.size() == kMaxDefinedTypeCount) sent_types_.clear();
+      sent_types_.insert(entry.type_id);
       send(TypeDefinition{type->second}, nullptr);
+    }
     credit_ -= entry.size;
     next_batch_to_send_ = batch_id + 1;
     if (!send(Results{batch_id, entry.encoded}, &entry)) break;

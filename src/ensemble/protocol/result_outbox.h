@@ -9,6 +9,10 @@ namespace metacomm {
 // Serialized types by type id.
 using TypeRegistry = std::map<uint64_t, SharedBytes>;
 
+// A sender relies on only this many of its latest TypeDefinitions, since each unit may have a type of its
+// own.
+constexpr size_t kMaxDefinedTypeCount = 256;
+
 // The sending end of one hop of the result path. It retains each batch until it is removed, sends in the
 // order of insertion within the receiver's credit, and sends everything again after a change of receiver.
 class ResultOutbox {

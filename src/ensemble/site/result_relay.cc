@@ -72,6 +72,9 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
     credit_requests_.emplace_back(peer, std::min(request->size, 4 * kCreditReserve));
   } else if (const auto* type = std::get_if<TypeDefinition>(&message)) {
     const uint64_t type_id = ComputeChecksum(type->description);
+    std::deque<uint64_t>& type_ids = GetSender(peer).type_ids;
+    type_ids.push_back(type_id);
+    if (type_ids.size() > kMaxDefinedTypeCount) type_ids.pop_front();
     if (!state_.types.contains(type_id)) {
       state_.types[type_id] = SharedBytes::Copy(type->description);
       is_state_changed_ = true;
@@ -347,6 +350,16 @@ void ResultRelay::Flush(bool may_delay, TimePoint now) {
   GrantCredit();
 }
 
+// Keeps the types that a held batch has, or that a sender will not define again.
+void ResultRelay::PruneTypes() {
+  if (state_.types.size() < 2 * std::max(pruned_type_count_, kMaxDefinedTypeCount)) return;
+  std::set<uint64_t> type_ids;
+  for (const auto& [batch_id, entry] : outbox_.entries()) type_ids.insert(entry.type_id);
+  for (const auto& [peer, sender] : senders_) type_ids.insert(sender.type_ids.begin(), sender.type_ids.end());
+  std::erase_if(state_.types, [&](const auto& type) { return !type_ids.contains(type.first); });
+  pruned_type_count_ = state_.types.size();
+}
+
 void ResultRelay::Tick(TimePoint now) {
   if (now >= next_acknowledgement_time_) {
     next_acknowledgement_time_ = now + kAcknowledgementInterval;
@@ -360,6 +373,7 @@ void ResultRelay::Tick(TimePoint now) {
       (oldest != held_batches_.end() && oldest->second.arrival_time < now - kSpoolDelay)) {
     next_state_write_ = now + kStateWriteInterval;
     DiscardDuplicates(now);
+    PruneTypes();
     SpoolBatchesBefore(now - kSpoolDelay);
   }
 }

@@ -55,8 +55,9 @@ class ResultRelay {
 
  private:
   struct Sender {
-    uint64_t id = 0;      // Differs after a reconnection.
-    uint64_t credit = 0;  // Granted to a worker and not yet used.
+    uint64_t id = 0;                // Differs after a reconnection.
+    uint64_t credit = 0;            // Granted to a worker and not yet used.
+    std::deque<uint64_t> type_ids;  // Of its latest definitions.
     std::optional<CommitPoint> commit_point;
     BatchAcknowledgement acknowledgement;
     uint64_t acknowledged_size = 0;  // Of the batches in `acknowledgement`.
@@ -82,11 +83,13 @@ class ResultRelay {
   bool IsDelaying(TimePoint now) const;
   void SendBatches();
   void ReadAhead();
+  void PruneTypes();
 
   const SiteIndex site_;
   const uint64_t spool_size_limit_;
   GatewayEnvironment& environment_;
   PersistentGatewayState state_;
+  size_t pruned_type_count_ = 0;
   bool is_state_changed_ = false;
   TimePoint next_state_write_;
 

@@ -33,7 +33,7 @@ class StreamTypes {
   // Has no effect unless `message` is a TypeDefinition.
   void AddDefinition(const Message& message) {
     const auto* definition = std::get_if<TypeDefinition>(&message);
-    if (definition == nullptr) return;
+    if (definition == nullptr || types_->size() >= kMaxTypeCount) return;
     try {
       const TypePtr type = ParseType(definition->description);
       TypeMap types = *types_;
@@ -50,6 +50,9 @@ class StreamTypes {
   }
 
  private:
+  // Each member may have a type of its own. The results of further types are compressed as bytes.
+  static constexpr size_t kMaxTypeCount = 256;
+
   using TypeMap = std::map<uint64_t, TypePtr>;
   std::shared_ptr<const TypeMap> types_ = std::make_shared<TypeMap>();
 };

@@ -4,7 +4,6 @@
 # Expected: 12,000 members whose NetCDF time axis is in "hours since" their own start pass a link after a cut, and no
 #   gateway needs more than 1 GB for these 4 MB of results.
 # CONTROL=1 gives all members the same start.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 member_count=12000
