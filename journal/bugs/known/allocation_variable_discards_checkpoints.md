@@ -19,8 +19,10 @@ ensemble/context/environment.cc.
 
 ## Fix
 
-Open.
+A context also omits the job variables of Grid Engine, HTCondor, OAR and Flux. This is a partial fix: any other variable
+that differs per allocation still prevents the continuation, since nothing shows whether the model reads it, and a
+continued result cannot be checked. The status names that cause.
 
 ## Cost
 
-Unknown.
+A run whose shell had one of these variables gets a new context once.

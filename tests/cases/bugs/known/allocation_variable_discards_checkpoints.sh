@@ -3,7 +3,6 @@
 # of 10 s saves checkpoints, and each allocation ends after 4 s of it. The model does not read JOB_ID.
 # Expected: the member is saved within six allocations.
 # CONTROL=1 names the variable PBS_JOBID.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'
