@@ -17,6 +17,8 @@ constexpr uint64_t kMinRequestCost = 16 << 10;
 constexpr uint64_t kChunkStride = kRecordHeaderSize + kSharedChunkSize;
 // After the master or the disk has failed.
 constexpr Duration kPrefetchPause = 10s;
+// A request may wait for two gateways' disks in turn.
+constexpr Duration kReadTimeout = 10s;
 
 uint64_t GetChunkKey(const SharedChunkId& id) { return ComputeChecksum(AsBytes(id.digest), id.index); }
 
@@ -110,12 +112,17 @@ void SharedFileRelay::RequestChunk(const SharedChunkId& id, const std::optional<
 // A request that arrives while the directory is being read tries the disk too.
 void SharedFileRelay::HandleRequest(const Peer& peer, const SharedChunkId& id) {
   const auto file = files_.find(id.digest);
-  if (!sizes_.contains(id.digest) || (file != files_.end() && file->second.missing_chunks.Contains(id.index)))
+  if (is_disk_hung_ || !sizes_.contains(id.digest) ||
+      (file != files_.end() && file->second.missing_chunks.Contains(id.index)))
     return RequestChunk(id, peer);
+  reads_.emplace(id, peer);
   environment_.RunStorageTask([this, peer, id](FileSystem& file_system) {
     return [this, peer, id,
             contents = ReadCheckedRecord(file_system, directory_ + '/' + id.digest, id.index * kChunkStride,
                                          GetChunkKey(id), kSharedChunkSize)] {
+      read_deadline_.reset();
+      is_disk_hung_ = false;
+      if (reads_.erase({id, peer}) == 0) return;
       if (contents) return environment_.Send(peer, TrafficClass::kBulk, SharedChunk{id, *contents});
       SetChunkMissing(id);
       RequestChunk(id, peer);
@@ -140,7 +147,7 @@ void SharedFileRelay::HandleChunk(const SharedChunk& chunk) {
   for (const Peer& peer : request.mapped()) environment_.Send(peer, TrafficClass::kBulk, chunk);
   if (chunk.tail.empty()) {
     should_pause_ = true;
-  } else if (incomplete_files_.contains(chunk.id.digest)) {
+  } else if (incomplete_files_.contains(chunk.id.digest) && !is_disk_hung_) {
     StoreChunk(chunk);
   }
 }
@@ -167,9 +174,19 @@ void SharedFileRelay::StoreChunk(const SharedChunk& chunk) {
   });
 }
 
+void SharedFileRelay::CheckReadTimeout(TimePoint now) {
+  if (reads_.empty()) return;
+  if (!read_deadline_) read_deadline_ = now + kReadTimeout;
+  if (now < *read_deadline_) return;
+  LogMessage(fmt::format("a read in {} has not ended within {}; shared inputs bypass that disk until it has",
+                         directory_, FormatDuration(kReadTimeout)));
+  is_disk_hung_ = true;
+  for (const auto& [id, peer] : std::exchange(reads_, {})) RequestChunk(id, peer);
+}
+
 void SharedFileRelay::PrefetchChunks(TimePoint now) {
   if (std::exchange(should_pause_, false)) prefetch_time_ = now + kPrefetchPause;
-  if (now < prefetch_time_ || !upstream_) return;
+  if (now < prefetch_time_ || !upstream_ || is_disk_hung_) return;
   // With a failing disk, one chunk shows whether it works again.
   const uint64_t window_size = is_storing_ ? kWindowSize : 1;
   uint64_t size = writing_size_;

@@ -21,6 +21,8 @@ class SharedFileRelay {
   // Returns false for a message that is not about shared files.
   bool HandleMessage(const Peer& peer, const Message& message);
   void PrefetchChunks(TimePoint now);
+  // While the disk finishes no read, requests go upstream. Call it a few times a second.
+  void CheckReadTimeout(TimePoint now);
 
   // The bytes that this gateway will store and has not yet received.
   uint64_t GetMissingSize() const { return is_storing_ ? missing_size_ : 0; }
@@ -50,6 +52,9 @@ class SharedFileRelay {
   uint64_t missing_size_ = 0;
   bool is_storing_ = true;                            // False while the disk is too small or fails.
   std::map<SharedChunkId, std::set<Peer>> requests_;  // Unanswered, with the peers that wait.
+  std::set<std::pair<SharedChunkId, Peer>> reads_;    // The requests that wait for the disk.
+  std::optional<TimePoint> read_deadline_;            // Each finished read clears it.
+  bool is_disk_hung_ = false;
   uint64_t writing_size_ = 0;
   bool should_pause_ = false;
   TimePoint prefetch_time_;

@@ -76,9 +76,15 @@ void AttemptRecord::Merge(const AttemptRecord& other) {
     message = other.message;
   }
   failure_count = std::max(failure_count, other.failure_count);
-  if (other.checkpoint_progress > checkpoint_progress) loss_count = preemption_count = 0;
-  checkpoint_progress = std::max(checkpoint_progress, other.checkpoint_progress);
-  if (other.checkpoint_progress == checkpoint_progress) {
+  const auto order = std::pair(other.recovery_count, other.checkpoint_progress) <=>
+                     std::pair(recovery_count, checkpoint_progress);
+  if (order > 0) {
+    loss_count = preemption_count = 0;
+    recovery_count = other.recovery_count;
+    checkpoint_progress = other.checkpoint_progress;
+  }
+  if (order >= 0) {
+    if (other.loaded_progress > 0s) loaded_progress = other.loaded_progress;
     loss_count = std::max(loss_count, other.loss_count);
     preemption_count = std::max(preemption_count, other.preemption_count);
   }

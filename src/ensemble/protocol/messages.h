@@ -100,8 +100,14 @@ struct WorkerProgress {
   uint64_t latest_unit = 0;       // Of the latest success.
   std::optional<HostTime> host_time;
   std::vector<CheckpointReport> checkpoints;
+  bool is_unobserved = false;  // Its units may have side effects that it cannot detect.
   METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining,
-                  has_side_effects, latest_unit, host_time, checkpoints)
+                  has_side_effects, latest_unit, host_time, checkpoints, is_unobserved)
+};
+
+// Precedes an urgent Assignment that may take long to arrive. A WorkerProgress answers it at once.
+struct ProgressRequest {
+  METACOMM_FIELDS()
 };
 
 // The worker abandons its running unit unless that ends at once, and exits when its results are safe.
@@ -180,8 +186,13 @@ struct AttemptRecord {
   uint32_t preemption_count = 0;   // Executions that a drain or a time limit ended.
   Duration checkpoint_progress{};  // loss_count and preemption_count restart when it grows.
   uint32_t discarded_checkpoint_count = 0;
+  Duration loaded_progress{};  // Of the checkpoint that an attempt has last continued.
+  // Counts the times that the unit has advanced again after it lost a checkpoint. It outranks
+  // checkpoint_progress.
+  uint32_t recovery_count = 0;
   METACOMM_FIELDS(failure_count, loss_count, failed_ranks, failed_hosts, host, message, has_silent_copy,
-                  preemption_count, checkpoint_progress, discarded_checkpoint_count)
+                  preemption_count, checkpoint_progress, discarded_checkpoint_count, loaded_progress,
+                  recovery_count)
 
   bool IsExhausted(uint32_t max_attempts) const {
     return failure_count >= max_attempts || loss_count >= GetMaxLossCount(max_attempts);
@@ -231,10 +242,12 @@ struct SiteLoad {
   bool has_side_effects = false, has_checkpoints = false;
   Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
+  bool has_unobserved_workers = false;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
-                  has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning)
+                  has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
+                  has_unobserved_workers)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -384,6 +397,15 @@ struct GatewayState {
   METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished, is_aborted)
 };
 
+// What restricts a dispatcher's assignments, also without the master.
+struct SiteSteering {
+  bool is_paused = false;
+  std::set<std::string> excluded_hosts;
+  bool has_side_effects = false;
+  bool operator==(const SiteSteering&) const = default;
+  METACOMM_FIELDS(is_paused, excluded_hosts, has_side_effects)
+};
+
 // From the dispatcher to the site's other gateways.
 struct LeaseMirror {
   bool is_snapshot = false;
@@ -394,9 +416,10 @@ struct LeaseMirror {
   AttemptMap attempts;
   uint64_t ensemble_hash = 0;  // Of the description to which `inputs` and `attempts` belong.
   std::vector<ProcessId> ended_workers;
-  DeathCounter deaths;  // Its id is 0 if it has not changed.
+  DeathCounter deaths;                   // Its id is 0 if it has not changed.
+  std::optional<SiteSteering> steering;  // If it has changed.
   METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash, ended_workers,
-                  deaths)
+                  deaths, steering)
 };
 
 // From a gateway to its site's dispatcher. One InputCopy answers it, with the first few of `units`, or none.
@@ -459,7 +482,7 @@ using Message =
                  SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
                  MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
                  SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
-                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult>;
+                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

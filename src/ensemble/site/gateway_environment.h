@@ -21,6 +21,8 @@ class DispatcherEnvironment {
   // Ordered per peer and traffic class. A connection has a single order.
   virtual void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) = 0;
   virtual std::vector<LinkReport> GetLinkReports() = 0;
+  // Returns the first of `units` whose inputs fit into one message: at least one, unless `units` is empty.
+  virtual RangeSet LimitInputSize(RangeSet units) { return units; }
 };
 
 class GatewayEnvironment : public DispatcherEnvironment, public InputEnvironment {

@@ -16,6 +16,10 @@ constexpr size_t kMaxUnitTimeCount = 256;
 constexpr int kIdleCheckFactor = 50;
 constexpr uint32_t kMaxDetailedWorkerCount = 64;
 constexpr size_t kCachedWorkerCount = 2048;
+// The workers of a host share its link.
+constexpr double kMinWorkerBytesPerSecond = 20e6;
+// A larger input may not arrive within report_interval.
+constexpr size_t kMaxPromptInputSize = 256 << 10;
 // Three default intervals between checkpoints.
 constexpr Duration kCheckpointWarningTime = 6min;
 
@@ -38,6 +42,10 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       // The first term starts from the disk, whose leases may have been saved since. The master knows which.
       resume_time_(term == 1 ? now + timings.restart_time : now) {
   timings_.Validate();
+  const SiteSteering steering = state_.steering().value_or(SiteSteering{.is_paused = true});
+  if (steering.is_paused) resume_time_ = TimePoint::max();
+  directive_.excluded_hosts = steering.excluded_hosts;
+  directive_.has_side_effects = steering.has_side_effects;
   state_.SetState(state_.GetHeldUnits(), kStarted);
   state_.SetState(state_.leases()[kUnaccounted], kStarted);
   state_.SetState(state_.leases()[kUnconfirmed], kRetry);
@@ -71,13 +79,20 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
   state_.SetState(attach.delivered_units.Intersect(state_.leases().units()), kStarted);
   ClaimUnits(worker.units);
   const uint64_t hash = state_.ensemble().hash;
-  if (hash != 0 && hash != attach.ensemble_hash)
-    environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+  if (hash != 0 && hash != attach.ensemble_hash) SendDescription(worker, now);
   is_check_due_ = true;
 }
 
+void SiteDispatcher::SendDescription(Worker& worker, TimePoint now) {
+  const auto size = static_cast<double>(state_.ensemble().tail.size());
+  worker.description_time = now + FromSeconds(size / kMinWorkerBytesPerSecond);
+  environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+}
+
 void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now) {
-  directive_.has_side_effects = directive_.has_side_effects || progress.has_side_effects;
+  if (progress.has_side_effects && !std::exchange(directive_.has_side_effects, true) && state_.steering())
+    state_.SetSteering({state_.steering()->is_paused, directive_.excluded_hosts, true});
+  has_unobserved_workers_ = has_unobserved_workers_ || progress.is_unobserved;
   if (progress.host_time) {
     worker.deadline = now + progress.host_time->remaining_time;
     worker.time_limit = progress.host_time->time_limit;
@@ -203,7 +218,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
     if (is_new_generation)
       worker.discarded_units.Insert(
           state_.ensemble().SelectDiscardedUnits(worker.units, previous_generation));
-    if (worker.connection) environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+    if (worker.connection) SendDescription(worker, now);
   }
   if (!is_new_generation) return;
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
@@ -260,6 +275,7 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   directive.has_side_effects = directive.has_side_effects || directive_.has_side_effects;
   if (directive.has_side_effects) state_.SetCanary(std::nullopt);
   directive_ = std::move(directive);
+  state_.SetSteering({directive_.is_paused, directive_.excluded_hosts, directive_.has_side_effects});
   ReturnLongUnits();
   directive_.confirms_failures = directive_.confirms_failures || now < recovery_deadline_;
 }
@@ -297,6 +313,8 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   worker.requested_count = 0;
   worker.units.Insert(units);
   worker.discarded_units.Erase(units);
+  worker.copied_units = {};
+  starvation_time_ = now;
   worker.unconfirmed_units = worker.urgent_units = is_urgent ? units : RangeSet();
   worker.assignment_time = now;
   worker.resumed_unit.reset();
@@ -304,9 +322,13 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   load_.assigned_count += units.size();
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
-  environment_.Send(
-      *worker.connection, TrafficClass::kBulk,
-      Assignment{is_urgent, state_.inputs().Select(units), attempts.failure_count + attempts.loss_count});
+  Assignment assignment{is_urgent, state_.inputs().Select(units),
+                        attempts.failure_count + attempts.loss_count};
+  if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
+        return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
+      }))
+    environment_.Send(*worker.connection, TrafficClass::kBulk, ProgressRequest{});
+  environment_.Send(*worker.connection, TrafficClass::kBulk, std::move(assignment));
 }
 
 // Its agent starts it again.
@@ -329,7 +351,8 @@ void SiteDispatcher::CheckForHang(Worker& worker, TimePoint now) {
 
 void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   // A worker may have died silently while it waited, so another also gets what it does not confirm.
-  if (!worker.unconfirmed_units.empty() && now - worker.assignment_time >= timings_.report_interval) {
+  if (!worker.unconfirmed_units.empty() && !MayHaveSideEffects() &&
+      now - std::max(worker.assignment_time, worker.description_time) >= timings_.report_interval) {
     worker.reissued_units = std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units);
     ReissueUnits(worker.reissued_units, now);
   }
@@ -339,7 +362,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
       return ReleaseWorker(worker);
     return AssignHealthCheck(worker, now);
   }
-  if (directive_.has_side_effects) CheckForHang(worker, now);
+  if (MayHaveSideEffects()) CheckForHang(worker, now);
   // A copy that has lost is ended, unless a restart would take longer. A new master only assumes unit_time,
   // so the copy itself must have run for a part of that.
   const Duration age = now - worker.start_time;
@@ -386,6 +409,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   // A host that is killed at its time limit sends no notice.
   for (const ProcessId& id : pool_.ListExpiredWorkers(now)) HandleWorkerDeath(id, std::nullopt, now);
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
+  StopCopiesIfStarving(now);
 
   check_time_ = now;
   const bool is_outage = !session_.IsMasterResponsive(now);
@@ -409,7 +433,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .has_side_effects = directive_.has_side_effects,
            .has_checkpoints = has_checkpoints_,
            .time_limit = load_.time_limit,
-           .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : ""};
+           .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
+           .has_unobserved_workers = has_unobserved_workers_};
   pool_.CountWorkers(load_);
   if (load_.worker_count > 0) worker_presence_time_ = now;
   // Far from the end, the master needs only the overdue executions of a large site.

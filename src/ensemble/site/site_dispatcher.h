@@ -45,6 +45,7 @@ class SiteDispatcher {
   void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
   void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
+  void SendDescription(Worker& worker, TimePoint now);
   void HandleLease(const Lease& lease);
   void HandleDirective(SiteDirective directive, TimePoint now);
   void ClaimUnits(const RangeSet& units);
@@ -57,6 +58,8 @@ class SiteDispatcher {
   uint64_t CountStartableUnits(TimePoint now) const;
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
+  // If so, no unit may run twice at once.
+  bool MayHaveSideEffects() const { return directive_.has_side_effects || has_unobserved_workers_; }
   void CheckForHang(Worker& worker, TimePoint now);
   void CheckWorker(Worker& worker, TimePoint now);
 
@@ -66,6 +69,7 @@ class SiteDispatcher {
   RangeSet SelectUnits(UnitState state, uint64_t count, double max_seconds);
   bool AssignNextUnits(Worker& worker, TimePoint now);
   void ReleaseWorker(Worker& worker);
+  void StopCopiesIfStarving(TimePoint now);
   void ReturnLongUnits();
   void HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now);
   void RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now);
@@ -104,6 +108,8 @@ class SiteDispatcher {
   TimePoint resume_time_;    // No unit starts before it.
   double window_scale_ = 1;  // Of the latest Lease.
   bool is_check_due_ = true;
+  bool has_unobserved_workers_ = false;
+  TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
 
   DurationIndex durations_;
   Duration latest_unit_time_{};  // Zero before the first success.

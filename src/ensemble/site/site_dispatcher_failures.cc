@@ -42,6 +42,8 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   if (unit_return.reason == ReturnReason::kUnstarted ||
       !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
     RequeueUnits(SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
+    if (worker.is_draining)
+      state_.SetState(units.Intersect(worker.copied_units).Intersect(state_.GetWaitingUnits()), kCopy);
   } else if (unit_return.reason == ReturnReason::kPreemption) {
     RecordPreemption(worker, units.front(), now);
   } else if (unit_return.reason == ReturnReason::kRefusal) {

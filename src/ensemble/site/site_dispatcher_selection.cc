@@ -13,6 +13,8 @@ constexpr double kNewHostShare = 0.9;
 constexpr double kOutlastingShare = 0.8;
 // With checkpoints, an attempt needs only this long.
 constexpr Duration kMinCheckpointedTime = 2s;
+// Without progress, further ones are losses: a unit may cause them, for example through a memory monitor.
+constexpr uint32_t kMaxUncountedPreemptionCount = 40;
 
 RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
   RangeSet selection;
@@ -71,10 +73,12 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
     // Near the end of the queue, no worker takes more than its share.
     const uint64_t count =
         std::clamp<uint64_t>(leases[source].size() / pool_.workers().size(), 1, worker.requested_count);
-    const RangeSet units =
-        SelectUnits(source, source == kReissued ? count : std::min(count, startable_count), max_seconds);
+    const RangeSet units = environment_.LimitInputSize(
+        SelectUnits(source, source == kReissued ? count : std::min(count, startable_count), max_seconds));
     if (units.empty()) continue;
     AssignUnits(worker, units, source == kReissued, now);
+    if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
+      worker.copied_units = units;
     is_check_due_ = is_check_due_ || leases[kQueued].empty();
     return true;
   }
@@ -86,6 +90,25 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
 void SiteDispatcher::ReleaseWorker(Worker& worker) {
   if (worker.start_time < check_time_) StopWorker(worker, {.releases_host = true});
   is_check_due_ = true;
+}
+
+// A copy gets only an idle worker, but may keep it for long after other units have arrived. The youngest go
+// first.
+void SiteDispatcher::StopCopiesIfStarving(TimePoint now) {
+  const auto& leases = state_.leases();
+  const uint64_t waiting_count = leases[kQueued].size() + leases[kRetry].size() + leases[kReissued].size();
+  if (waiting_count == 0 || load_.idle_count > 0 || now < resume_time_) starvation_time_ = now;
+  if (now - starvation_time_ < std::max(timings_.silence_timeout, 2 * directive_.unit_time)) return;
+  starvation_time_ = now;
+  std::multimap<TimePoint, Worker*, std::greater<>> workers;
+  for (auto& [id, worker] : pool_.workers()) {
+    if (pool_.IsAvailable(worker) && !worker.units.empty() &&
+        worker.units.Subtract(worker.copied_units).empty())
+      workers.emplace(worker.assignment_time, &worker);
+  }
+  uint64_t stop_count = 0;
+  for (auto entry = workers.begin(); entry != workers.end() && stop_count++ < waiting_count; ++entry)
+    StopWorker(*entry->second);
 }
 
 // Another site would end these units in time, and this one would not.
@@ -114,20 +137,36 @@ void SiteDispatcher::HandleCheckpoint(Worker& worker, const CheckpointReport& ch
   pool_.SetStartTime(worker, now);
   AttemptRecord& record = state_.ModifyAttempts(unit_id);
   const bool had_losses = record.loss_count > 0;
-  record.Merge({.checkpoint_progress = checkpoint.progress});
+  AttemptRecord update{.checkpoint_progress = checkpoint.progress, .recovery_count = record.recovery_count};
+  // A unit that has lost its furthest checkpoint advances if each attempt continues from a later one.
+  if (checkpoint.kind == CheckpointReport::kLoaded &&
+      std::exchange(record.loaded_progress, checkpoint.progress) < checkpoint.progress &&
+      checkpoint.progress < record.checkpoint_progress)
+    ++update.recovery_count;
+  record.Merge(update);
   if (had_losses) session_.pending_report().attempts[unit_id] = record;
 }
 
-// The end of an allocation counts toward no limit, but a unit that meets it repeatedly must move.
+// The end of an allocation is no fault of a unit, but one that meets it repeatedly must move.
 void SiteDispatcher::RecordPreemption(const Worker& worker, uint64_t unit_id, TimePoint now) {
   if (SelectUnfinished(RangeSet::Of(unit_id)).empty()) return;
-  if (worker.deadline && *worker.deadline - worker.start_time >= kNewHostShare * load_.time_limit &&
+  const AttemptRecord& record = state_.GetAttempts(unit_id);
+  // One host may end before its checkpoint is stored.
+  const bool may_advance = (has_checkpoints_ || record.checkpoint_progress > 0s) &&
+                           record.preemption_count < kInterruptionsPerMove;
+  if (!may_advance && worker.deadline &&
+      *worker.deadline - worker.start_time >= kNewHostShare * load_.time_limit &&
       worker.GetRunningTime(now) >= kOutlastingShare * load_.time_limit) {
     session_.pending_report().outlasting_units.Insert(unit_id);
     return state_.SetState(RangeSet::Of(unit_id), kReturning);
   }
-  ++state_.ModifyAttempts(unit_id).preemption_count;
-  CountFailure(unit_id, FailureKind::kNone);
+  AttemptRecord& modified_record = state_.ModifyAttempts(unit_id);
+  const bool is_loss = ++modified_record.preemption_count > kMaxUncountedPreemptionCount;
+  if (is_loss) {
+    modified_record.host = worker.host;
+    modified_record.message = "each attempt was ended by SIGTERM, or with its host, before a checkpoint";
+  }
+  CountFailure(unit_id, is_loss ? FailureKind::kLoss : FailureKind::kNone);
   MoveIfInterrupted(unit_id, now);
 }
 

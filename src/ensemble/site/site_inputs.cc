@@ -9,6 +9,9 @@
 namespace metacomm {
 namespace {
 
+// A message has no further input once it has this many bytes of them.
+constexpr size_t kTargetMessageSize = 1 << 20;
+
 bool HasPlaceholder(const std::vector<InputBlock>& inputs) {
   return std::ranges::any_of(inputs, &InputBlock::is_placeholder);
 }
@@ -82,6 +85,7 @@ void SiteInputs::Flush(TimePoint now) {
 
 void SiteInputs::UpdateSpool(bool has_master, TimePoint now) {
   spool_.CheckReadTimeout(has_master, now);
+  shared_files_.CheckReadTimeout(now);
   spool_.UpdateFiles(state_.ensemble(), state_.SubtractHeld(state_.leases().units()), now);
   if (state_.inputs().resident_size() <= InputSpool::kMemoryCapacity) RequestMissingInputs();
 }
@@ -97,6 +101,25 @@ void SiteInputs::RequestMissingInputs() {
                     InputCopyRequest{state_.ensemble().hash, std::move(units)});
 }
 
+// A spool file has at most one large input.
+RangeSet SiteInputs::LimitInputSize(RangeSet units) {
+  if (units.size() <= 1) return units;
+  size_t size = 0;
+  for (const InputBlock& block : state_.inputs().Select(units)) {
+    uint64_t end_unit = block.first_unit;
+    if (block.is_placeholder) {
+      end_unit = spool_.GetFileUnits(block.first_unit).back() + 1;
+    } else if (size + block.payload.size() < kTargetMessageSize) {
+      size += block.payload.size();
+      continue;
+    } else {
+      while (size < kTargetMessageSize) size += block.GetInput(end_unit++).size();
+    }
+    return units.Intersect({0, end_unit});
+  }
+  return units;
+}
+
 void SiteInputs::SendInputs(const Peer& peer, const InputCopyRequest& request) {
   const auto send = [this, peer, hash = request.ensemble_hash](std::vector<InputBlock> inputs,
                                                                const RangeSet&) {
@@ -105,7 +128,7 @@ void SiteInputs::SendInputs(const Peer& peer, const InputCopyRequest& request) {
   const RangeSet units = request.units.Intersect(state_.inputs().units());
   if (request.ensemble_hash != state_.ensemble().hash || units.empty()) return send({}, {});
   std::vector<InputBlock> inputs =
-      state_.inputs().Select(units.Intersect(spool_.GetFileUnits(units.front())));
+      state_.inputs().Select(LimitInputSize(units.Intersect(spool_.GetFileUnits(units.front()))));
   if (!HasPlaceholder(inputs)) return send(std::move(inputs), {});
   spool_.LoadInputs(inputs, send);
 }

@@ -35,6 +35,7 @@ class SiteInputs : public DispatcherEnvironment {
 
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override;
   std::vector<LinkReport> GetLinkReports() override { return environment_.GetLinkReports(); }
+  RangeSet LimitInputSize(RangeSet units) override;
 
  private:
   void FollowEnsemble();

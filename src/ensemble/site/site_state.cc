@@ -23,6 +23,10 @@ void SiteState::SetEnsemble(EnsembleDescription ensemble) {
   SetState(GetWaitingUnits().Subtract(inputs_.units()), kReturning);
 }
 
+void SiteState::SetSteering(SiteSteering steering) {
+  if (steering_ != steering) steering_ = pending_mirror_.steering = std::move(steering);
+}
+
 void SiteState::AddInputs(const std::vector<InputBlock>& inputs) {
   for (const InputBlock& block : inputs) {
     inputs_.Insert(block);
@@ -85,7 +89,7 @@ void SiteState::RecordWorkerEnd(const ProcessId& worker, bool is_death) {
 
 std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
   if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty() &&
-      pending_mirror_.ended_workers.empty())
+      pending_mirror_.ended_workers.empty() && !pending_mirror_.steering)
     return std::nullopt;
   LeaseMirror mirror = std::exchange(pending_mirror_, {});
   DescribeLeases(mirror.changed_units, mirror);
@@ -98,7 +102,8 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
   std::vector<LeaseMirror> messages = {{.is_snapshot = true,
                                         .attempts = attempts_,
                                         .ended_workers = {ended_workers_.begin(), ended_workers_.end()},
-                                        .deaths = deaths_}};
+                                        .deaths = deaths_,
+                                        .steering = steering_}};
   DescribeLeases(leases_.units(), messages.front());
   size_t size = 0;
   for (InputBlock& block : inputs_.Select(leases_.units().Intersect(inputs_.resident_units()))) {
@@ -114,6 +119,7 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
 void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   pending_mirror_ = {};
   if (mirror.is_snapshot) leases_ = {};
+  if (mirror.steering) steering_ = mirror.steering;
   if (mirror.deaths.id != 0) {
     if (mirror.is_snapshot) ended_workers_.clear();
     for (const ProcessId& worker : mirror.ended_workers) AddEndedWorker(worker);

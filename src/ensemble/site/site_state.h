@@ -37,6 +37,7 @@ class SiteState {
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
   void SetCanary(std::optional<uint64_t> unit_id) { canary_ = unit_id; }
+  void SetSteering(SiteSteering steering);
   // Continues the mirrored counter if there is one.
   void StartDeathCounter(Incarnation id) { deaths_.id = deaths_.id != 0 ? deaths_.id : id; }
   // Has no effect if this dispatcher or a predecessor has recorded the worker lately.
@@ -77,6 +78,8 @@ class SiteState {
   const AttemptMap& attempts() const { return attempts_; }
   // Empty for a unit without a record.
   const AttemptRecord& GetAttempts(uint64_t unit_id) const;
+  // Absent until the site has had a directive in this launch.
+  const std::optional<SiteSteering>& steering() const { return steering_; }
   const DeathCounter& deaths() const { return deaths_; }
   // A unit that has succeeded. Running it again shows whether a failure is the worker's or the unit's.
   std::optional<uint64_t> canary() const { return canary_; }
@@ -96,6 +99,7 @@ class SiteState {
   uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;
   std::optional<uint64_t> canary_;
+  std::optional<SiteSteering> steering_;
   DeathCounter deaths_;
   std::deque<ProcessId> ended_workers_;  // The latest ones.
   LeaseMirror pending_mirror_;

@@ -24,7 +24,9 @@ class WorkerPool {
     RangeSet urgent_units;       // Re-issued to it at assignment_time.
     RangeSet unconfirmed_units;  // Those, until its next message.
     RangeSet reissued_units;     // Re-issued again, because it has not confirmed them.
+    RangeSet copied_units;       // Of its latest assignment, which also run elsewhere.
     TimePoint assignment_time;
+    TimePoint description_time;  // When the latest description has probably arrived.
     bool is_draining = false;
     bool is_running_canary = false;
     RangeSet failed_units;       // In this process.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 #include <csignal>
 
 #include "base/error.h"
@@ -17,8 +18,13 @@ std::atomic<bool> was_terminated = false, was_terminated_from_outside = false;
 std::atomic<uint32_t> warning_count = 0;
 
 void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) {
+  const int error_number = errno;
   if (getpid() == worker_process_id) {
-    if (information->si_pid != getppid()) was_terminated_from_outside = true;
+    // A unit's own processes are in the worker's process group, which a script's `kill 0` signals.
+    const pid_t sender_id = information->si_pid;
+    const bool is_from_unit =
+        sender_id == worker_process_id || (sender_id > 0 && getpgid(sender_id) == worker_process_id);
+    if (sender_id != getppid() && !is_from_unit) was_terminated_from_outside = true;
     was_terminated = true;
     ++warning_count;
     eventfd_write(drain_event_descriptor, 1);
@@ -27,6 +33,7 @@ void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) 
     std::signal(signal_number, SIG_DFL);
     std::raise(signal_number);
   }
+  errno = error_number;
 }
 
 void CountWarning(int /*signal_number*/) { ++warning_count; }

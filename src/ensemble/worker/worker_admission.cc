@@ -46,6 +46,16 @@ void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sa
   environment_.Send(task_gateway_index_, ContextResult{task_id, context_id_, std::move(sample)});
 }
 
+void WorkerAdmission::PrefetchVerdict(uint64_t ensemble_hash) {
+  if (!request_.is_admitted || ensemble_hash == request_.ensemble_hash ||
+      std::exchange(prefetched_hash_, ensemble_hash) == ensemble_hash)
+    return;
+  AdmissionRequest request = request_;
+  request.ensemble_hash = ensemble_hash;
+  request.is_admitted = false;
+  for (const uint16_t gateway_index : gateways_) environment_.Send(gateway_index, request);
+}
+
 void WorkerAdmission::PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint) {
   request_.ensemble_hash = ensemble_hash;
   request_.fingerprint = std::move(fingerprint);

@@ -19,6 +19,8 @@ class WorkerAdmission {
   bool HandleMessage(uint16_t gateway_index, const Message& message);
 
   void PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint);
+  // Makes the gateways fetch the verdict that the worker will need after its running unit, while they can.
+  void PrefetchVerdict(uint64_t ensemble_hash);
   // For the latest fingerprint.
   const std::optional<AdmissionVerdict>& verdict() const { return verdict_; }
   // Whether the worker must present its fingerprint before it runs a unit of this description.
@@ -37,6 +39,7 @@ class WorkerAdmission {
   std::set<uint16_t> gateways_;
   AdmissionRequest request_;
   std::optional<AdmissionVerdict> verdict_;
+  uint64_t prefetched_hash_ = 0;
   uint32_t context_id_;
   std::optional<ContextTask> task_;
   uint16_t task_gateway_index_ = 0;

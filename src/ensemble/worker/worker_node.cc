@@ -158,6 +158,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
             BeginDrain();
             stop_tick_count_ = 0;
           },
+          [&](const ProgressRequest&) { must_report_ = true; },
           [&](const CreditGrant& grant) {
             if (relay_ == gateway_index) outbox_.AddCredit(grant.size);
           },
@@ -368,6 +369,10 @@ void WorkerNode::RecordSideEffects() {
   if (!std::exchange(has_side_effects_, true)) must_report_ = needs_flush_ = true;
 }
 
+void WorkerNode::RecordUnobserved() {
+  if (!std::exchange(is_unobserved_, true)) must_report_ = needs_flush_ = true;
+}
+
 bool WorkerNode::IsUnitHung(TimePoint now) {
   if (!hang_check_ || now < hang_check_->time + hang_check_->idle_timeout) return false;
   const HangCheck previous = *hang_check_;
@@ -448,6 +453,7 @@ void WorkerNode::Tick(TimePoint now) {
 void WorkerNode::SendProgress() {
   progress_.running_time = GetRunningTime();
   progress_.has_side_effects = has_side_effects_;
+  progress_.is_unobserved = is_unobserved_;
   if (host_deadline_) progress_.host_time = {*host_deadline_ - environment_.GetTime(), host_time_limit_};
   environment_.Send(dispatcher_.value(), std::exchange(progress_, {}));
 }

@@ -67,6 +67,9 @@ class WorkerNode {
   // These are about the running unit.
   void ReportCheckpoint(const CheckpointReport& checkpoint);
   void RecordSideEffects();
+  // No observer sees all that the units do.
+  void RecordUnobserved();
+  bool HasUndeliveredUnits() const { return !undelivered_units_.empty(); }
 
   // Sends what is due.
   void Flush();
@@ -141,6 +144,7 @@ class WorkerNode {
   bool is_restarting_ = false;
   bool is_released_ = false;
   bool has_side_effects_ = false;
+  bool is_unobserved_ = false;
   bool needs_flush_ = false;
   std::optional<TimePoint> host_deadline_;
   Duration host_time_limit_{};

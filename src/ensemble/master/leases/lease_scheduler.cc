@@ -422,7 +422,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     const bool is_steady_state = AreWorkersReserved();
     const bool copies_late_units = !has_side_effects_ && !is_steady_state;
     for (const SiteRecord& site : sites_) {
-      if (!copies_late_units && site.contact == SiteContact::kConnected)
+      if ((!copies_late_units || site.load.has_unobserved_workers) && site.contact == SiteContact::kConnected)
         excluded_units.Insert(site.leases.units());
       // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));

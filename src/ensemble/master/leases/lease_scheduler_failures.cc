@@ -27,7 +27,7 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
       common_units = common_units.Intersect(other.avoided_units);
   }
   // Another site gets a copy of those that this one keeps, if there is one.
-  if (!has_side_effects_) {
+  if (!has_side_effects_ && !site.load.has_unobserved_workers) {
     RangeSet kept_units =
         avoided_units.Subtract(common_units).Subtract(report.returned_units).Intersect({0, open_unit_count_});
     kept_units.Erase(attempts_.deferred_units());
@@ -72,8 +72,11 @@ RangeSet LeaseScheduler::SelectUnrunnableUnits() const {
 RangeSet LeaseScheduler::SelectReferenceUnits() const {
   const GenerationHistory& history = log_.generations;
   RangeSet units = history.SelectUnitsOfRevision(log_.saved_units, history.GetRevision());
-  if (history.generations().empty()) return units;
-  const RangeSet& retried_units = history.generations().back().record.discarded_units;
+  const auto retry =
+      std::find_if(history.generations().rbegin(), history.generations().rend(),
+                   [](const Generation& generation) { return generation.record.request_id != 0; });
+  if (retry == history.generations().rend()) return units;
+  const RangeSet& retried_units = retry->record.discarded_units;
   return SelectWithoutOutcome(round_units_).Subtract(retried_units).empty() ? units.Intersect(retried_units)
                                                                             : units;
 }
