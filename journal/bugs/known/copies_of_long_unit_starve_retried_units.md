@@ -18,8 +18,9 @@ The dispatcher in ensemble/site/ never preempts a speculative copy for a queued 
 
 ## Fix
 
-Open.
+When queued units have waited for 10 s and two unit times without any assignment, the dispatcher stops the youngest
+copies and queues them last.
 
 ## Cost
 
-Unknown.
+The stopped copy's work.

@@ -20,8 +20,9 @@ ensemble/site/site_inputs.cc covers only spooled inputs.
 
 ## Fix
 
-Open.
+After 10 s without a finished read, a gateway requests shared chunks upstream until its disk answers. In the script, all
+members were saved after 21 s.
 
 ## Cost
 
-Unknown.
+Chunks cross the link again meanwhile.

@@ -18,8 +18,9 @@ Only the observer sets has_side_effects, so ensemble/master/leases/ copies the l
 
 ## Fix
 
-Open.
+Unobserved workers report that to their dispatcher. Their site's units get no concurrent copy, from the master or the
+dispatcher; a hung one is ended as with side effects.
 
 ## Cost
 
-Unknown.
+A late unit at an unobserved site is not overtaken by a copy.

@@ -19,8 +19,9 @@ next dispatcher starts with an empty directive and resume_time_ = now, and assig
 
 ## Fix
 
-Open.
+Pause, exclusions and side effects are part of SiteState and its mirror. A dispatcher without them assigns nothing
+before its first directive.
 
 ## Cost
 
-Unknown.
+None known; not measured.

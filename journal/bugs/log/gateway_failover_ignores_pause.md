@@ -18,8 +18,9 @@ See gateway_failover_ignores_exclusion.sh.
 
 ## Fix
 
-Open.
+Pause, exclusions and side effects are part of SiteState and its mirror. A dispatcher without them assigns nothing
+before its first directive.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -20,8 +20,9 @@ keeps the checkpoint files.
 
 ## Fix
 
-Open.
+An attempt that continues from a later checkpoint than the previous one did also resets the counts, below the highest
+progress ever seen (AttemptRecord::recovery_count).
 
 ## Cost
 
-Unknown.
+None known; not measured.

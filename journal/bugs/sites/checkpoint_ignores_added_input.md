@@ -21,8 +21,11 @@ by the control, which edits the existing event file instead.
 
 ## Fix
 
-Open.
+A checkpoint has its first attempt's start time. A continuation that reads a data file which has changed since, and
+which no earlier attempt has read, starts again (CheckpointInputs). That also covers optional files. Comparing listings
+would restart a member in every allocation if its directory gains a log. Not covered: a unit that only lists or stats
+the new file, and unobserved sites.
 
 ## Cost
 
-Unknown.
+A member also starts again if a file that only its later steps read arrives or is touched after its start.

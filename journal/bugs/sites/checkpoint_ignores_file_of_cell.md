@@ -20,8 +20,8 @@ Confirmed by the control, whose command names the same file without a placeholde
 
 ## Fix
 
-Open.
+A checkpoint lists the digests of the files that its cells name, and is continued only with equal ones.
 
 ## Cost
 
-Unknown.
+An optional trailer in the checkpoint's input list. Those of release 0.3.0 lack it, and are continued unchecked.

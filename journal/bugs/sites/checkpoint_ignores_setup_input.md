@@ -20,8 +20,9 @@ only with a result. Confirmed by the control, which reads the same file inside c
 
 ## Fix
 
-Open.
+A checkpoint lists the files that its process has read outside units. The next attempt compares them with what its own
+process has read, or else with the files.
 
 ## Cost
 
-Unknown.
+A few bytes per file in each checkpoint.

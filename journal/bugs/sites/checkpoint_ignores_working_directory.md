@@ -20,8 +20,9 @@ the control, which removes the old copy.
 
 ## Fix
 
-Open.
+A checkpoint has its working directory. Under another one, the listed files below it must be equal below the new one
+too.
 
 ## Cost
 
-Unknown.
+None known; not measured.

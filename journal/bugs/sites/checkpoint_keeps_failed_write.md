@@ -22,8 +22,9 @@ the control, which has the same fault without --checkpoint.
 
 ## Fix
 
-Open.
+No checkpoint is saved once the member's standard error reports a full disk, and an attempt that has saved one removes
+the unit's checkpoints at its end. So does an attempt that the observer discards for a changed input or a conflict.
 
 ## Cost
 
-Unknown.
+Such a member starts from the beginning.

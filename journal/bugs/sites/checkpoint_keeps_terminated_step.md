@@ -20,8 +20,9 @@ call of mc_save_checkpoint.
 
 ## Fix
 
-Open.
+The tracer records when an outside signal has first ended a child. The API saves no state after that, and a table no
+file that was written after it, unless the job has --checkpoint-signal.
 
 ## Cost
 
-Unknown.
+A unit whose helper gets the SIGTERM continues from its previous checkpoint instead of a final one.

@@ -20,8 +20,9 @@ ListMatchingFiles (table/output/file_set.cc) follows symbolic links, and Archive
 
 ## Fix
 
-Open.
+The archive has an optional trailer with links and directories. What a link names inside the scratch directory is
+archived too.
 
 ## Cost
 
-Unknown.
+A format extension; archives of release 0.3.0 are still read.

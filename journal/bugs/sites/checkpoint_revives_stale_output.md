@@ -20,8 +20,9 @@ first attempt's time. Suspected from the code; the control has no kill.
 
 ## Fix
 
-Open.
+An unchanged staged file that matches an output is left out of the archive, so the next attempt recognizes its own
+staged copy.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -20,8 +20,9 @@ Confirmed by the control, whose wrapper has no trap.
 
 ## Fix
 
-Open.
+If the checkpoint signal ends the command, the reaper waits for the descendants that handle it, and the watcher then
+takes their files as after an exit.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -20,8 +20,8 @@ the listing that each attempt records.
 
 ## Fix
 
-Open.
+The archive's trailer lists the staged entries that the member has removed, and unpacking removes them.
 
 ## Cost
 
-Unknown.
+None known; not measured.

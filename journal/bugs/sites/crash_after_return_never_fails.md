@@ -21,8 +21,9 @@ Confirmed by the control, in which the same unit aborts before it returns.
 
 ## Fix
 
-Open.
+The process record keeps the running unit until its result has left or the next unit starts, so the crash is its
+failure.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -21,8 +21,8 @@ control has the same cut without the retry.
 
 ## Fix
 
-Open.
+A worker that gets a new description during a unit presents its fingerprint at once, so its gateways store the verdict.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -20,8 +20,9 @@ the control, both gateways start together.
 
 ## Fix
 
-Open.
+An attempt that finds no checkpoint waits for the missing gateways until a third of reissue_timeout after its worker
+reached the first.
 
 ## Cost
 
-Unknown.
+While a gateway is lost, a starting worker's first unit with checkpoints waits up to 10 s by default.

@@ -21,8 +21,8 @@ Confirmed by the control, in which no write is slow.
 
 ## Fix
 
-Open.
+Where units have checkpoints, one outlasts the site only after three hosts in a row without progress.
 
 ## Cost
 
-Unknown.
+A unit that cannot checkpoint in such a job wastes three hosts instead of one.

@@ -21,8 +21,9 @@ does not write the file at the step at which it has restarted.
 
 ## Fix
 
-Open.
+A checkpoint with the loaded one's contents, ignoring file times, has its progress, so it resets no count. Not covered:
+a restart file with a time stamp inside, which cannot be told from an advancing one.
 
 ## Cost
 
-Unknown.
+One checksum of the loaded checkpoint and of the first saved ones.

@@ -20,8 +20,8 @@ whose model exits with status 0.
 
 ## Fix
 
-Open.
+After the worker has sent the checkpoint signal, an end by that signal or with 128 plus its number counts as an exit.
 
 ## Cost
 
-Unknown.
+None known; not measured.

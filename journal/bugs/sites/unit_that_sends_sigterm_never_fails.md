@@ -20,8 +20,9 @@ preemption, which has no limit. Confirmed by the control, whose script has no tr
 
 ## Fix
 
-Open.
+A SIGTERM from the worker itself or its process group is no preemption. After 40 preemptions without progress each one
+also counts as a loss, which bounds other senders.
 
 ## Cost
 
-Unknown.
+A unit without checkpoints fails after 52 interrupted allocations.

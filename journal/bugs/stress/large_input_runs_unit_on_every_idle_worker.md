@@ -22,8 +22,9 @@ over 200 ms, as it does at 10 Gb/s. Confirmed by the control.
 
 ## Fix
 
-Open.
+A ProgressRequest precedes a large or spooled urgent assignment, so the worker confirms before the input arrives. The
+timeout allows for a shared input in transit. With side effects or unobserved workers there is no second assignment.
 
 ## Cost
 
-Unknown.
+With side effects, a unit that was re-issued to a silently dead worker waits for that death's detection.

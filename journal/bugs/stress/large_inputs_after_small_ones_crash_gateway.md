@@ -20,8 +20,8 @@ Assignment, whatever their sizes. Confirmed by the message and the control.
 
 ## Fix
 
-Open.
+An Assignment or InputCopy ends with the input that takes it above 1 MiB, or with one spool file.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -4,11 +4,10 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <ranges>
+#include <filesystem>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "base/system/executable.h"
 #include "ensemble/checkpoint/checkpoint_context.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
@@ -34,31 +33,6 @@ constexpr Duration kMinReportedDelay = 2s;
 
 CheckpointSession* worker_session = nullptr;
 
-struct CheckpointInputs {
-  std::map<std::string, uint64_t> digests;
-  std::vector<std::string> program_paths;
-  std::vector<std::string> search_results;  // Of SearchPrograms.
-  METACOMM_FIELDS(digests, program_paths, search_results)
-};
-
-// Returns what PATH has under the names of these programs, where a new one may take the place of another.
-std::vector<std::string> SearchPrograms(std::vector<std::string> paths) {
-  for (std::string& path : paths) path = FindExecutable(path.substr(path.rfind('/') + 1)).value_or("");
-  return paths;
-}
-
-// The result will depend on what earlier attempts have used. Returns false if one of those files has changed.
-bool AdoptInputs(const SharedBytes& input_list) {
-  const auto inputs = Deserialize<CheckpointInputs>(input_list);
-  const auto paths = std::views::keys(inputs.digests);
-  Observer& observer = Observer::GetInstance();
-  return SearchPrograms(inputs.program_paths) == inputs.search_results &&
-         (!observer.is_active() ||
-          std::ranges::includes(
-              observer.TakeSnapshot({paths.begin(), paths.end()}, inputs.program_paths).input_digests,
-              inputs.digests));
-}
-
 }  // namespace
 
 CheckpointSession* CheckpointSession::Find() { return worker_session; }
@@ -80,7 +54,7 @@ CheckpointSchedule::HostState CheckpointSession::GetHostState() {
 
 void CheckpointSession::HandleConnected(uint16_t gateway_index) {
   HandleDisconnected(gateway_index);
-  if (connected_gateways_.empty()) connection_deadline_ = GetMonotonicTime() + kConnectionSpread;
+  if (connected_gateways_.empty()) connection_time_ = GetMonotonicTime();
   connected_gateways_.insert(gateway_index);
 }
 
@@ -103,6 +77,8 @@ bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& mes
   is_running_ = true;
   key_.reset();
   origin_ = {};
+  loaded_checksum_.reset();
+  inputs_.BeginAttempt(attempt_.start_time);
   stored_time_ = attempt_.start_time;
   has_upload_slot_ = false;
   slot_request_time_.reset();
@@ -135,6 +111,15 @@ void CheckpointSession::RestartAttempt() {
   ResetAttemptState();
 }
 
+bool CheckpointSession::HasLateInput(const std::vector<ObservedFile>& files) const {
+  return origin_.restart_count > 0 && std::ranges::any_of(files, [&](const ObservedFile& file) {
+           return file.kind == ObservedFile::Kind::kData &&
+                  inputs_.IsLateFile(
+                      std::filesystem::path(Observer::GetInstance().working_directory()) / file.path,
+                      file.change_time);
+         });
+}
+
 void CheckpointSession::SetFormat(std::string_view format) {
   const std::lock_guard lock(loop_.mutex());
   format_checksum_ = ComputeChecksum(AsBytes(format));
@@ -156,21 +141,20 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
   if (!checkpoint) return false;
   // A continued result cannot be reproduced, so no check would find that it mixes two contexts.
   const bool has_same_context = checkpoint->header.context_id == context_id_;
-  if (!has_same_context) {
-    loop_.RunInline([&] {
-      callbacks_.report({.kind = CheckpointReport::kLimited,
-                         .warning =
-                             "some units have started again, because their checkpoints were saved with "
-                             "other environment variables"});
-    });
-  }
   lock.unlock();
-  if (!has_same_context || !AdoptInputs(checkpoint->parts.inputs)) {
+  if (!has_same_context || !inputs_.AdoptInputs(checkpoint->parts.inputs)) {
     RestartAttempt();
+    const std::string warning =
+        fmt::format("some units have started again, because their checkpoints were saved with other {}",
+                    has_same_context ? "input files" : "environment variables");
+    lock.lock();
+    loop_.RunInline([&] { callbacks_.report({.kind = CheckpointReport::kLimited, .warning = warning}); });
     return false;
   }
   accept(checkpoint->parts.contents);
+  const uint64_t checksum = compute_state_checksum_(checkpoint->parts.contents);
   lock.lock();
+  loaded_checksum_ = checksum;
   origin_ = checkpoint->header;
   ++origin_.restart_count;
   attempt_.start_time = GetMonotonicTime();
@@ -196,16 +180,23 @@ std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
     std::unique_lock<std::mutex>& lock) {
   // A worker that has just started may get a unit before it has reached every gateway.
   const size_t gateway_count = context_.job.sites[context_.site].GetRegularGatewayCount();
-  state_changed_.wait_until(lock, connection_deadline_,
-                            [&] { return connected_gateways_.size() >= gateway_count; });
+  const auto has_all_gateways = [&] { return connected_gateways_.size() >= gateway_count; };
+  state_changed_.wait_until(lock, connection_time_ + kConnectionSpread, has_all_gateways);
+  const bool has_asked_all = has_all_gateways();
   QueryGateways(lock, connected_gateways_, false);
+  // The gateway with the checkpoint may be restarting, or recovering its spool.
+  if (!has_asked_all &&
+      std::ranges::none_of(offers_, [](const auto& offer) { return offer.second.header.has_value(); }) &&
+      state_changed_.wait_until(lock, connection_time_ + context_.job.reissue_timeout / 3, has_all_gateways))
+    QueryGateways(lock, connected_gateways_, false);
   std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> headers;  // By progress.
   for (const auto& [gateway_index, offer] : offers_) {
     if (!offer.header || !GetKey().Accepts(offer.header->key)) continue;
-    if (offer.header->key.generation <= attempt_.generation) {
+    if (attempt_.ensemble->SelectDiscardedUnits(RangeSet::Of(attempt_.unit_id), offer.header->key.generation)
+            .empty()) {
       headers.emplace(offer.header->progress, std::pair(gateway_index, *offer.header));
     } else if (connected_gateways_.contains(gateway_index)) {
-      // The log has lost that generation.
+      // A log that was lost had that generation, or a retry has just discarded the unit.
       loop_.RunInline(
           [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
     }
@@ -307,24 +298,27 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
   const AttemptSnapshot snapshot = observer.TakeSnapshot();
   // The end of an allocation signals every process, and is the reason for this checkpoint.
   const int outside_signal = observer.GetOutsideSignal();
-  const bool is_disturbed =
-      snapshot.is_disturbed || outside_signal == SIGKILL || (outside_signal != 0 && !WasTerminated());
-  CheckpointParts parts{Serialize(CheckpointInputs{snapshot.input_digests, snapshot.program_paths,
-                                                   SearchPrograms(snapshot.program_paths)}),
-                        std::move(contents)};
+  // Saving the loaded state again is no progress, so it cannot keep a unit that always fails running.
+  if (loaded_checksum_ && compute_state_checksum_(contents) != loaded_checksum_) loaded_checksum_.reset();
+  CheckpointParts parts{inputs_.DescribeInputs(snapshot), std::move(contents)};
   const std::lock_guard lock(loop_.mutex());
   if (!is_running_) return;
+  if (inputs_.HasLateFile(snapshot)) return loop_.RunInline([this] { DiscardCheckpoints(); });
+  const bool is_disturbed = snapshot.is_disturbed || outside_signal == SIGKILL ||
+                            (outside_signal != 0 && !WasTerminated() && !is_retired_) ||
+                            (is_current_state && snapshot.termination_time > 0s);
   const TimePoint now = GetMonotonicTime();
   schedule_.RecordSave(GetHostState(), now);
   has_upload_slot_ = false;
   const TimePoint due_time = std::exchange(slot_request_time_, std::nullopt).value_or(now);
   if (is_disturbed) return;
-  const CheckpointHeader header{.key = GetKey(),
-                                .progress = origin_.progress + (now - attempt_.start_time),
-                                .restart_count = origin_.restart_count,
-                                .size = parts.inputs.size() + parts.contents.size(),
-                                .input_list_size = parts.inputs.size(),
-                                .context_id = context_id_};
+  const CheckpointHeader header{
+      .key = GetKey(),
+      .progress = origin_.progress + (loaded_checksum_ ? 0s : now - attempt_.start_time),
+      .restart_count = origin_.restart_count,
+      .size = parts.inputs.size() + parts.contents.size(),
+      .input_list_size = parts.inputs.size(),
+      .context_id = context_id_};
   pending_ = {header, std::move(parts), due_time, now,
               is_current_state && (schedule_.has_final_checkpoint() || WasTerminated())};
   if (std::exchange(is_uploading_, true)) return state_changed_.notify_all();

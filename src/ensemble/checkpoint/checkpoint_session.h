@@ -5,6 +5,7 @@
 
 #include "base/system/event_loop.h"
 #include "base/system/task_thread.h"
+#include "ensemble/checkpoint/checkpoint_inputs.h"
 #include "ensemble/checkpoint/checkpoint_schedule.h"
 #include "ensemble/checkpoint/checkpoint_transfer.h"
 #include "ensemble/protocol/messages.h"
@@ -24,8 +25,8 @@ class CheckpointSession {
   };
   struct Attempt {
     uint64_t unit_id = 0;
-    // Only a checkpoint from this range of generations is valid for the unit.
-    uint64_t min_generation = 0, generation = 0;
+    uint64_t min_generation = 0;                    // Of a valid checkpoint.
+    const EnsembleDescription* ensemble = nullptr;  // The worker's, which the loop's mutex guards.
     uint32_t revision = 0;
     ByteView input;  // Must be valid until EndAttempt.
     TimePoint start_time;
@@ -50,6 +51,9 @@ class CheckpointSession {
   void EndAttempt(std::unique_lock<std::mutex>& lock, bool is_continued);
   // Removes the checkpoints of the latest attempt's unit, which has failed by its own error.
   void DiscardCheckpoints();
+  // Whether the latest attempt has continued a checkpoint, and then read a file that makes that outdated.
+  // `files` are those of its report.
+  bool HasLateInput(const std::vector<ObservedFile>& files) const;
   // Whether the latest attempt has stopped because its host is about to end.
   bool is_retired() const { return is_retired_; }
   // The number of checkpoints from which the latest attempt descends.
@@ -59,6 +63,12 @@ class CheckpointSession {
 
   // Checkpoints pass only between attempts with the same `format`. Call it before the other methods.
   void SetFormat(std::string_view format);
+  // Not to be used during a load or a save.
+  CheckpointInputs& inputs() { return inputs_; }
+  // `compute_checksum` omits what may differ between two checkpoints of one state.
+  void SetStateChecksum(uint64_t (*compute_checksum)(const SharedBytes&)) {
+    compute_state_checksum_ = compute_checksum;
+  }
   // Passes the unit's latest checkpoint to `accept`, and returns false if it has none. Unless `accept`
   // throws, the attempt counts as continued.
   bool LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept);
@@ -112,16 +122,21 @@ class CheckpointSession {
                            // members below.
   std::condition_variable state_changed_;
   std::set<uint16_t> connected_gateways_;
-  TimePoint connection_deadline_;  // Until which a gateway that is not connected is about to be.
+  TimePoint connection_time_;  // Of the first of those. The others are likely to follow.
   CheckpointSchedule schedule_;
 
   Attempt attempt_;
   uint64_t attempt_serial_ = 0;  // Changes when an attempt's transfers must stop.
   bool is_running_ = false, is_retired_ = false;
   uint64_t format_checksum_ = 0;
-  std::optional<CheckpointKey> key_;  // Set once the attempt has used checkpoints.
-  CheckpointHeader origin_;           // What the attempt continues, with its own restart_count.
-  TimePoint stored_time_;             // Of its latest stored checkpoint, or its start.
+  std::optional<CheckpointKey> key_;         // Set once the attempt has used checkpoints.
+  CheckpointHeader origin_;                  // What the attempt continues, with its own restart_count.
+  std::optional<uint64_t> loaded_checksum_;  // Of that state, until the attempt has saved another.
+  uint64_t (*compute_state_checksum_)(const SharedBytes&) = [](const SharedBytes& contents) {
+    return ComputeChecksum(contents);
+  };
+  CheckpointInputs inputs_;
+  TimePoint stored_time_;  // Of its latest stored checkpoint, or its start.
 
   uint64_t query_id_ = 0;
   std::set<uint16_t> awaited_gateways_;

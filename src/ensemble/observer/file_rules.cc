@@ -437,6 +437,7 @@ AttemptSnapshot FileRules::TakeSnapshot() {
     if (!digest || (is_modified && input.may_be_written)) continue;
     snapshot.is_disturbed |= is_modified;
     snapshot.input_digests[path] = input.file.digest;
+    if (input.file.kind == Kind::kData) snapshot.data_change_times[path] = input.file.change_time;
     if (input.file.kind == Kind::kProgram) snapshot.program_paths.push_back(path);
   }
   return snapshot;

@@ -73,7 +73,11 @@ struct AttemptSnapshot {
   bool is_disturbed = false;               // Its result will be discarded.
   // The files that a process still had open for writing when it was killed or failed.
   std::set<FileVersion> abandoned_versions;
-  METACOMM_FIELDS(input_digests, program_paths, is_disturbed, abandoned_versions)
+  std::map<std::string, Duration> data_change_times;  // Of the data files among input_digests.
+  // When a signal from outside the job has first ended one of its processes, since the Unix epoch; or 0.
+  Duration termination_time{};
+  METACOMM_FIELDS(input_digests, program_paths, is_disturbed, abandoned_versions, data_change_times,
+                  termination_time)
 };
 
 }  // namespace metacomm

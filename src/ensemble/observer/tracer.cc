@@ -58,6 +58,7 @@ struct FollowedDescriptor {
 struct Tracee {
   bool is_forking = false;
   bool is_killed_by_job = false;
+  int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
   std::optional<MountTable> mounts;  // Once any tracee has changed its mounts.
@@ -78,6 +79,11 @@ MountTable ReadMounts(pid_t thread_id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/mountinfo", thread_id)), text, '\0');
   return MountTable(text);
+}
+
+// A batch system sends these before a time limit.
+bool IsWarningSignal(int signal_number) {
+  return signal_number == SIGUSR1 || signal_number == SIGUSR2 || signal_number == SIGXCPU;
 }
 
 bool IsThreadOf(pid_t process_id, pid_t thread_id) {
@@ -211,6 +217,7 @@ class Tracer {
     AttemptSnapshot snapshot = rules_.TakeSnapshot();
     snapshot.is_disturbed |= !interruption_.empty() || !unobservable_reason_.empty();
     snapshot.abandoned_versions = abandoned_versions_;
+    snapshot.termination_time = termination_time_;
     return snapshot;
   }
 
@@ -237,6 +244,7 @@ class Tracer {
     report.unobservable_reason = unobservable_reason_;
     step_count_ = 0;
     abandoned_versions_.clear();
+    termination_time_ = {};
     page_.has_report = page_.has_fixed_output_path = false;
     return report;
   }
@@ -272,8 +280,10 @@ class Tracer {
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
       HandleStep(thread_id, tracee);
-    } else if (event == 0 && IsTerminationSignal(signal_number) && IsFromOutside(thread_id)) {
-      page_.outside_signal = signal_number;
+    } else if (event == 0 && (IsTerminationSignal(signal_number) || IsWarningSignal(signal_number)) &&
+               IsFromOutside(thread_id)) {
+      tracee.outside_signal = signal_number;
+      if (IsTerminationSignal(signal_number)) page_.outside_signal = signal_number;
     }
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
@@ -525,6 +535,20 @@ class Tracer {
     // A process without an entry was killed before its first instruction.
     if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL && tracee && !tracee.mapped().is_killed_by_job)
       page_.outside_signal = SIGKILL;
+    const int signal_number = tracee ? tracee.mapped().outside_signal : 0;
+    if (IsTerminationSignal(signal_number) || (WIFSIGNALED(status) && WTERMSIG(status) == signal_number))
+      RecordTermination(signal_number, WIFSIGNALED(status));
+  }
+
+  // The processes that remain may go on without what the ended one was to compute.
+  void RecordTermination(int signal_number, bool was_killed) {
+    if (!page_.is_in_attempt || termination_time_ > 0s) return;
+    timespec time{};
+    // Files have the coarse time. What a process has written before its own exit must precede this one.
+    clock_gettime(was_killed ? CLOCK_REALTIME_COARSE : CLOCK_REALTIME, &time);
+    termination_time_ = time.tv_sec * 1s + time.tv_nsec * 1ns;
+    if (page_.outside_signal == 0) page_.outside_signal = signal_number;
+    page_.has_report = true;
   }
 
   const TracerOptions options_;
@@ -537,6 +561,7 @@ class Tracer {
   std::map<pid_t, Tracee> tracees_;       // By thread id.
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
+  Duration termination_time_{};  // See AttemptSnapshot.
   std::set<std::string> pinned_paths_;
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   Bytes request_, reply_;

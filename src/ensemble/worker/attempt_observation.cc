@@ -6,10 +6,11 @@ namespace metacomm {
 
 using Kind = ObservedFile::Kind;
 
-void AttemptObservation::EndPreparation() {
+void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
   report_ = {};
   process_files_ = observer_.TakeReport().files;
   retained_inputs_.AddFiles(process_files_);
+  checkpoint_inputs.AddSetupFiles(process_files_);
   observer_.PrepareForLog(process_files_);
   if (!observer_.inactive_reason().empty())
     process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
@@ -39,6 +40,9 @@ void AttemptObservation::KeepAttemptFiles() {
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {
   if (observer_.is_active()) node.input_reporter().TrackCommonInputs(start_time_);
+  for (const auto* files : {&process_files_, &report_.files}) {
+    if (std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0) node.RecordUnobserved();
+  }
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects) node.RecordSideEffects();

@@ -1,6 +1,7 @@
 // Applies the observer's reports to the attempts of a worker.
 #pragma once
 
+#include "ensemble/checkpoint/checkpoint_inputs.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/retained_inputs.h"
@@ -14,7 +15,7 @@ class AttemptObservation {
   explicit AttemptObservation(const EnsembleDefinition& ensemble) : ensemble_(ensemble) {}
 
   // Takes the files that the program has read outside its units. Every later result depends on them.
-  void EndPreparation();
+  void EndPreparation(CheckpointInputs& checkpoint_inputs);
   void BeginAttempt(uint64_t unit_id) {
     if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
     observer_.BeginAttempt(unit_id);

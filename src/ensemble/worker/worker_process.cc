@@ -96,6 +96,8 @@ class WorkerProcess : private WorkerEnvironment {
                              !shared_files_.HandleMessage(message) &&
                              !checkpoints_.HandleMessage(index, message))
                            node_.HandleMessage(index, std::move(message));
+                         if (is_computing_ && !is_awaiting_verdict_)
+                           admission_.PrefetchVerdict(node_.ensemble().hash);
                        });
                      },
                  .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
@@ -217,10 +219,11 @@ class WorkerProcess : private WorkerEnvironment {
 
   ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
     has_executed_ = true;
+    // It stays set until the result has left: a unit that corrupts the heap may crash the code that follows
+    // it.
     record_.SetRunningUnit(unit.id);
     observation_.BeginAttempt(unit.id);
     ExecutionOutcome outcome = ensemble_.compute_result(unit.id, input_type_, unit.input, result);
-    record_.ClearRunningUnit();
     observation_.EndAttempt(outcome);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
       outcome = {ExecutionOutcome::Kind::kFailure,
@@ -233,6 +236,7 @@ class WorkerProcess : private WorkerEnvironment {
   // or the worker ends first. Does not return if it is turned away.
   bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash,
                         const Fingerprint& fingerprint) {
+    record_.ClearRunningUnit();
     loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, fingerprint); });
     is_awaiting_verdict_ = true;
     work_available_.wait(lock, [&] {
@@ -274,6 +278,21 @@ class WorkerProcess : private WorkerEnvironment {
     }
   }
 
+  // A checkpoint is valid only if its attempt's result would be. An attempt that a signal has ended has saved
+  // none since then.
+  [[gnu::hot]] void DiscardInvalidCheckpoints(ExecutionOutcome& outcome) {
+    const AttemptReport* report = observation_.report();
+    if (report == nullptr) return;
+    if (checkpoints_.HasLateInput(report->files)) {
+      outcome = {ExecutionOutcome::Kind::kInterruption,
+                 "an input file was added after the unit's checkpoint"};
+    } else if (report->conflict.empty() &&
+               (report->interruption.empty() || Observer::GetInstance().GetOutsideSignal() != 0)) {
+      return;
+    }
+    loop_.RunInline([this] { checkpoints_.DiscardCheckpoints(); });
+  }
+
   bool HasLoadedLibrary(TimePoint now) {
     if (now < next_library_check_time_) return false;
     next_library_check_time_ = now + kLibraryCheckInterval;
@@ -282,6 +301,7 @@ class WorkerProcess : private WorkerEnvironment {
 
   // A worker that cannot answer exits, and the task passes to the next process.
   void ExecuteContextTask(std::unique_lock<std::mutex>& lock) {
+    record_.ClearRunningUnit();
     const ContextTask task = admission_.task().value();
     const std::optional<Bytes> input = MakeTaskInput(ensemble_, *input_type_, task);
     if (!input || shared_input_refusal_)
@@ -325,18 +345,20 @@ class WorkerProcess : private WorkerEnvironment {
     while (true) {
       if (!HasWorkOrEnd()) {
         FlushFromComputeThread();
+        if (!node_.HasUndeliveredUnits()) record_.ClearRunningUnit();
         work_available_.wait(lock, [&] { return HasWorkOrEnd(); });
         now = GetMonotonicTime();
       }
       if (node_.is_finished() || node_.IsDrained()) break;
       if (node_.ensemble().GetContentHash() != description_hash) {
+        record_.ClearRunningUnit();
         const EnsembleDescription description = node_.ensemble();
         // Fetching shared files may take hours, which neither a drain nor the end of the run waits for.
         is_computing_ = !description.shared_files.empty();
         lock.unlock();
         AcceptDescription(description);
         code_.UpdateFingerprint();
-        observation_.EndPreparation();
+        observation_.EndPreparation(checkpoints_.inputs());
         lock.lock();
         observation_.ReportToNode(node_);
         is_computing_ = false;
@@ -360,8 +382,7 @@ class WorkerProcess : private WorkerEnvironment {
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
       const uint64_t min_generation =
           std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
-      checkpoints_.BeginAttempt(
-          {unit.id, min_generation, node_.ensemble().generation, revision_, unit.input, now});
+      checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
       FlushFromComputeThread();
       is_computing_ = true;
       lock.unlock();
@@ -375,6 +396,7 @@ class WorkerProcess : private WorkerEnvironment {
       lock.lock();
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
+      DiscardInvalidCheckpoints(outcome);
       ApplyObservation(lock);
       const bool is_success = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       checkpoints_.EndAttempt(lock, !is_success && GetReturnReason(outcome.kind) != ReturnReason::kFailure);
@@ -392,6 +414,7 @@ class WorkerProcess : private WorkerEnvironment {
       }
     }
     FlushFromComputeThread();
+    record_.ClearRunningUnit();
   }
 
   // Writes to the sockets directly, so that a result is out of this process before the next unit can crash

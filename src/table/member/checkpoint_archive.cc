@@ -5,8 +5,10 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/serialization.h"
 #include "base/system/large_buffer.h"
+#include "table/member/checkpoint_files.h"
 #include "table/member/staging/checked_file.h"
 
 namespace metacomm {
@@ -20,6 +22,26 @@ struct ArchiveEntry {
   bool is_executable = false;
   METACOMM_FIELDS(path, size, modification_time, is_executable)
 };
+
+struct ArchiveLink {
+  std::string path, target;
+  bool is_below_scratch = false;  // The target was absolute, and is stored relative to the scratch directory.
+  METACOMM_FIELDS(path, target, is_below_scratch)
+};
+
+// Follows the contents, except in the archives of release 0.3.0.
+struct ArchiveTrailer {
+  std::vector<ArchiveLink> links;
+  std::set<std::string> directories;
+  std::vector<std::string> removed_paths;
+  METACOMM_FIELDS(links, directories, removed_paths)
+};
+
+ArchiveLink ReadLink(const std::filesystem::path& directory, const std::string& path) {
+  const std::filesystem::path target = std::filesystem::read_symlink(directory / path);
+  const auto inner_path = target.is_absolute() ? FindPathBelow(target, directory) : std::nullopt;
+  return {path, inner_path.value_or(target), inner_path.has_value()};
+}
 
 // Returns the number of bytes read, which is below buffer.size() at the end of the file or after an error.
 size_t ReadAt(const FileDescriptor& file, uint64_t offset, std::span<uint8_t> buffer) {
@@ -49,22 +71,28 @@ bool HasContents(const FileDescriptor& file, ByteView contents) {
 // The files are read before and after `is_complete`. Their times cannot show a write in between, because some
 // file systems keep only seconds.
 std::optional<SharedBytes> PackCheckpointFiles(
-    const std::filesystem::path& directory, const std::vector<std::string>& paths,
+    const std::filesystem::path& directory, const ArchivePaths& paths,
     const std::function<bool(const std::vector<FileVersion>&)>& is_complete) {
   std::vector<FileDescriptor> files;
   std::vector<ArchiveEntry> entries;
 
   std::vector<FileVersion> versions;
   uint64_t content_size = 0;
-  for (const std::string& path : paths) {
+  ArchiveTrailer trailer{{}, paths.directories, paths.removed_paths};
+  for (const std::string& path : paths.files) {
+    if (std::filesystem::is_symlink(directory / path)) {
+      trailer.links.push_back(ReadLink(directory, path));
+      continue;
+    }
     struct stat status{};
     if (fstat(files.emplace_back(OpenForReading(directory / path)).get(), &status) != 0) return std::nullopt;
     const FileVersion& version = versions.emplace_back(GetFileVersion(status));
     entries.push_back({path, version.size, version.modification_time, (status.st_mode & S_IXUSR) != 0});
     content_size += status.st_size;
   }
-  const Bytes header = Serialize(entries);
-  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(header.size() + content_size);
+  const Bytes header = Serialize(entries), trailer_bytes = Serialize(trailer);
+  const std::shared_ptr<uint8_t[]> buffer =
+      AllocateBuffer(header.size() + content_size + trailer_bytes.size());
   uint8_t* end = std::ranges::copy(header, buffer.get()).out;
   std::vector<std::span<uint8_t>> contents;
   for (size_t index = 0; index < files.size(); ++index) {
@@ -79,22 +107,42 @@ std::optional<SharedBytes> PackCheckpointFiles(
         GetFileVersion(status) != versions[index])
       return std::nullopt;
   }
-  return SharedBytes(buffer, {buffer.get(), end});
+  return SharedBytes(buffer, {buffer.get(), std::ranges::copy(trailer_bytes, end).out});
 }
 
 void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
   ByteReader reader(archive);
   std::vector<ArchiveEntry> entries;
   ReadValue(reader, archive, entries);
-  for (const ArchiveEntry& entry : entries) {
-    const std::filesystem::path path = directory / entry.path;
+  std::vector<ByteView> contents;
+  contents.reserve(entries.size());
+  for (const ArchiveEntry& entry : entries) contents.push_back(reader.ReadRaw(entry.size));
+  ArchiveTrailer trailer;
+  if (!reader.remaining().empty()) ReadValue(reader, archive, trailer);
+  for (const std::string& path : trailer.removed_paths) std::filesystem::remove_all(directory / path);
+  for (const std::string& path : trailer.directories) std::filesystem::create_directories(directory / path);
+  const auto clear_path = [&](const std::string& relative_path) {
+    std::filesystem::path path = directory / relative_path;
     std::filesystem::create_directories(path.parent_path());
     std::filesystem::remove(path);
-    WriteNewFile(path, reader.ReadRaw(entry.size), entry.is_executable);
-    const timespec time{entry.modification_time / 1s, (entry.modification_time % 1s).count()};
-    const timespec times[] = {{0, UTIME_OMIT}, time};
-    utimensat(AT_FDCWD, path.c_str(), times, 0);
+    return path;
+  };
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const std::filesystem::path path = clear_path(entries[index].path);
+    WriteNewFile(path, contents[index], entries[index].is_executable);
+    SetModificationTime(path, entries[index].modification_time);
   }
+  for (const ArchiveLink& link : trailer.links)
+    std::filesystem::create_symlink(link.is_below_scratch ? (directory / link.target).native() : link.target,
+                                    clear_path(link.path));
+}
+
+uint64_t ComputeArchiveChecksum(const SharedBytes& archive) {
+  ByteReader reader(archive);
+  std::vector<ArchiveEntry> entries;
+  ReadValue(reader, archive, entries);
+  for (ArchiveEntry& entry : entries) entry.modification_time = {};
+  return ComputeChecksum(reader.remaining(), ComputeChecksum(Serialize(entries)));
 }
 
 }  // namespace metacomm

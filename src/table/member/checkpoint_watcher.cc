@@ -11,8 +11,7 @@
 #include "base/system/process_status.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
-#include "table/member/checkpoint_archive.h"
-#include "table/output/file_set.h"
+#include "table/member/interruption.h"
 
 namespace metacomm {
 namespace {
@@ -43,6 +42,18 @@ std::function<bool(const FileVersion&)> FindIncompleteFiles() {
           abandoned = Observer::GetInstance().TakeSnapshot().abandoned_versions](const FileVersion& version) {
     return inode_numbers.contains(version.inode_number) || abandoned.contains(version);
   };
+}
+
+// A script may go on after a signal from outside has ended one of its steps. With --checkpoint-signal,
+// that may be the wait which the script's trap interrupts.
+bool IsWrittenAfterTermination(const std::vector<FileVersion>& versions) {
+  const Duration time = Observer::GetInstance().TakeSnapshot().termination_time;
+  return time > 0s && std::ranges::any_of(versions, [&](const FileVersion& version) {
+           // Some file systems keep only seconds.
+           const bool is_rounded = version.modification_time % 1s == 0s;
+           return version.modification_time >=
+                  (is_rounded ? std::chrono::floor<std::chrono::seconds>(time) : time);
+         });
 }
 
 bool ContainsAll(const FileVersions& files, const FileVersions& subset) {
@@ -77,27 +88,49 @@ Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_
 }
 
 CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
-                                     std::filesystem::path scratch_path, const std::string& model_identity,
+                                     const ScratchDirectory& scratch, const std::string& model_identity,
                                      std::function<bool()> is_attempt_intact)
     : session_(session),
       options_(options),
-      scratch_path_(std::move(scratch_path)),
-      is_attempt_intact_(std::move(is_attempt_intact)) {
+      scratch_(scratch),
+      scratch_path_(scratch.path()),
+      is_attempt_intact_(std::move(is_attempt_intact)),
+      staged_entries_(ListEntries()) {
+  session_.SetStateChecksum(ComputeArchiveChecksum);
   Observer::GetInstance().RecordAbandonedFiles();
   session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
   is_restored_ = !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
     UnpackCheckpointFiles(archive, scratch_path_);
   });
-  saved_files_ = ListFiles();
+  saved_files_ = ListEntries().files;
 }
 
-FileVersions CheckpointWatcher::ListFiles() const {
-  FileVersions files;
-  for (const std::string& pattern : options_.patterns) {
-    for (const std::string& path : ListMatchingFiles(scratch_path_, pattern))
-      files[path] = ReadFileVersion(scratch_path_ / path);
+// The next attempt is staged as this one was.
+ArchivePaths CheckpointWatcher::SelectArchivePaths(const CheckpointEntries& entries,
+                                                   const FileVersions& files) const {
+  ArchivePaths paths{.directories = entries.directories};
+  const std::filesystem::path resolved_path = std::filesystem::weakly_canonical(scratch_path_);
+  for (const auto& [path, version] : files) {
+    // A staged link may lead to this host's cache, and a staged file that matches an output is known by its
+    // time.
+    const auto staged = staged_entries_.files.find(path);
+    if (staged == staged_entries_.files.end() || staged->second != version ||
+        (!std::filesystem::is_symlink(scratch_path_ / path) && !scratch_.IsOutput(resolved_path / path)))
+      paths.files.push_back(path);
   }
-  return files;
+  // One that only a link had selected may still exist.
+  const auto is_missing = [&](const std::string& path) {
+    return !std::filesystem::exists(std::filesystem::symlink_status(scratch_path_ / path));
+  };
+  for (const auto& [path, version] : staged_entries_.files) {
+    if (!entries.files.contains(path) && (entries.directories.contains(path) || is_missing(path)))
+      paths.removed_paths.push_back(path);
+  }
+  for (const std::string& path : staged_entries_.directories) {
+    if (!entries.directories.contains(path) && (entries.files.contains(path) || is_missing(path)))
+      paths.removed_paths.push_back(path);
+  }
+  return paths;
 }
 
 Duration CheckpointWatcher::GetPollInterval() const {
@@ -114,18 +147,18 @@ void CheckpointWatcher::PollMember() {
   if (session_.IsCheckpointDue() || has_signaled_) SaveChangedFiles(MemberState::kRunning);
 }
 
-void CheckpointWatcher::SaveFinalCheckpoint(bool has_exited) {
+void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
+  // A model may answer the signal with the status 128 plus its number, and the signal may end its wrapper.
+  const bool has_exited = (outcome.kind == CommandOutcome::Kind::kExited && outcome.code < 128) ||
+                          (has_signaled_ && GetEndingSignal(outcome) == options_.signal_number);
   if (has_exited || Observer::GetInstance().is_active())
     SaveChangedFiles(has_exited ? MemberState::kExited : MemberState::kKilled);
 }
 
 // The signal would end a process without a handler, such as the shell that waits for the model.
 void CheckpointWatcher::SendSignal() {
-  for (const pid_t pid : ListDescendants()) {
-    const uint64_t handled_signals = ProcessFile(pid, "status").GetNumber("SigCgt", 16);
-    if ((handled_signals >> (options_.signal_number - 1) & 1) != 0 && kill(pid, options_.signal_number) == 0)
-      has_signaled_ = true;
-  }
+  for (const pid_t pid : ListDescendantsWithHandler(options_.signal_number))
+    has_signaled_ = kill(pid, options_.signal_number) == 0 || has_signaled_;
   if (has_signaled_) session_.RetireWorker();
 }
 
@@ -168,28 +201,28 @@ bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state)
 
 void CheckpointWatcher::SaveChangedFiles(MemberState state) {
   try {
-    const FileVersions all_files = ListFiles();
+    const CheckpointEntries entries = ListEntries();
+    const FileVersions& all_files = entries.files;
     FileVersions files = all_files;
     const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
     if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
         MayBeMixed(files, state))
       return;
-    std::vector<std::string> paths;
+    const ArchivePaths paths = SelectArchivePaths(entries, files);
     uint64_t size = 0;
-    for (const auto& [path, version] : files) {
-      paths.push_back(path);
-      size += version.size;
-    }
+    for (const std::string& path : paths.files) size += files.at(path).size;
     if (!session_.AdmitSize(size) || (state == MemberState::kRunning && !session_.RequestUploadSlot()))
       return;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
       if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
       return std::ranges::none_of(versions, FindIncompleteFiles()) &&
-             (all_files.size() == 1 || ContainsAll(ListFiles(), files));
+             (all_files.size() == 1 || ContainsAll(ListEntries().files, files)) &&
+             (options_.signal_number != 0 || !IsWrittenAfterTermination(versions));
     };
     std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
     if (!archive || !is_attempt_intact_()) return;
     session_.SaveCheckpoint(std::move(*archive), false);
+    has_saved_ = true;
     saved_files_ = std::move(files);
     mixed_since_.reset();
     incomplete_since_.reset();

@@ -2,13 +2,14 @@
 
 #include <filesystem>
 
-#include "base/files/file_version.h"
 #include "ensemble/checkpoint/checkpoint_session.h"
+#include "table/member/checkpoint_archive.h"
+#include "table/member/checkpoint_files.h"
 #include "table/member/checkpoint_options.h"
+#include "table/member/process/command_runner.h"
+#include "table/member/staging/scratch_directory.h"
 
 namespace metacomm {
-
-using FileVersions = std::map<std::string, FileVersion>;  // By path, relative to the scratch directory.
 
 // Returns by how much the modification times of `files` differ. Where a model has added a file to a series,
 // whose names differ only in their digits, the older ones of that series do not count.
@@ -21,22 +22,24 @@ class CheckpointWatcher {
   // Call when the member's files are staged. Puts the unit's checkpoint in their place, if it has one from
   // the same `model_identity`. `is_attempt_intact` tells whether the member's data can still be trusted.
   CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
-                    std::filesystem::path scratch_path, const std::string& model_identity,
+                    const ScratchDirectory& scratch, const std::string& model_identity,
                     std::function<bool()> is_attempt_intact);
 
   // Call after at most GetPollInterval() while the command runs.
   void PollMember();
   Duration GetPollInterval() const;
   // Call when the command has been interrupted. Saves what it has completed since the latest checkpoint.
-  // `has_exited` means that no signal has ended it.
-  void SaveFinalCheckpoint(bool has_exited);
+  void SaveFinalCheckpoint(const CommandOutcome& outcome);
 
   bool is_restored() const { return is_restored_; }
+  bool has_saved() const { return has_saved_; }
   // The member has got --checkpoint-signal, so its outputs may be incomplete whatever its exit status.
   bool has_signaled() const { return has_signaled_; }
 
  private:
-  FileVersions ListFiles() const;
+  CheckpointEntries ListEntries() const { return ListCheckpointEntries(scratch_path_, options_.patterns); }
+  // `files` are those of `entries` that are complete.
+  ArchivePaths SelectArchivePaths(const CheckpointEntries& entries, const FileVersions& files) const;
   void SendSignal();
   enum class MemberState : uint8_t { kRunning, kExited, kKilled };
   void SaveChangedFiles(MemberState state);
@@ -47,14 +50,16 @@ class CheckpointWatcher {
 
   CheckpointSession& session_;
   const CheckpointOptions& options_;
+  const ScratchDirectory& scratch_;
   const std::filesystem::path scratch_path_;
   const std::function<bool()> is_attempt_intact_;
+  const CheckpointEntries staged_entries_;
   FileVersions saved_files_;                   // Of the latest checkpoint, or as the attempt found them.
   std::optional<TimePoint> incomplete_since_;  // Some file has been open at each poll since then.
   std::optional<TimePoint> mixed_since_;       // MayBeMixed has been true since then.
   FileVersions polled_files_;                  // Unchanged since change_time_.
   TimePoint poll_time_, change_time_;
-  bool is_restored_ = false, has_signaled_ = false;
+  bool is_restored_ = false, has_saved_ = false, has_signaled_ = false;
 };
 
 }  // namespace metacomm

@@ -21,13 +21,12 @@ uint64_t ReadMemoryKillCount() {
   return 0;
 }
 
-// A shell reports the signal that ended its child as 128 plus the number.
+}  // namespace
+
 int GetEndingSignal(const CommandOutcome& outcome) {
   if (outcome.kind == CommandOutcome::Kind::kSignaled) return outcome.code;
   return outcome.kind == CommandOutcome::Kind::kExited ? outcome.code - 128 : 0;
 }
-
-}  // namespace
 
 // Reading the counter takes as long as a tenth of a short member.
 void MemoryKillCounter::BeginAttempt() {
@@ -49,9 +48,12 @@ std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
     if (number == outcome.code) return fmt::format("killed by signal {} ({})", number, strsignal(number));
     return fmt::format("exit status {}, as after signal {} ({})", outcome.code, number, strsignal(number));
   }
-  // The space may be free again by now.
+  return FindFailedWrite(AsText(outcome.standard_error));
+}
+
+// The space may be free again by now.
+std::optional<std::string> FindFailedWrite(std::string_view errors) {
   for (const std::string_view text : {"No space left on device", "Disk quota exceeded"}) {
-    const std::string_view errors = AsText(outcome.standard_error);
     const size_t offset = errors.find(text);
     if (offset == std::string_view::npos) continue;
     const size_t line_offset = errors.rfind('\n', offset) + 1;

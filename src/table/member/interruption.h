@@ -24,6 +24,10 @@ bool WasKilled(const CommandOutcome& outcome);
 // Returns the description of a signal from outside that the command got, or of a storage error that it
 // reported, whatever its exit status.
 std::optional<std::string> FindInterruption(const CommandOutcome& outcome);
+// Returns the message of a write that has failed for lack of space, if the standard error `errors` has one.
+std::optional<std::string> FindFailedWrite(std::string_view errors);
+// A shell reports the signal that ended its child as 128 plus the number. Not positive if there was none.
+int GetEndingSignal(const CommandOutcome& outcome);
 
 // The outcome of an attempt whose command could not start with the errno value `error_number`.
 ExecutionOutcome DescribeStartFailure(const std::string& executable, int error_number);

@@ -89,19 +89,25 @@ bool MemberRunner::ShouldAbortCommand() {
   return is_terminated && !(checkpoints_ && checkpoints_->has_signaled());
 }
 
-void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const std::string& executable_identity) {
+void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const MemberStager::CommandLine& line) {
   CheckpointSession* session = CheckpointSession::Find();
   if (session == nullptr || options_.checkpoint.patterns.empty()) return;
   // Many models ignore a write that fails for lack of space.
   const auto is_attempt_intact = [this, &scratch] {
-    return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() && !scratch.FindModifiedFile();
+    return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() &&
+           !scratch.FindModifiedFile() && !FindFailedWrite(command_runner_.ReadStandardError());
   };
   // A resume may replace these without a revision, if no saved result has used them.
-  std::string identity = executable_identity;
+  std::string identity =
+      line.executable_digest.empty() ? command_.process.executable : line.executable_digest;
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) identity += file.target + file.sha256;
   }
-  checkpoints_.emplace(*session, options_.checkpoint, scratch.path(), identity, is_attempt_intact);
+  std::map<std::string, uint64_t> cell_digests;
+  for (const auto& [target, file] : line.cell_files) cell_digests[target] = file.digest;
+  session->inputs().SetStagedFiles(std::move(cell_digests));
+  command_.process.checkpoint_signal = options_.checkpoint.signal_number;
+  checkpoints_.emplace(*session, options_.checkpoint, scratch, identity, is_attempt_intact);
 }
 
 void MemberRunner::PrepareHost() {
@@ -170,7 +176,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
-  WatchCheckpoints(scratch, line.executable_digest.empty() ? process.executable : line.executable_digest);
+  WatchCheckpoints(scratch, line);
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
@@ -185,8 +191,12 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                                          .arguments = process.arguments,
                                          .executable_digest = line.executable_digest},
                                         scratch, output);
-  if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside()))
-    checkpoints_->SaveFinalCheckpoint(outcome_.kind == CommandOutcome::Kind::kExited && outcome_.code < 128);
+  if (checkpoints_ && FindFailedWrite(AsText(outcome_.standard_error))) {
+    // A buffer may have delayed the message until after a checkpoint.
+    if (checkpoints_->has_saved()) CheckpointSession::Find()->RestartAttempt();
+  } else if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside())) {
+    checkpoints_->SaveFinalCheckpoint(outcome_);
+  }
   report_ = Observer::GetInstance().TakeReport();
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();

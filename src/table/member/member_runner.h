@@ -58,7 +58,7 @@ class MemberRunner {
   std::optional<ExecutionOutcome> FindStorageFault();
   CommandOutcome RunCheckCommand();
   // Call when the member is staged. `scratch` must outlive the command.
-  void WatchCheckpoints(const ScratchDirectory& scratch, const std::string& executable_identity);
+  void WatchCheckpoints(const ScratchDirectory& scratch, const MemberStager::CommandLine& line);
   bool ShouldAbortCommand();
   void SetAttemptVariables(uint64_t unit_id);
 

@@ -12,7 +12,6 @@
 #include "table/output/typed_array.h"
 
 namespace metacomm {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -32,8 +31,6 @@ std::vector<fs::path> ExpandPattern(const fs::path& directory, const std::string
   if (status != 0 && status != GLOB_NOMATCH) ThrowSystemError("list " + pattern);
   return {matches.gl_pathv, matches.gl_pathv + matches.gl_pathc};
 }
-
-}  // namespace
 
 std::vector<std::string> ListMatchingFiles(const fs::path& directory, const std::string& pattern) {
   std::set<std::string> paths;

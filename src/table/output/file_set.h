@@ -7,6 +7,9 @@
 
 namespace metacomm {
 
+// Returns the paths in `directory` that `pattern` may match, in any order. Throws kSystem.
+std::vector<std::filesystem::path> ExpandPattern(const std::filesystem::path& directory,
+                                                 const std::string& pattern);
 // Returns the regular files that `pattern` matches, and those below the directories that it matches, relative
 // to `directory` and in ascending order. A pattern that is the path of a file or directory matches only that.
 std::vector<std::string> ListMatchingFiles(const std::filesystem::path& directory,

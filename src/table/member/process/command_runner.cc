@@ -128,12 +128,18 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
       {{output_pipes_[0].get(), command.output_size_limit, command.overflow_path}, {output_pipes_[1].get()}}};
   SendMessage(socket_.get(), Serialize(command.process));
   Kind kind = Kind::kExited;
+  read_standard_error_ = [&] {
+    captures[1].ReadAvailable();
+    return AsText(captures[1].buffer);
+  };
   try {
     kind = WaitForReport(command, socket_.get(), captures);
   } catch (const std::exception&) {
+    read_standard_error_ = nullptr;
     EndCommand(true);
     throw;
   }
+  read_standard_error_ = nullptr;
   ExitReport report = EndCommand(kind != Kind::kExited);
   for (OutputCapture& capture : captures) capture.ReadAvailable();
   has_unread_output_ = captures[0].IsTooLarge();

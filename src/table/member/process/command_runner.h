@@ -38,6 +38,8 @@ class CommandRunner {
 
   // Blocks until the command and its descendants have ended. Throws kSystem.
   CommandOutcome ExecuteCommand(const Command& command);
+  // For Command::should_abort: returns the tail of what the command has written so far. Otherwise empty.
+  std::string_view ReadStandardError() const { return read_standard_error_ ? read_standard_error_() : ""; }
 
  private:
   void StartReaper();
@@ -45,6 +47,7 @@ class CommandRunner {
   ExitReport EndCommand(bool should_kill);
 
   std::function<void()> clean_up_;
+  std::function<std::string_view()> read_standard_error_;
   pid_t reaper_id_ = 0;
   FileDescriptor socket_;  // Open while the reaper runs.
   std::array<FileDescriptor, 2> output_pipes_;

@@ -54,8 +54,9 @@ class Reaper {
       // An empty message asks to kill a command, which has already ended.
       if (message->empty()) continue;
       report_ = {};
-      const pid_t pid = SpawnCommand(Deserialize<SpawnRequest>(std::move(*message)));
-      if (pid > 0) WaitForDescendants(pid);
+      const auto request = Deserialize<SpawnRequest>(std::move(*message));
+      const pid_t pid = SpawnCommand(request);
+      if (pid > 0) WaitForDescendants(pid, request.checkpoint_signal);
       SendMessage(kSocketDescriptor, Serialize(report_));
     }
   }
@@ -110,12 +111,22 @@ class Reaper {
     }
   }
 
-  void WaitForDescendants(pid_t pid) {
+  // The signal ends a shell that has no trap for it, while its model may be writing a checkpoint.
+  bool IsWritingCheckpoint(int checkpoint_signal) const {
+    const int status = report_.wait_status;
+    return checkpoint_signal != 0 && WIFSIGNALED(status) && WTERMSIG(status) == checkpoint_signal &&
+           !ListDescendantsWithHandler(checkpoint_signal).empty();
+  }
+
+  void WaitForDescendants(pid_t pid, int checkpoint_signal) {
     std::optional<TimePoint> deadline;  // Set when the command itself has ended.
     for (TimePoint now = GetMonotonicTime(); !deadline || now < *deadline; now = GetMonotonicTime()) {
       pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
       poll(events, std::size(events),
-           deadline ? std::chrono::ceil<std::chrono::milliseconds>(*deadline - now).count() : -1);
+           deadline
+               ? std::chrono::ceil<std::chrono::milliseconds>(std::min(*deadline - now, kDescendantTimeout))
+                     .count()
+               : -1);
       if (events[1].revents != 0) break;
       ReadSignals();
       int status = 0;
@@ -128,6 +139,7 @@ class Reaper {
         deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
       }
       if (child < 0) return;
+      if (IsWritingCheckpoint(checkpoint_signal)) deadline = GetMonotonicTime() + 2 * kDescendantTimeout;
     }
     report_.was_killed = !deadline;
     if (deadline && report_.wait_status == 0) RecordUnfinishedPaths();
@@ -141,6 +153,14 @@ class Reaper {
 };
 
 }  // namespace
+
+std::vector<pid_t> ListDescendantsWithHandler(int signal_number) {
+  std::vector<pid_t> pids = ListDescendants();
+  std::erase_if(pids, [&](pid_t pid) {
+    return (ProcessFile(pid, "status").GetNumber("SigCgt", 16) >> (signal_number - 1) & 1) == 0;
+  });
+  return pids;
+}
 
 void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clean_up) {
   // The agent kills the process group of a worker that has exited.

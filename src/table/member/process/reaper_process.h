@@ -2,6 +2,8 @@
 // after the worker was killed.
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <functional>
 #include <set>
@@ -15,8 +17,9 @@ struct SpawnRequest {
   std::vector<std::string> arguments;  // From argv[0].
   std::vector<std::string> environment;
   std::string working_directory;
-  std::string input_path;  // Empty for /dev/null.
-  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path)
+  std::string input_path;     // Empty for /dev/null.
+  int checkpoint_signal = 0;  // If it ends the command, the descendants that handle it may finish.
+  METACOMM_FIELDS(executable, arguments, environment, working_directory, input_path, checkpoint_signal)
 };
 
 struct ExitReport {
@@ -29,6 +32,9 @@ struct ExitReport {
   uint64_t peak_memory_size = 0;  // Resident, of its largest process.
   METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, unfinished_paths, peak_memory_size)
 };
+
+// Returns the descendants of this process that catch the signal.
+std::vector<pid_t> ListDescendantsWithHandler(int signal_number);
 
 // For a child that has just been forked, with all signals blocked. `descriptors` are the commands' standard
 // output and standard error, and a socket. On that, it answers each SpawnRequest with an ExitReport once the

@@ -3,7 +3,6 @@
 # then retries a saved member.
 # Expected: the retried member, which takes 0.1 s, is saved again within 40 s.
 # CONTROL=1 has 10 workers.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 echo 'if [ "$1" = 20 ]; then echo copy >> "$2"; sleep 200; else sleep 0.1; fi; printf %s "$1"' > model.sh

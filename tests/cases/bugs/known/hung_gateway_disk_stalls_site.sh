@@ -3,7 +3,6 @@
 # stays connected. A healthy node then replaces another, and needs the shared input.
 # Expected: all members are saved within 60 s; they take 8 s.
 # CONTROL=1 has no fault.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > hung_sync.c <<'C'

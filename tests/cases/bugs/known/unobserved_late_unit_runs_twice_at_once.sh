@@ -3,7 +3,6 @@
 # prints its sum. One member takes much longer than the others.
 # Expected: every sum is right, or the job has a nonzero status.
 # CONTROL=1 has a current kernel.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir series

@@ -2,7 +2,6 @@
 # A host of a remote site is excluded. Later the process of that site's dispatching gateway is killed once.
 # Expected: no member starts on the excluded host.
 # CONTROL=1 kills no gateway.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 excluded_host=127.0.0.7

@@ -3,7 +3,6 @@
 # once.
 # Expected: no member starts until `metacomm resume`.
 # CONTROL=1 kills no gateway.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_settings

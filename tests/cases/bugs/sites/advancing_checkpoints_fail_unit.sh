@@ -2,7 +2,6 @@
 # A unit runs for 30 s. Its checkpoint is then lost with the gateways' checkpoint files, and its worker is killed. The
 # unit starts again, and its worker is killed 13 more times, each time after newer checkpoints.
 # Expected: every attempt continues the previous one, and the unit does not fail.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 

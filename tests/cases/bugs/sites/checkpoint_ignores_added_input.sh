@@ -2,7 +2,6 @@
 # A unit reads every file of the directory `events`. The job is cancelled while the unit has a checkpoint, a missing
 # event file is added, and the job is resumed.
 # Expected: the sum of 100 steps with both events, or a refusal with status 2.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/changed_input_common.sh"
 

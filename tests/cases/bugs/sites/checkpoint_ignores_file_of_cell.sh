@@ -2,7 +2,6 @@
 # A cell names a member's forcing file, of which the site `campus` has its own copy. The job is cancelled while the
 # member has a checkpoint, the copy is corrected, and the job is resumed.
 # Expected: the sum of 100 steps with the new forcing, or a refusal with status 2.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.sh <<'SCRIPT'

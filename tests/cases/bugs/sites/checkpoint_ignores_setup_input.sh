@@ -2,7 +2,6 @@
 # A C program reads forcing.txt in main, before mc_run_ensemble. The site `campus` has its own copy of that file. The
 # job is cancelled while its first unit there has a checkpoint, the copy is corrected, and the job is resumed.
 # Expected: the sum of 200 steps with the new forcing, or a refusal with status 2.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 cat > model.c <<'SOURCE'
 #include <metacomm.h>

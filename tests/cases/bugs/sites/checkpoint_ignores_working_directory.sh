@@ -2,7 +2,6 @@
 # A unit reads events/first by its relative path. The job is cancelled while the unit has a checkpoint, and resumed from
 # a copy of the project directory, in which that file is corrected.
 # Expected: the sum of 100 steps with the corrected file, or a refusal with status 2.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/changed_input_common.sh"
 

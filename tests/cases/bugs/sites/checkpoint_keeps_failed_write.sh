@@ -3,7 +3,6 @@
 # reads back to its total. That file system is full at step 3 of the first attempt; /dev/full stands for it. Like many
 # models, the member prints the error and goes on.
 # Expected: the total is 50, as it is without --checkpoint.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.sh <<'SCRIPT'

@@ -2,7 +2,6 @@
 # Each of a C unit's five steps adds what a child process prints, and does not check that child's status. During step 3,
 # the worker and its children get SIGTERM, as at the end of an allocation.
 # Expected: the total is 50, as it is when the unit saves no checkpoints.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

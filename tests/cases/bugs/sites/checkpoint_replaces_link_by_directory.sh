@@ -2,7 +2,6 @@
 # A model writes each state to restart/step_N, and points the symbolic link restart/latest at it with `ln -sfn`. Its
 # result is the latest state. Its worker is killed at step 3 of 6.
 # Expected: the result is 6, as without a kill; a refusal of the link is also acceptable.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.sh <<'SCRIPT'

@@ -2,7 +2,6 @@
 # The shared model directory has flows/day_9.txt from an earlier run by hand. A member writes days 1 to 4, which are
 # both its output, by a glob, and part of its checkpoint. Its worker is killed after day 2.
 # Expected: the saved result has days 1 to 4, as without a kill.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir -p model/flows

@@ -2,7 +2,6 @@
 # A bash wrapper with an EXIT trap starts a model that needs 0.3 s to write its restart file after SIGUSR1. The worker
 # gets SIGTERM in three attempts.
 # Expected: each attempt continues from the restart file of the previous one.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/signal_common.sh"
 

@@ -2,7 +2,6 @@
 # A member has six staged event files. It adds each to its total, and then removes it from the directory `state`, which
 # is its checkpoint. Its worker is killed after three of them.
 # Expected: the total is 21, as without a kill.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir state

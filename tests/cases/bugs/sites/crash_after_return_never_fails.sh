@@ -2,7 +2,6 @@
 # Unit 200 of 600 writes past the end of a heap block, as an array bounds error does. The C library detects that at the
 # worker's next allocation, just after compute_result has returned, and aborts.
 # Expected: the job ends with status 0 or 1, and the other 599 units are saved.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

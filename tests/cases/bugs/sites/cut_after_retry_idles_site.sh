@@ -2,7 +2,6 @@
 # All workers are busy with 10 s units when one saved unit is retried. 5 s later, when the remote site s1 has a full
 # queue again, it is cut off for 30 s.
 # Expected: the two workers of s1 start about six units during the cut.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 

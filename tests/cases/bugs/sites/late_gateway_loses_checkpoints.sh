@@ -2,7 +2,6 @@
 # Four units have 10 s of checkpointed work on the two gateways of a manual site. The job is stopped and resumed, and
 # the second gateway is started 6 s after the first one and the workers.
 # Expected: all four units are continued.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 

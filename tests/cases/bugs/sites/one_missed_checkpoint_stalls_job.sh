@@ -2,7 +2,6 @@
 # A member needs five hosts with a time limit of 6 s, and writes its restart file only on --checkpoint-signal. On the
 # third host, that write is slow once, and the host is killed at its limit first.
 # Expected: the fourth host continues from the second host's checkpoint, and the job completes.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.sh <<'SCRIPT'

@@ -2,7 +2,6 @@
 # A member writes its restart file at every fifth step, including the step at which it has restarted. At step 7 its
 # solver exceeds a processor time limit and gets SIGKILL, in every attempt.
 # Expected: the member fails after about 12 kills at the same step, and the job ends with status 1.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.sh <<'SCRIPT'

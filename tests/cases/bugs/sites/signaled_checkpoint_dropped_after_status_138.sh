@@ -2,7 +2,6 @@
 # On --checkpoint-signal USR1, a model writes and closes its two restart files, and exits with the conventional status
 # 128 + 10. The worker gets SIGTERM in three attempts.
 # Expected: each attempt continues from the files of the previous one.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/signal_common.sh"
 

@@ -2,7 +2,6 @@
 # One unit of a C program runs a shell script that fails, and whose EXIT trap is the common `kill 0`. That sends SIGTERM
 # to the worker's process group. The unit returns a failure. raise(SIGTERM) in the unit has the same effect.
 # Expected: the unit fails after at most about 12 attempts, and the job ends with status 1.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

@@ -3,7 +3,6 @@
 #   L1 and S6, a killed process changes no result and fails no good unit; Z1, --input files may have 250 MiB.
 # Expected: after its worker is killed, a member with an --input of 240 MiB runs once more, and saves 40.
 # CONTROL=1 uses an input of 1 MiB.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 step_count=40

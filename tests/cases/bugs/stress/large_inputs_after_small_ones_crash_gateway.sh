@@ -2,7 +2,6 @@
 # Promise: an input may have 256 MiB; B2, every unit ends with a saved result.
 # Expected: 4,000 units of 4 ms complete, of which 40 consecutive ones have inputs of 30 MB and the others of 8 bytes.
 # CONTROL=1 gives those 40 units inputs of 3 MB.
-# Expected failure: open
 source "$(dirname "$0")/sized_inputs_common.sh"
 
 compile_sized_model
