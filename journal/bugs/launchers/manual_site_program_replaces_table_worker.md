@@ -21,8 +21,8 @@ of the table's worker command.
 
 ## Fix
 
-Open.
+`GetRankCommand` never replaces metacomm's own command.
 
 ## Cost
 
-Unknown.
+None.

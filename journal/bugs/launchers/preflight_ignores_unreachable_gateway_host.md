@@ -19,8 +19,9 @@ FindConnectionProblems in src/launcher/preflight/preflight.cc counts only worker
 
 ## Fix
 
-Open.
+`TrialConnections` records what each status of the trial shows, and names each regular gateway that has never started,
+with its host.
 
 ## Cost
 
-Unknown.
+None.

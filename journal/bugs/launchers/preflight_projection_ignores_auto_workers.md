@@ -18,8 +18,9 @@ number of hosts for "auto".
 
 ## Fix
 
-Open.
+The trial keeps automatic workers, and the projection multiplies the site's hosts by the workers that a trial host has
+started.
 
 ## Cost
 
-Unknown.
+A trial with `workers = "auto"` fills its hosts, and on Slurm takes a whole node, as the run does.

@@ -18,8 +18,9 @@ does if the reachable hosts finish the table within 5 s of unit 0.
 
 ## Fix
 
-Open.
+A trial that ends by itself before every hop was seen is repeated as a paused job, until they are up or 20 s have
+passed. Its problems are no longer cleared.
 
 ## Cost
 
-Unknown.
+A second launch for a table that is shorter than the start of its hosts.

@@ -20,8 +20,9 @@ whether or not that is executable.
 
 ## Fix
 
-Open.
+The last executable file is sent, unless it is in /usr or /bin; without one, the last file. An absolute executable that
+precedes another file may be an interpreter or the model, and is refused with both remedies.
 
 ## Cost
 
-Unknown.
+`program = ["/opt/python", "./model.py"]` needs an executable model.py.

@@ -20,8 +20,9 @@ returns silently if QuerySite fails.
 
 ## Fix
 
-Open.
+Up to five of the site's hosts are tried. If none answers, a site with `send_program` refuses the run, since it could
+start an old build.
 
 ## Cost
 
-Unknown.
+A run does not start while a whole site with `send_program` is unreachable, unless that site is left out.

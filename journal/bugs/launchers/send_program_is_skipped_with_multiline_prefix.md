@@ -19,8 +19,9 @@ keeps the line breaks of a word. The query is cut off, and DeployPackages ignore
 
 ## Fix
 
-Open.
+`ShellSession` escapes line feeds, and the remote loop restores them with `printf %b`. A query without an answer is no
+longer ignored.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,8 @@ the same reason.
 
 ## Fix
 
-Open.
+A task always counts as remote, so it uses `metacomm_path`.
 
 ## Cost
 
-Unknown.
+None.

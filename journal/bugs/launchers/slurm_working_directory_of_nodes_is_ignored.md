@@ -19,8 +19,8 @@ in src/launcher/agent/allocation_task.cc gives the workers no working directory.
 
 ## Fix
 
-Open.
+Each task gets the site's `working_directory` as an argument, and starts its workers there.
 
 ## Cost
 
-Unknown.
+None.

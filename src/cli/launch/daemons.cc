@@ -48,6 +48,7 @@ CommandAction DefineAllocationTask(CLI::App& command) {
   command.add_option("--first-rank", share->first_rank)->required();
   command.add_option("--count", share->worker_count)->required();
   command.add_option("--additional-workers", share->has_additional_workers);
+  command.add_option("--working-directory", share->working_directory);
   AddProgramOption(command, *program);
   return [share, program] { return RunAllocationTask(*share, *program); };
 }

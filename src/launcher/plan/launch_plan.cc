@@ -209,7 +209,8 @@ bool HasRole(const AgentPlan& agent, ProcessRole role) {
 }
 
 CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program) {
-  if (site.program.empty()) return program;
+  // The ranks of a table run start the site's program themselves.
+  if (site.program.empty() || (!program.empty() && program.front() == kMetacommCommand)) return program;
   CommandLine command = site.program;
   if (!program.empty()) command.insert(command.end(), program.begin() + 1, program.end());
   return command;

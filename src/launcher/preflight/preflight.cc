@@ -8,8 +8,10 @@
 #include "base/quantity.h"
 #include "ensemble/context/value_sample.h"
 #include "launcher/preflight/mpi_preflight.h"
+#include "launcher/preflight/trial_connections.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
+#include "launcher/takeover/command_queue.h"
 #include "result_log/reader/result_reader.h"
 #include "wire/directory_layout.h"
 
@@ -18,6 +20,8 @@ namespace {
 
 // Once the first unit has an outcome, the remaining hosts and links get this long to connect.
 constexpr Duration kConnectionTimeout = 5s;
+// A trial that has ended before that is repeated without units, for at most this time.
+constexpr Duration kPausedTrialTimeout = 20s;
 // A remote site retains its results this long (BandwidthProbe), which does not count toward --wait.
 constexpr Duration kLinkMeasurementTime = 5s;
 // The durations of this many units let the master predict the others. A trial awaits them if they take at
@@ -27,12 +31,13 @@ constexpr int kPredictionTimeDivisor = 10;
 // Limit the results from which the compression is estimated.
 constexpr size_t kMaxSampleCount = 200, kMaxSampleSize = size_t{16} << 20;
 
-// Keeps every gateway, but workers only at `trial_site`: one per listed host, or a single one.
+// Keeps every gateway, but workers only at `trial_site`: one per listed host, or a single one. Automatic
+// workers fill those hosts.
 Config ReduceConfig(Config config, SiteIndex trial_site) {
   for (SiteConfig& site : config.sites) {
     const size_t limit = &site == &config.sites[trial_site] ? std::max<size_t>(site.hosts.size(), 1) : 0;
     site.worker_count = std::min<size_t>(site.worker_count, limit);
-    site.has_automatic_workers = false;
+    site.has_automatic_workers &= limit > 0;
     site.slurm.node_count = 1;
   }
   config.settings.measures_links = true;
@@ -48,30 +53,6 @@ void CollectFormats(const Type& type, std::set<std::string>& formats) {
   if (format.size > 1) formats.insert(format.byte_order == ByteOrder::kBig ? "big-endian" : "little-endian");
   if (GetScalarFormat(type.c_type(), ParseAbi("ppc32")).size != GetScalarFormat(type.c_type(), Abi()).size)
     formats.insert(fmt::format("{} = {}", GetCTypeName(type.c_type()), GetFormatName(format)));
-}
-
-// Names each hop that `status` shows to be down.
-std::vector<std::string> FindConnectionProblems(const Config& config, SiteIndex trial_site,
-                                                const JobStatus& status) {
-  std::vector<std::string> problems;
-  for (const LinkConfig& link : config.links) {
-    const SiteConfig& dialing = config.sites[link.dialing_site];
-    const SiteConfig& listening = config.sites[link.listening_site];
-    if (dialing.launcher == LauncherKind::kManual || listening.launcher == LauncherKind::kManual) continue;
-    if (std::ranges::none_of(status.sites[link.listening_site].links, [&](const PeerLinkStatus& report) {
-          return report.peer == dialing.name && report.is_up && !report.is_detoured;
-        })) {
-      problems.push_back(fmt::format(
-          "the gateways of site {} have not reached those of site {}{}", dialing.name, listening.name,
-          listening.first_port == 0 ? "" : fmt::format(" (ports from {})", listening.first_port)));
-    }
-  }
-  const uint32_t expected_count = config.sites[trial_site].worker_count;
-  if (const uint64_t count = status.sites[trial_site].worker_count; count < expected_count) {
-    problems.push_back(fmt::format("{} of {} trial workers have not reached the master through a gateway",
-                                   expected_count - count, expected_count));
-  }
-  return problems;
 }
 
 void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) {
@@ -101,6 +82,24 @@ bool AwaitsPrediction(const SiteStatus& site, Duration timeout) {
              static_cast<double>(site.worker_count) * ToSeconds(timeout / kPredictionTimeDivisor);
 }
 
+// Runs the job paused, so that it lasts until every hop is up. Returns false if the user interrupted it.
+bool AwaitConnections(RunOptions options, TrialConnections& connections, Duration timeout) {
+  const TemporaryDirectory directory;
+  options.output_directory = directory.path();
+  options.prepare = [prepare = options.prepare](const Path& output_directory) {
+    if (prepare) prepare(output_directory);
+    QueueCommand(output_directory, {SteeringCommand::Kind::kPause});
+  };
+  const TimePoint deadline = GetMonotonicTime() + std::min(timeout, kPausedTrialTimeout);
+  bool has_stopped = false;
+  options.should_stop = [&](const JobStatus&) {
+    connections.RecordStatus(ReadJobStatus(directory.path(), /*includes_processes=*/true));
+    return has_stopped = connections.ListProblems().empty() || GetMonotonicTime() >= deadline;
+  };
+  RunJob(options);
+  return has_stopped || ReadRunStatus(directory.path()).message != kInterruptionMessage;
+}
+
 // Returns nullopt if the user interrupted it.
 std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
   SiteTrial trial{.site = site, .directory = std::make_shared<TemporaryDirectory>()};
@@ -111,10 +110,12 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   options.is_temporary = true;
   TimePoint deadline = GetMonotonicTime() + timeout + (is_remote ? kLinkMeasurementTime : 0s);
   bool has_stopped = false;
+  TrialConnections connections(options.config, site);
   options.should_stop = [&](const JobStatus& status) {
     const TimePoint now = GetMonotonicTime();
     trial.status = status;
-    trial.problems = FindConnectionProblems(options.config, site, status);
+    connections.RecordStatus(ReadJobStatus(directory.path(), /*includes_processes=*/true));
+    trial.problems = connections.ListProblems();
     if (status.saved_count + status.failed_count > 0 && !AwaitsPrediction(status.sites[site], timeout) &&
         ResultReader(directory.path()).state().HasOutcome(0)) {
       const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
@@ -128,9 +129,17 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     if (message == kInterruptionMessage) return std::nullopt;
     // It ended by itself, perhaps before every hop was up.
     trial.status = ReadJobStatus(directory.path());
-    trial.problems.clear();
-    if (exit_status != kExitSuccess && !message.empty()) trial.problems.push_back(message);
+    if (exit_status != kExitSuccess && !message.empty()) {
+      trial.problems = {message};
+    } else if (trial.status.mode == JobMode::kEnsemble) {
+      if (!connections.ListProblems().empty() && !AwaitConnections(options, connections, timeout))
+        return std::nullopt;
+      trial.problems = connections.ListProblems();
+    } else {
+      trial.problems.clear();
+    }
   }
+  trial.workers_per_host = connections.GetWorkersPerHost();
   if (trial.status.unit_count > 0) ReadFirstOutcomes(directory.path(), is_remote, trial);
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
@@ -253,7 +262,9 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
     if (trial.unit_seconds == 0 || trial.result_size == 0) continue;
     const SiteConfig& site = config.sites[trial.site];
     const std::optional<double> predicted_seconds = trial.status.sites[trial.site].predicted_unit_seconds;
-    const double computation_rate = site.worker_count / predicted_seconds.value_or(trial.unit_seconds);
+    // With automatic workers, worker_count is the number of hosts.
+    const double worker_count = site.worker_count * (site.has_automatic_workers ? trial.workers_per_host : 1);
+    const double computation_rate = worker_count / predicted_seconds.value_or(trial.unit_seconds);
     double rate = computation_rate;
     double rate_with_precisions = computation_rate;
     if (trial.site != config.master_site) {

@@ -20,6 +20,7 @@ struct SiteTrial {
   CompressionEstimate compression;
   std::shared_ptr<TemporaryDirectory> directory;  // Its output directory.
   std::string comparison;                         // Of the first unit with that of the first site.
+  double workers_per_host = 1;
 };
 
 // Lists the projected run time, disk space and link use of the whole job, from the trials with a result.

@@ -80,11 +80,15 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
   if (!site.has_automatic_workers)
     command.push_back(fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker));
   const CommandLine name_option = {"--job-name=" + share.job_name};
-  const CommandLine task_command =
-      MakeSiteCommand(site, !site.slurm.submit_host.empty(),
+  CommandLine task_command =
+      MakeSiteCommand(site, /*is_remote=*/true,
                       {"allocation-task", name_option[0], fmt::format("--first-rank={}", share.first_rank),
                        fmt::format("--count={}", share.worker_count),
-                       fmt::format("--additional-workers={}", site.has_automatic_workers), "--"});
+                       fmt::format("--additional-workers={}", site.has_automatic_workers)});
+  // The nodes may have a directory that the submit host lacks. srun passes on a relative one that it has.
+  if (site.working_directory.starts_with('/'))
+    task_command.push_back("--working-directory=" + site.working_directory);
+  task_command.emplace_back("--");
   std::vector<CommandLine> parts = {command, site.slurm.options, name_option, task_command};
   // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
   if (site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task")) {

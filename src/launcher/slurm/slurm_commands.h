@@ -12,7 +12,9 @@ struct AllocationShare {
   uint32_t node_count = 1;
   Rank first_rank = 0;
   uint32_t worker_count = 0;
-  bool has_additional_workers = false;  // Only a task reads it.
+  // Only a task reads these.
+  bool has_additional_workers = false;
+  std::string working_directory;
 };
 
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank);

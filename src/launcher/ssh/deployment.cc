@@ -11,6 +11,7 @@
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/shell_session.h"
+#include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
@@ -18,6 +19,8 @@ namespace {
 
 constexpr Duration kQueryTimeout = 1min;
 constexpr Duration kCopyTimeout = 1h;
+// A host that is down takes up to 15 s.
+constexpr size_t kMaxQueriedHostCount = 5;
 constexpr std::string_view kAnswerMarker = "metacomm-site ";
 
 // A directory below $HOME/.metacomm/installed. Its name has a checksum of the contents, so it never changes.
@@ -59,14 +62,16 @@ class SiteDeployment {
   SiteDeployment(SiteConfig& site, std::string host)
       : site_(site), host_(std::move(host)), session_(site, host_) {}
 
-  void DeployPackages(const PortableBuilds& builds, const CommandLine& program) {
-    if (!QuerySite()) return;
+  // Returns what ssh has printed if the host does not answer.
+  std::optional<std::string> DeployPackages(const PortableBuilds& builds, const CommandLine& program) {
+    if (std::string output = QuerySite(); !answers_.contains("version")) return output;
     if (!builds.empty() && answers_["version"] != "metacomm " METACOMM_VERSION) DeployCommand(builds);
     if (site_.sends_program) DeployProgram(program);
+    return std::nullopt;
   }
 
  private:
-  bool QuerySite() {
+  std::string QuerySite() {
     const CommandResult result = session_.RunScript(
         fmt::format(
             R"sh(echo; echo "{0}machine $(uname -m)"; echo "{0}directory $HOME/.metacomm/installed"; )sh"
@@ -82,7 +87,7 @@ class SiteDeployment {
       fields >> key >> std::ws;
       std::getline(fields, answers_[key]);
     }
-    return answers_.contains("version");
+    return result.output;
   }
 
   std::string GetArchitecture() {
@@ -123,19 +128,30 @@ class SiteDeployment {
                 fmt::format("cannot pack {}: {}", directory.string(), GetLastLine(result.output)));
   }
 
-  // Sends the last word of the site's program that is a file here, so that an emulator or loader may precede
-  // it.
+  // An emulator or interpreter may precede the program, and files of settings may follow it. So it is the
+  // last executable file, or else the last file. A system's own program counts only as the sole file.
+  CommandLine::iterator FindProgramWord(CommandLine& words) const {
+    auto file = words.end(), executable = words.end();
+    for (auto word = words.begin(); word != words.end(); ++word) {
+      if (word->find('/') == std::string::npos || !std::filesystem::is_regular_file(*word)) continue;
+      file = word;
+      if (access(word->c_str(), X_OK) == 0 && !word->starts_with("/usr/") && !word->starts_with("/bin/"))
+        executable = word;
+    }
+    const std::string subject =
+        fmt::format("site {} has send_program, but its program {}", site_.name, fmt::join(words, " "));
+    if (file == words.end())
+      throw Error(ErrorCode::kInvalidArgument, subject + " is not the path of a file on this host");
+    if (executable == words.end() || executable == file) return file;
+    if (!executable->starts_with('/')) return executable;
+    throw Error(ErrorCode::kInvalidArgument, fmt::format("{0} does not show whether to send {1} or {2}; name "
+                                                         "{1} by a relative path, or make {2} executable",
+                                                         subject, *executable, *file));
+  }
+
   void DeployProgram(const CommandLine& program) {
     CommandLine words = site_.program.empty() ? CommandLine{program.front()} : site_.program;
-    const auto word = std::find_if(words.rbegin(), words.rend(), [](const std::string& text) {
-      return text.find('/') != std::string::npos && std::filesystem::is_regular_file(text);
-    });
-    if (word == words.rend()) {
-      throw Error(
-          ErrorCode::kInvalidArgument,
-          fmt::format("site {} has send_program, but its program {} is not the path of a file on this host",
-                      site_.name, fmt::join(words, " ")));
-    }
+    const auto word = FindProgramWord(words);
     const Path file_name = Path(*word).filename();
     const Package package = DescribePackage("program", *word);
     const std::string quoted_name = FormatShellCommand({"./" + file_name.string()});
@@ -177,11 +193,35 @@ class SiteDeployment {
   std::map<std::string, std::string> answers_;
 };
 
-// Returns an empty string for a site that is not reached with ssh.
-std::string ChooseHost(const SiteConfig& site) {
-  if (site.launcher == LauncherKind::kSsh) return site.gateway_hosts.front();
-  const bool is_remote = site.launcher == LauncherKind::kSlurm && site.slurm.submit_host != GetHostName();
-  return is_remote ? site.slurm.submit_host : "";
+// Returns none for a site that is not reached with ssh.
+std::vector<std::string> ChooseHosts(const SiteConfig& site) {
+  const std::string& submit_host = site.slurm.submit_host;
+  if (site.launcher == LauncherKind::kSlurm && !submit_host.empty() && submit_host != GetHostName())
+    return {submit_host};
+  if (site.launcher != LauncherKind::kSsh) return {};
+  std::vector<std::string> hosts;
+  for (const auto* candidates : {&site.gateway_hosts, &site.hosts}) {
+    for (const std::string& host : *candidates) {
+      if (hosts.size() < kMaxQueriedHostCount && std::ranges::count(hosts, host) == 0) hosts.push_back(host);
+    }
+  }
+  return hosts;
+}
+
+void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandLine& program) {
+  std::string failure;
+  for (const std::string& host : ChooseHosts(site)) {
+    const std::optional<std::string> output = SiteDeployment(site, host).DeployPackages(builds, program);
+    if (!output) return;
+    failure += fmt::format("; {}: {}", host, GetLastLine(*output));
+    if (!FindAuthenticationFailure(*output).empty()) break;  // Further attempts could lock the account.
+  }
+  // The site could run another build of the program. Another version of metacomm is refused when it connects.
+  if (!site.sends_program) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("site {} has send_program, but no host answers{}. Repeat the command when it can "
+                          "be reached, or leave the site out of the configuration until then",
+                          site.name, failure));
 }
 
 }  // namespace
@@ -190,10 +230,8 @@ void DeployToSites(Config& config, const CommandLine& program) {
   const PortableBuilds builds = FindPortableBuilds();
   std::vector<std::future<void>> deployments;
   for (SiteConfig& site : config.sites) {
-    const std::string host = ChooseHost(site);
-    if (host.empty() || (builds.empty() && !site.sends_program)) continue;
-    deployments.push_back(std::async(
-        std::launch::async, [&, host] { SiteDeployment(site, host).DeployPackages(builds, program); }));
+    if (ChooseHosts(site).empty() || (builds.empty() && !site.sends_program)) continue;
+    deployments.push_back(std::async(std::launch::async, [&] { DeployToSite(site, builds, program); }));
   }
   for (std::future<void>& deployment : deployments) deployment.get();
 }

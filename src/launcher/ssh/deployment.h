@@ -7,8 +7,8 @@ namespace metacomm {
 
 // For each ssh or Slurm site, asks one host what it has, copies what is missing into the home directory
 // there, and sets the site's metacomm_path and sent_program. Without a portable build or `send_program`, it
-// connects nowhere. A site that cannot be reached is left to the supervisor. Throws kInvalidArgument if a
-// copy fails.
+// connects nowhere. Throws kInvalidArgument if a copy fails, or no host of a site with `send_program`
+// answers. Any other site that cannot be reached is left to the supervisor.
 void DeployToSites(Config& config, const CommandLine& program);
 
 }  // namespace metacomm

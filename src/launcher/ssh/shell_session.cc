@@ -12,14 +12,22 @@ namespace {
 
 constexpr std::string_view kEndMarker = "metacomm-end-of-script";
 
+// For `printf %b`.
+std::string EscapeLineFeeds(std::string_view script) {
+  std::string line;
+  for (const char byte : script)
+    line += byte == '\n' ? R"(\n)" : byte == '\\' ? R"(\\)" : std::string(1, byte);
+  return line;
+}
+
 }  // namespace
 
 ShellSession::ShellSession(const SiteConfig& site, const std::string& host) {
   SocketPair sockets;
   socket_ = std::move(sockets.parent_end);
   // The loop ends at a failure, so that unread input is never taken for a script.
-  const std::string loop =
-      fmt::format(R"(while read -r script && sh -c "$script"; do echo {}; done)", kEndMarker);
+  const std::string loop = fmt::format(
+      R"sh(while read -r script && sh -c "$(printf %b "$script")"; do echo {}; done)sh", kEndMarker);
   pid_ = SpawnProcess({.command = wrapper_.WrapCommand(MakeSshCommand(site, host, {"sh", "-c", loop})),
                        .input = sockets.child_end.get(),
                        .output = sockets.child_end.get(),
@@ -48,7 +56,7 @@ CommandResult ShellSession::RunScript(const std::string& script, std::string_vie
   const timeval limit{.tv_sec = static_cast<time_t>(timeout / 1s)};
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
     setsockopt(socket_.get(), SOL_SOCKET, option, &limit, sizeof limit);
-  SendText(script + "\n");
+  SendText(EscapeLineFeeds(script) + "\n");
   SendText(input);
   std::string output;
   std::array<char, 4096> buffer{};

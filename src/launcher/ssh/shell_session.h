@@ -12,7 +12,7 @@ class ShellSession {
   ShellSession(const SiteConfig& site, const std::string& host);
   ~ShellSession();
 
-  // `script` is one line for sh. It must read all of `input` and no more, or fail.
+  // `script` is for sh. It must read all of `input` and no more, or fail.
   // A failure, or `timeout` without progress, ends the session, and later scripts fail.
   CommandResult RunScript(const std::string& script, std::string_view input, Duration timeout);
 

@@ -2,7 +2,6 @@
 # A table run has a manual site with its own `program`, as for another architecture, and `metacomm node` starts its
 # host. CONTROL=1 leaves `program` out.
 # Expected: the site's program runs once for each row, with that row's cell, and the job completes.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '#!/bin/sh\necho "$*" >> %s\nprintf %%s "$1"\n' "$PWD/arguments.log" | tee model > model_legacy

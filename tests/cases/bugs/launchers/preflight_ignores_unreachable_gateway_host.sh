@@ -2,7 +2,6 @@
 # An ssh site has two gateway_hosts that run no workers, and the second is down. With CONTROL=1, the host that is down
 # is one of `hosts` instead.
 # Expected: exit status 1.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 # Only 127.0.0.1 accepts connections.

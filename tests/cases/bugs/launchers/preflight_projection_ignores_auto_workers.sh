@@ -1,7 +1,6 @@
 #!/bin/bash
 # One site has workers = "auto" on eight processors. CONTROL=1 sets workers = 8 instead.
 # Expected: for 160 members of 0.5 s, preflight projects about 16 units/s, which the run reaches, or no rate at all.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 processors=$("$python" -c 'import os; print(*sorted(os.sched_getaffinity(0))[:8], sep=",")')

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two of an ssh site's three hosts are down, and preflight gets a table of 10 short members. CONTROL=1 gives it 100,000.
 # Expected: exit status 1, whatever the size of the table.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 # Only 127.0.0.1 accepts connections.

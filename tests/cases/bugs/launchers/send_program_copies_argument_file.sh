@@ -2,7 +2,6 @@
 # An ssh site has send_program = true and program = ["./model", "settings/lab.conf"]. Its working directory still has an
 # old build of ./model. With CONTROL=1, the second word is "lab.conf", without a slash.
 # Expected: ./model is copied and runs, or the configuration is refused.
-# Expected failure: open
 source "$(dirname "$0")/send_program_common.sh"
 
 settings_path=settings/lab.conf

@@ -2,7 +2,6 @@
 # An ssh site has send_program = true and two hosts, of which the first is down. Its working directory still has an old
 # build of ./model. With CONTROL=1, the host that is down is the second.
 # Expected: the program is copied through the host that is up, or the run is refused.
-# Expected failure: open
 source "$(dirname "$0")/send_program_common.sh"
 
 hosts='["127.0.0.2", "127.0.0.1"]'

@@ -2,7 +2,6 @@
 # An ssh site has send_program = true, and a command_prefix whose shell script has two lines, as for `module load`. Its
 # working directory still has an old build of ./model. With CONTROL=1, a semicolon replaces the line break.
 # Expected: ./model is copied and runs, or the configuration is refused.
-# Expected failure: open
 source "$(dirname "$0")/send_program_common.sh"
 
 separator='\n'

@@ -2,7 +2,6 @@
 # The compute nodes of a Slurm site without submit_host cannot run the login node's metacomm, as when they have another
 # architecture. The site names theirs with metacomm_path. With CONTROL=1, they can also run the login node's.
 # Expected: the job completes, or the key is refused by name.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 require_commands unshare mount

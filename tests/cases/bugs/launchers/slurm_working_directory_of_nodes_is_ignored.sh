@@ -2,7 +2,6 @@
 # A Slurm site's working_directory is on a file system that the compute nodes mount, and the login node does not. It has
 # the site's ./model, and the directory of `run` has another. With CONTROL=1, the login node sees that file system too.
 # Expected: the workers start in working_directory, which exists on their nodes, and run its ./model.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 require_commands unshare mount
