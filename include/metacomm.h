@@ -84,7 +84,7 @@ typedef struct mc_ensemble { /* zero-initialize; later members default to zero *
 } mc_ensemble;
 
 /* Returns on the master alone, when the ensemble has ended: MC_SUCCESS (0) if every unit has a saved result.
-   Workers exit inside it. */
+   Workers exit inside it. A program calls it once. */
 int mc_run_ensemble(const mc_ensemble* ensemble);
 
 /* In handle_result: adds `count` units with the next ids, which start once it has returned. A restarted

@@ -14,6 +14,7 @@
 #ifndef METACOMM_HPP
 #define METACOMM_HPP
 
+#include <cstdio>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -87,7 +88,8 @@ struct Ensemble {
   // Returns the number of units to add, or 0.
   std::function<uint64_t(uint64_t unit_count)> plan_next_round;
 
-  // Returns what mc_run_ensemble does, which suits the program's exit status.
+  // Returns what mc_run_ensemble does, which suits the program's exit status; or MC_ERR_CONVERSION if
+  // handle_result has missed a saved result, and there is no handle_error.
   int Run() {
     mc_ensemble ensemble = {};
     ensemble.unit_count = unit_count;
@@ -106,7 +108,11 @@ struct Ensemble {
       ensemble.handle_result = [](uint64_t unit_id, int status, const void* result, void* context) {
         return Call(context, [&](Ensemble& self) {
           if (status != MC_SUCCESS) {
-            if (self.handle_error) self.handle_error(unit_id, Error(status, mc_get_last_error()));
+            if (self.handle_error) {
+              self.handle_error(unit_id, Error(status, mc_get_last_error()));
+            } else if (status == MC_ERR_CONVERSION && GetUnhandledRefusal().empty()) {
+              GetUnhandledRefusal() = "unit " + std::to_string(unit_id) + ": " + mc_get_last_error();
+            }
           } else if (self.handle_result) {
             self.handle_result(unit_id, detail::LoadValue<Result>(result));
           }
@@ -125,10 +131,20 @@ struct Ensemble {
         return Call(context, [&](Ensemble& self) { *added_count = self.plan_next_round(count); });
       };
     }
-    return mc_run_ensemble(&ensemble);
+    const int status = mc_run_ensemble(&ensemble);
+    if (status != MC_SUCCESS || GetUnhandledRefusal().empty()) return status;
+    std::fprintf(stderr, "mc::Ensemble: every result is saved, but handle_result has not got all: %s\n",
+                 GetUnhandledRefusal().c_str());
+    return MC_ERR_CONVERSION;
   }
 
  private:
+  // Not a member, so that the struct stays an aggregate. A process runs one ensemble.
+  static std::string& GetUnhandledRefusal() {
+    static std::string message;
+    return message;
+  }
+
   template <typename Body>
   static int Call(void* context, const Body& body) {
     try {

@@ -139,7 +139,7 @@ class TemporaryArrays {
 
   static void* Allocate(size_t size) {
     if (GetCurrent() == nullptr) return mc_allocate(size);
-    return GetCurrent()->blocks_.emplace_back(size / sizeof(std::max_align_t) + 1).data();
+    return GetCurrent()->blocks_.emplace_back(size + sizeof(std::max_align_t)).data();
   }
 
  private:
@@ -148,7 +148,7 @@ class TemporaryArrays {
     return current;
   }
 
-  std::vector<std::vector<std::max_align_t>> blocks_;
+  std::vector<std::vector<unsigned char>> blocks_;  // operator new aligns each for any scalar.
 };
 
 template <typename Container>

@@ -1,6 +1,7 @@
 // mc_run_ensemble: adapts the user's callbacks and memory to the packed values of ensemble/ensemble.h.
 #include <algorithm>
 #include <atomic>
+#include <cfenv>
 #include <cstdio>
 #include <cstring>
 
@@ -21,6 +22,32 @@ namespace {
   if (std::getenv("METACOMM_JOB_DIRECTORY") != nullptr && mpi::RefersToRunEnsemble())
     Observer::GetInstance().Start(Observer::Scope::kRank);
 }
+
+// A program may trap floating-point exceptions, which the library's estimates raise. While this exists, they
+// are trapped only in callbacks. The threads that the library starts inherit that.
+class TrapSuspension {
+ public:
+  TrapSuspension() = default;
+  TrapSuspension(const TrapSuspension&) = delete;
+  ~TrapSuspension() { EnableTraps(); }
+
+  template <typename Callback, typename... Arguments>
+  int CallWithTraps(Callback callback, Arguments... arguments) const {
+    EnableTraps();
+    const int status = callback(arguments...);
+    if (traps_ > 0) fedisableexcept(traps_);
+    return status;
+  }
+
+ private:
+  void EnableTraps() const {
+    if (traps_ <= 0) return;
+    std::feclearexcept(traps_);
+    feenableexcept(traps_);
+  }
+
+  const int traps_ = fegetexcept() > 0 ? fedisableexcept(FE_ALL_EXCEPT) : 0;
+};
 
 // What a callback leaves behind through mc_allocate and mc_set_failure_message, from any of its threads.
 class CallbackState {
@@ -177,16 +204,18 @@ class EnsembleAdapter {
   }
 
   void MakeSharedInput(Bytes& output) {
-    CheckMasterCallback(ensemble_.make_shared_input(shared_input_->Clear(), ensemble_.context),
-                        "make_shared_input");
+    CheckMasterCallback(
+        traps_.CallWithTraps(ensemble_.make_shared_input, shared_input_->Clear(), ensemble_.context),
+        "make_shared_input");
     shared_input_->Pack(output);
     callback_state.Clear();
   }
 
   void MakeInput(uint64_t unit_id, Bytes& output) {
     if (ensemble_.make_input == nullptr) return;
-    CheckMasterCallback(ensemble_.make_input(unit_id, input_.Clear(), ensemble_.context), "make_input",
-                        unit_id);
+    CheckMasterCallback(
+        traps_.CallWithTraps(ensemble_.make_input, unit_id, input_.Clear(), ensemble_.context), "make_input",
+        unit_id);
     input_.Pack(output);
     callback_state.Clear();
   }
@@ -206,7 +235,8 @@ class EnsembleAdapter {
   // Returns the number of units that the program adds.
   uint64_t ReportOutcome(uint64_t unit_id, int status, const void* result) const {
     added_unit_count = 0;
-    const int returned_status = ensemble_.handle_result(unit_id, status, result, ensemble_.context);
+    const int returned_status =
+        traps_.CallWithTraps(ensemble_.handle_result, unit_id, status, result, ensemble_.context);
     const uint64_t count = *std::exchange(added_unit_count, std::nullopt);
     CheckMasterCallback(returned_status, "handle_result", unit_id);
     callback_state.Clear();
@@ -215,8 +245,9 @@ class EnsembleAdapter {
 
   uint64_t PlanNextRound(uint64_t unit_count) const {
     uint64_t round_size = 0;
-    CheckMasterCallback(ensemble_.plan_next_round(unit_count, &round_size, ensemble_.context),
-                        "plan_next_round");
+    CheckMasterCallback(
+        traps_.CallWithTraps(ensemble_.plan_next_round, unit_count, &round_size, ensemble_.context),
+        "plan_next_round");
     callback_state.Clear();
     return round_size;
   }
@@ -233,7 +264,8 @@ class EnsembleAdapter {
       outcome = {Kind::kRefusal, std::string("input refused: ") + error.what()};
       return outcome;
     }
-    if (const int status = ensemble_.compute_result(unit_id, input, result_.Clear(), ensemble_.context)) {
+    if (const int status = traps_.CallWithTraps(ensemble_.compute_result, unit_id, input, result_.Clear(),
+                                                ensemble_.context)) {
       outcome = {Kind::kFailure,
                  callback_state.GetMessage("compute_result returned " + std::to_string(status))};
     } else {
@@ -252,6 +284,7 @@ class EnsembleAdapter {
   }
 
   const mc_ensemble ensemble_;
+  const TrapSuspension traps_;
   ValueBuffer input_, result_;
   const bool is_result_annotated_ = result_.packed_type()->has_annotations();
   std::optional<ValueBuffer> shared_input_;
@@ -272,6 +305,12 @@ int mc_run_ensemble(const mc_ensemble* ensemble) {
     mpi::ForbidCommunication();
     Observer::GetInstance().Start(Observer::Scope::kRank);
     EnsembleAdapter adapter(*ensemble);
+    // A second call would take the first one's results for its own.
+    if (static std::atomic<bool> has_run = false; has_run.exchange(true)) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  "a program may call it only once; make the second ensemble a round of the first with "
+                  "plan_next_round, or run it with another output directory");
+    }
     try {
       const uint64_t failed_count = RunEnsemble(adapter.MakeDefinition());
       if (failed_count == 0) return MC_SUCCESS;

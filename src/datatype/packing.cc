@@ -76,7 +76,7 @@ void RunUnpack(const ConversionPlan& plan, const Type& type, ByteView packed, vo
 }  // namespace
 
 void* Arena::Allocate(size_t size) {
-  return blocks_.emplace_back(size / sizeof(std::max_align_t) + 1).data();
+  return blocks_.emplace_back(std::max(size, sizeof(std::max_align_t))).data();
 }
 
 Packer::Packer(MemoryTypePtr memory_type, const Abi& declared_abi)

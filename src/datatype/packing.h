@@ -18,7 +18,7 @@ class Arena {
   void Clear() { blocks_.clear(); }
 
  private:
-  std::vector<std::vector<std::max_align_t>> blocks_;
+  std::vector<std::vector<uint8_t>> blocks_;  // operator new aligns each for any scalar.
 };
 
 // Immutable and thread-safe. Construction builds a plan, so keep the object.

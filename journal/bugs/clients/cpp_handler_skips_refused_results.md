@@ -21,8 +21,9 @@ mc::RunEnsemble has no parameter for it. A refusal, unlike a failure, does not c
 
 ## Fix
 
-Open.
+Without `handle_error`, `Ensemble::Run` prints the first refusal and returns `MC_ERR_CONVERSION` at the end, as it
+returns `MC_ERR_UNIT_FAILED` for failures. The run is not stopped early, so every result is still saved.
 
 ## Cost
 
-Unknown.
+None.

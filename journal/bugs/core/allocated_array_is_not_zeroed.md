@@ -20,8 +20,9 @@ every 32. TemporaryArrays in metacomm/layout.hpp and Schema::memory_ in bindings
 
 ## Fix
 
-Open.
+`Arena` and `TemporaryArrays` keep blocks of bytes, which value-initialization clears entirely. The Python schema's
+buffer is written before it is read, and needs no change.
 
 ## Cost
 
-Unknown.
+None.

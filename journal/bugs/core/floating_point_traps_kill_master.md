@@ -22,8 +22,9 @@ evaluates log(0). Only RoundToPrecision holds exceptions.
 
 ## Fix
 
-Open.
+`mc_run_ensemble` disables the program's traps before it starts a thread, and enables them only around callbacks and at
+its return.
 
 ## Cost
 
-Unknown.
+Two changes of the floating-point control registers per callback, only in a program that has traps.

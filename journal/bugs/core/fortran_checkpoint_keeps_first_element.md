@@ -21,8 +21,9 @@ stored. They know sizeof(state), and do not compare it with the extent of `datat
 
 ## Fix
 
-Open.
+For an array or a text whose elements are of `datatype`, the Fortran functions store and load all of it, through a
+contiguous type.
 
 ## Cost
 
-Unknown.
+One derived type is created and freed in each such call.

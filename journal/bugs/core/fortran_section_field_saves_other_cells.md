@@ -20,8 +20,8 @@ is_contiguous(member). A row such as depth(1, :) has the same effect.
 
 ## Fix
 
-Open.
+`mc_describe_field` stops with an error for a section that is not contiguous, as it does for a wrong size.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,9 @@ same executable, types and inputs, and takes the call for a resume of the comple
 
 ## Fix
 
-Open.
+A second call in one process returns `MC_ERR_INVALID_ARGUMENT`, and names rounds as the remedy. Workers exit inside the
+first call, so no second ensemble can be computed.
 
 ## Cost
 
-Unknown.
+None.

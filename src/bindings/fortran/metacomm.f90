@@ -1,7 +1,8 @@
 ! The ensemble API of metacomm.h. Datatypes are the integer handles of `use mpi`; with mpi_f08, pass %MPI_VAL.
 module metacomm
   use, intrinsic :: iso_c_binding
-  use mpi, only: MPI_ADDRESS_KIND, MPI_CHARACTER, MPI_Type_get_extent
+  use mpi, only: MPI_ADDRESS_KIND, MPI_CHARACTER, MPI_Type_commit, MPI_Type_contiguous, MPI_Type_free, &
+    MPI_Type_get_extent
   implicit none
   private
 
@@ -161,6 +162,7 @@ contains
     integer(MPI_ADDRESS_KIND) :: lower_bound, extent
     integer :: ierror, dimension
 
+    if (.not. is_contiguous(member)) error stop "mc_describe_field: field " // trim(name) // " is not contiguous"
     field = locate_field(name, record, member, datatype, units)
     call MPI_Type_get_extent(datatype, lower_bound, extent, ierror)
     field%count = size(member, kind=c_size_t)
@@ -281,18 +283,39 @@ contains
     mc_open_results = open_results(trim(output_directory) // c_null_char, results)
   end function
 
+  ! Returns a new type for all of `state` if that is an array or a text of elements of `datatype`, else `datatype`.
+  integer function create_state_type(state, datatype) result(state_type)
+    type(*), dimension(..), contiguous, intent(in) :: state
+    integer, intent(in) :: datatype
+    integer(MPI_ADDRESS_KIND) :: lower_bound, extent
+    integer :: ierror
+
+    state_type = datatype
+    call MPI_Type_get_extent(datatype, lower_bound, extent, ierror)
+    if (extent <= 0 .or. sizeof(state) <= extent) return
+    if (datatype /= MPI_CHARACTER .and. size(state, kind=c_size_t) * extent /= sizeof(state)) return
+    call MPI_Type_contiguous(int(sizeof(state) / extent), datatype, state_type, ierror)
+    call MPI_Type_commit(state_type, ierror)
+  end function
+
   integer function mc_save_checkpoint(state, datatype)
     type(*), dimension(..), contiguous, target, intent(in) :: state
     integer, intent(in) :: datatype
+    integer :: state_type, ierror
 
-    mc_save_checkpoint = save_checkpoint(c_loc(state), datatype)
+    state_type = create_state_type(state, datatype)
+    mc_save_checkpoint = save_checkpoint(c_loc(state), state_type)
+    if (state_type /= datatype) call MPI_Type_free(state_type, ierror)
   end function
 
   integer function mc_load_checkpoint(state, datatype)
     type(*), dimension(..), contiguous, target, intent(inout) :: state
     integer, intent(in) :: datatype
+    integer :: state_type, ierror
 
-    mc_load_checkpoint = load_checkpoint(c_loc(state), datatype)
+    state_type = create_state_type(state, datatype)
+    mc_load_checkpoint = load_checkpoint(c_loc(state), state_type)
+    if (state_type /= datatype) call MPI_Type_free(state_type, ierror)
   end function
 
   logical function mc_is_checkpoint_due()

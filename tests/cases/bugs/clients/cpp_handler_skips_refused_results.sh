@@ -3,7 +3,6 @@
 # stand-in for ppc32, whose long double cannot hold the smallest of them, 1e-400. The worker is native.
 # Expected: the handler is called for all 10 units, or the program learns of the refusal: an exception or a nonzero return.
 # CONTROL=1 gives the master the native ABI.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.cc <<'CPP'

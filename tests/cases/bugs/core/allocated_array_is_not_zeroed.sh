@@ -3,7 +3,6 @@
 # it uses and frees a work array. There is no fault.
 # Expected: every bin of every saved result is 10.
 # CONTROL=1 clears the histogram with memset.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

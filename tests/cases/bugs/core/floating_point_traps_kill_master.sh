@@ -3,7 +3,6 @@
 # The input of a unit is a variable-length array of storms, which is empty for every third unit. There is no fault.
 # Expected: all 30 units are saved, with status 0.
 # CONTROL=1 enables no traps.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

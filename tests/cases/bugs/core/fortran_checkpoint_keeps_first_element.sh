@@ -4,7 +4,6 @@
 # MPI_INTEGER). Its worker is killed once.
 # Expected: the total is 600, as without the kill, or the calls return an error.
 # CONTROL=1 does not kill the worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.f90 <<'FORTRAN'

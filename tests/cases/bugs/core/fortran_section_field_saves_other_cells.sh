@@ -3,7 +3,6 @@
 # field. There is no fault.
 # Expected: the field has the interior cells, 11 12 13 21 22 23, or the description is refused.
 # CONTROL=1 has no halo in the first dimension, so that the section is contiguous.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.f90 <<FORTRAN

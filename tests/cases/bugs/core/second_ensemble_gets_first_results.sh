@@ -3,7 +3,6 @@
 # compute_result. There is no fault. Neither metacomm.h nor docs/ensemble-api.md limits a program to one call.
 # Expected: the second call computes the scenario (sum 51225), or returns an error.
 # CONTROL=1 runs only the scenario.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'
