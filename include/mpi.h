@@ -32,8 +32,8 @@ typedef struct MPI_Status {
   int MPI_SOURCE;
   int MPI_TAG;
   int MPI_ERROR;
-  int private_is_cancelled;
-  unsigned private_size_high, private_size_low; /* The size that MPI_Pack would give the message. */
+  int private_flags;
+  unsigned private_size_high, private_size_low;
 } MPI_Status;
 
 #define MPI_COMM_NULL 0

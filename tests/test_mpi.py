@@ -37,7 +37,9 @@ def compile_source(workspace, source, implementation):
     return workspace.compile_program(f"programs/mpi/{source}", compiler=f"{wrapper}.{implementation}")
 
 
-@pytest.mark.parametrize("source", [*CONFORMANCE_SOURCES, "extensions.c", "bindings_objects.f90"])
+@pytest.mark.parametrize(
+    "source", [*CONFORMANCE_SOURCES, "extensions.c", "unlike_widths.c", "bindings_objects.f90"]
+)
 def test_program_passes_across_sites(workspace, source):
     program = compile_source(workspace, source, "metacomm")
     assert SUCCESS_LINE in run_on_three_sites(

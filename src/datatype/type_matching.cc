@@ -3,7 +3,6 @@
 #include <algorithm>
 
 namespace metacomm {
-namespace {
 
 bool HaveMatchingScalars(const Type& source, const Type& destination) {
   const ScalarFormat left = source.format();
@@ -14,6 +13,8 @@ bool HaveMatchingScalars(const Type& source, const Type& destination) {
   return left.is_integer() == right.is_integer() && left.is_float() == right.is_float() &&
          source.component_count() == destination.component_count();
 }
+
+namespace {
 
 uint64_t GetRepeatCount(const Type& type) {
   return type.kind() == Type::Kind::kArray ? type.element_count() : 1;

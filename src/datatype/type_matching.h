@@ -1,11 +1,13 @@
 // Decides which packed types may be unpacked into which memory types, and converts between types that agree
-// only in their flattened scalar sequences. Internal to datatype.
+// only in their flattened scalar sequences.
 #pragma once
 
 #include "datatype/conversion_plan.h"
 
 namespace metacomm {
 
+// True if a value of the scalar type `source` may be converted into `destination`.
+bool HaveMatchingScalars(const Type& source, const Type& destination);
 // True for equal records and array sizes with matching scalars, whatever the field names.
 bool HaveSameStructure(const Type& source, const Type& destination);
 // False if records at the same position both name their fields, and the names differ.

@@ -21,8 +21,9 @@ program's floating-point mode, and does not normalize NaN.
 
 ## Fix
 
-Open.
+Predefined operations on reals run in the default floating-point environment, and a sum or product that is NaN is the
+positive quiet NaN.
 
 ## Cost
 
-Unknown.
+Three calls of <cfenv> for each pair of operands; not measured. A NaN loses its payload in a sum or product.

@@ -20,8 +20,9 @@ own group, which has no dead member. Its leader throws without telling it.
 
 ## Fix
 
-Open.
+Both contexts of an inter-communicator know the other group, and a death in either group ends their collective
+operations. In MPI_Intercomm_create, a leader passes its error on to its group.
 
 ## Cost
 
-Unknown.
+None measured.

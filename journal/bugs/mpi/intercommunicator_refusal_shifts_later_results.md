@@ -19,8 +19,9 @@ skips the local broadcast, whose message stays queued and matches the next call.
 
 ## Fix
 
-Open.
+RunReduce no longer throws for a refused input. Allreduce, Reduce and Reduce_scatter on an inter-communicator throw
+after their last message. tests/programs/mpi/unlike_widths.c tests the latter two.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,9 @@ for a predefined datatype, before it adds the displacement.
 
 ## Fix
 
-Open.
+With MPI_BOTTOM, the displacement is the address that is checked. The datatype of an empty part is ignored, so it may be
+MPI_DATATYPE_NULL.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,10 @@ PMPI_Get_count (src/bindings/mpi/packing.cc) divides it by the portable size of 
 
 ## Fix
 
-Open.
+The status of a probe has a key for the type of the message, and MPI_Get_count and MPI_Get_elements compute what a
+receive of their datatype would report, also for MPI_BYTE and MPI_PACKED. MPI_Status keeps its size.
+tests/programs/mpi/unlike_widths.c has other instances.
 
 ## Cost
 
-Unknown.
+A lookup in a table for each successful probe. The status is refused after probes of more than 4,096 other types.

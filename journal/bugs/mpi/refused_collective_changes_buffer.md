@@ -19,8 +19,10 @@ RunAlltoall and RunExchange do the same; with MPI_IN_PLACE, MPI_Alltoall then lo
 
 ## Fix
 
-Open.
+Gather, Allgather, Alltoall and the neighborhood calls copy their output first, and restore it after MPI_ERR_CONVERSION.
+tests/programs/mpi/unlike_widths.c has other instances.
 
 ## Cost
 
-Unknown.
+One copy of the output buffer, in time and memory, if the error handler is not fatal and the job has several sites or
+the rank is a stand-in.

@@ -20,8 +20,12 @@ The portable form (src/mpi/datatype/portable_form.cc) widens only long and MPI_A
 
 ## Fix
 
-Open.
+In a job with several sites, MPI_Pack writes each number of 2 bytes or more as a tag and 8 bytes, and MPI_Unpack
+converts it by the rule of typed messages. The tag is per scalar, because a buffer may be unpacked in other pieces than
+it was packed in. A long double and another real still do not convert into each other: that is MPI_ERR_TYPE. 1-byte
+integers have no tag. tests/programs/mpi/unlike_widths.c has other instances.
 
 ## Cost
 
-Unknown.
+Between sites a packed int takes 9 bytes for 4, and a double 9 for 8. A buffer that is sized by sizeof gives
+MPI_ERR_TRUNCATE there. Jobs of one site keep the compact form.

@@ -20,8 +20,9 @@ handle, which PMPI_Type_free has released and HandleTable::Insert reuses first.
 
 ## Fix
 
-Open.
+A reduction with a user operation retains the handle, and MPI_Type_free releases it only after that. The error handler
+of a freed communicator had the same fault, and now gets MPI_COMM_NULL.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -1,5 +1,6 @@
 // The calls that create and free datatypes.
 #include "bindings/mpi/arguments.h"
+#include "mpi/datatype/handle_retention.h"
 
 using namespace metacomm;
 using namespace metacomm::mpi;
@@ -236,6 +237,6 @@ int PMPI_Type_free(MPI_Datatype* datatype) {
       throw MpiError(MPI_ERR_TYPE, "a predefined datatype cannot be freed");
     }
     GetDatatypeTable().Get(*datatype)->attributes.DeleteAll(*datatype);
-    GetDatatypeTable().Remove(std::exchange(*datatype, MPI_DATATYPE_NULL));
+    FreeDatatypeHandle(std::exchange(*datatype, MPI_DATATYPE_NULL));
   });
 }

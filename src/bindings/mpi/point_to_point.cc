@@ -2,6 +2,7 @@
 #include "mpi/runtime/point_to_point.h"
 
 #include "bindings/mpi/requests.h"
+#include "mpi/datatype/probed_types.h"
 #include "mpi/runtime/runtime.h"
 
 using namespace metacomm;
@@ -178,6 +179,7 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   result.MPI_SOURCE = message->source;
   result.MPI_TAG = message->tag;
   SetStatusSize(result, GetPortableMessageSize(*message->block.type, message->size));
+  SetProbedTypeKey(result, AddProbedType(message->block.type));
   ReportStatus(result, status);
   if (handle == nullptr) return;
   *handle = GetMessageTable().Insert(

@@ -330,9 +330,12 @@ int PMPI_Request_free(MPI_Request* request) {
 }
 
 int PMPI_Status_set_cancelled(MPI_Status* status, int flag) {
-  return GuardCall(__func__, [&] { Dereference(status).private_is_cancelled = flag != 0; });
+  return GuardCall(__func__, [&] {
+    Dereference(status).private_flags &= ~kCancelledFlag;
+    if (flag != 0) status->private_flags |= kCancelledFlag;
+  });
 }
 
 int PMPI_Test_cancelled(const MPI_Status* status, int* flag) {
-  return GuardCall(__func__, [&] { Dereference(flag) = Dereference(status).private_is_cancelled; });
+  return GuardCall(__func__, [&] { Dereference(flag) = Dereference(status).private_flags & kCancelledFlag; });
 }

@@ -33,7 +33,7 @@ void RunAllgather(Communicator& communicator, const std::optional<Buffer>& input
 void RunAlltoall(Communicator& communicator, const BufferParts& inputs, const BufferParts& outputs);
 
 // The order of a reduction depends only on the sites of the ranks, not on timing or the root.
-// RunReduce returns the result on `root`.
+// RunReduce returns the result on `root`. It does not throw for an `input` that is an error block.
 std::optional<Block> RunReduce(Communicator& communicator, int root, const Reducer& reducer,
                                const Block& input);
 // In these two, `input` may borrow `output`.
@@ -43,9 +43,9 @@ void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Bloc
                   const Buffer& output);
 // Returns the reduction over all lower ranks, or nothing on rank 0.
 std::optional<Block> RunExclusiveScan(Communicator& communicator, const Reducer& reducer, const Block& input);
-// Gives each rank its number of values, in `counts`, of `total`, which rank 0 has.
-void RunBlockScatter(Communicator& communicator, const std::optional<Block>& total,
-                     const std::vector<int>& counts, const Buffer& output);
+// Returns on each rank its number of values, in `counts`, of `total`, which rank 0 has.
+Block RunBlockScatter(Communicator& communicator, const std::optional<Block>& total,
+                      const std::vector<int>& counts);
 // The same for the reduction.
 void RunReduceScatter(Communicator& communicator, const Reducer& reducer, const Block& input,
                       const std::vector<int>& counts, const Buffer& output);

@@ -8,6 +8,14 @@
 namespace metacomm::mpi {
 namespace {
 
+// What a leader has received from the other leader, or its error, which the rest of its group cannot see.
+struct LeaderReport {
+  std::vector<int64_t> values;
+  int error_class = MPI_SUCCESS;
+  std::string error_message;
+  METACOMM_FIELDS(values, error_class, error_message)
+};
+
 Block SwapBlocks(Communicator& communicator, int peer, int tag, const Block& block) {
   CollectiveCall call(communicator, tag);
   call.Send(peer, block);
@@ -55,34 +63,51 @@ void RunInterReduce(Communicator& communicator, int root, const Reducer& reducer
   if (root == MPI_PROC_NULL) return;
   CollectiveCall call(communicator);
   if (root == MPI_ROOT) {
-    call.ReceiveInto(0, buffer);
-  } else if (const auto total = RunReduce(communicator.local(), 0, reducer, PackContribution(buffer))) {
-    call.Send(root, *total);
+    call.ReceiveAndFinish(0, buffer);
+    return;
   }
+  const Block input = PackContribution(buffer);
+  const std::optional<Block> total = RunReduce(communicator.local(), 0, reducer, input);
+  if (total) call.Send(root, *total);
   call.Finish();
+  ThrowIfRefused(input);
 }
 
 void RunInterAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
                        const Buffer& output) {
-  output.Unpack(BroadcastLocally(communicator.local(), 0,
-                                 SwapReductions(communicator, reducer, input).value_or(Block())));
+  const Block total = BroadcastLocally(communicator.local(), 0,
+                                       SwapReductions(communicator, reducer, input).value_or(Block()));
+  ThrowIfRefused(input);
+  output.Unpack(total);
 }
 
 void RunInterReduceScatter(Communicator& communicator, const Reducer& reducer, const Block& input,
                            const std::vector<int>& counts, const Buffer& output) {
-  RunBlockScatter(communicator.local(), SwapReductions(communicator, reducer, input), counts, output);
+  const Block part =
+      RunBlockScatter(communicator.local(), SwapReductions(communicator, reducer, input), counts);
+  ThrowIfRefused(input);
+  output.Unpack(part);
 }
 
 std::vector<int64_t> SwapBetweenLeaders(Communicator& local, int leader, Communicator* bridge,
                                         int remote_leader, int tag, const std::vector<int64_t>& values) {
-  Block block;
+  LeaderReport report;
   if (local.rank() == leader) {
     // Apart from the tags of the bridge's own collective operations.
     constexpr int kFirstTag = 16;
-    block = SwapBlocks(*bridge, remote_leader, kFirstTag + tag % (INT_MAX - kFirstTag),
-                       {nullptr, Serialize(values)});
+    try {
+      report.values = Deserialize<std::vector<int64_t>>(SwapBlocks(*bridge, remote_leader,
+                                                                   kFirstTag + tag % (INT_MAX - kFirstTag),
+                                                                   {nullptr, Serialize(values)})
+                                                            .bytes);
+    } catch (const MpiError& error) {
+      if (error.error_class() == kFatalErrorClass) throw;
+      report = {{}, error.error_class(), error.what()};
+    }
   }
-  return Deserialize<std::vector<int64_t>>(BroadcastLocally(local, leader, block).bytes);
+  report = Deserialize<LeaderReport>(BroadcastLocally(local, leader, {nullptr, Serialize(report)}).bytes);
+  if (report.error_class != MPI_SUCCESS) throw MpiError(report.error_class, report.error_message);
+  return report.values;
 }
 
 }  // namespace metacomm::mpi

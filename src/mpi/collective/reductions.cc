@@ -161,7 +161,6 @@ std::optional<Block> RunReduce(Communicator& communicator, int root, const Reduc
   CollectiveCall call(communicator);
   std::optional<Block> result = ReduceToRank(call, root, reducer, input);
   call.Finish();
-  ThrowIfRefused(input);
   return result;
 }
 
@@ -175,8 +174,8 @@ void RunReduceInto(Communicator& communicator, int root, const Reducer& reducer,
   } else {
     call.Send(root, input);
     call.Finish();
-    ThrowIfRefused(input);
   }
+  ThrowIfRefused(input);
 }
 
 void RunAllreduce(Communicator& communicator, const Reducer& reducer, const Block& input,
@@ -220,8 +219,8 @@ std::optional<Block> RunExclusiveScan(Communicator& communicator, const Reducer&
   return result;
 }
 
-void RunBlockScatter(Communicator& communicator, const std::optional<Block>& total,
-                     const std::vector<int>& counts, const Buffer& output) {
+Block RunBlockScatter(Communicator& communicator, const std::optional<Block>& total,
+                      const std::vector<int>& counts) {
   CollectiveCall call(communicator);
   Block own_block = total ? SliceBlock(*total, 0, counts[0]) : call.Receive(0);
   size_t offset = counts[0];
@@ -229,7 +228,7 @@ void RunBlockScatter(Communicator& communicator, const std::optional<Block>& tot
     call.Send(rank, SliceBlock(*total, offset, counts[rank]));
   }
   call.Finish();
-  output.Unpack(own_block);
+  return own_block;
 }
 
 void RunReduceScatter(Communicator& communicator, const Reducer& reducer, const Block& input,
@@ -237,7 +236,7 @@ void RunReduceScatter(Communicator& communicator, const Reducer& reducer, const 
   CollectiveCall call(communicator);
   const std::optional<Block> total = ReduceToRank(call, 0, reducer, input);
   call.Finish();
-  RunBlockScatter(communicator, total, counts, output);
+  output.Unpack(RunBlockScatter(communicator, total, counts));
 }
 
 }  // namespace metacomm::mpi

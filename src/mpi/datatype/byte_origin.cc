@@ -21,6 +21,7 @@ struct ByteSettings {
   Abi declared_abi = GetNativeAbi();
   std::string origin = FormatAbi(GetNativeAbi());
   bool has_portable_bytes = false;
+  bool has_several_sites = false;
 };
 
 const ByteSettings& GetSettings() {
@@ -30,6 +31,7 @@ const ByteSettings& GetSettings() {
     const ProcessContext context = LoadProcessContext();
     result->declared_abi = ParseAbi(context.job.sites.at(context.site).abi);
     result->has_portable_bytes = context.job.has_portable_bytes;
+    result->has_several_sites = context.job.CountActiveSites() > 1;
     // The bytes of a stand-in are those of neither ABI's real hosts.
     if (result->declared_abi != GetNativeAbi()) {
       result->origin = FormatAbi(result->declared_abi) + " (a stand-in on " + result->origin + ")";
@@ -51,6 +53,8 @@ const Field* FindOriginField(const Type& type) {
 bool HasJob() { return std::getenv("METACOMM_JOB_DIRECTORY") != nullptr; }
 
 const Abi& GetDeclaredAbi() { return GetSettings().declared_abi; }
+
+bool HasSeveralSites() { return GetSettings().has_several_sites; }
 
 bool ContainsOpaqueBytes(const Type& type) {
   if (type.kind() == Type::Kind::kScalar) return type.c_type() == CType::kByte;

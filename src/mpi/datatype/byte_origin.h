@@ -11,6 +11,8 @@ namespace metacomm::mpi {
 bool HasJob();
 // The ABI that this process's site declares, or the native ABI if there is none or no job.
 const Abi& GetDeclaredAbi();
+// Whether other ranks may have another ABI or build.
+bool HasSeveralSites();
 
 bool ContainsOpaqueBytes(const Type& type);
 

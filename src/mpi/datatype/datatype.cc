@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "datatype/type_matching.h"
 #include "mpi/datatype/block_storage.h"
-#include "mpi/datatype/portable_form.h"
 
 namespace metacomm::mpi {
 namespace {
@@ -153,7 +153,31 @@ uint64_t CopyMemoryImage(const Type& type, ByteView packed, void* destination, u
   return CopyBytes(DecodePortable(*native_type, portable), destination, capacity);
 }
 
+// A process that has never packed sends raw memory.
+PortableForm GetMessageForm(PackedContent content) {
+  return content == PackedContent::kUnpacked ? PortableForm::kCompact : GetPackedForm();
+}
+
+// `type` must have a scalar.
+const Type* FindFirstScalar(const Type& type) {
+  if (type.kind() == Type::Kind::kScalar) return &type;
+  if (type.element()) return FindFirstScalar(*type.element());
+  return FindFirstScalar(
+      *std::ranges::find_if(type.fields(), [](const Field& field) { return field.type->size() > 0; })->type);
+}
+
+// The size of the image that CopyMemoryImage makes of one value.
+uint64_t GetMemoryImageSize(const Type& type) {
+  if (type.kind() == Type::Kind::kScalar) return MemoryType::MakeScalar(type.c_type())->data_size();
+  if (type.element()) return type.element_count() * GetMemoryImageSize(*type.element());
+  uint64_t size = 0;
+  for (const Field& field : type.fields()) size += GetMemoryImageSize(*field.type);
+  return size;
+}
+
 }  // namespace
+
+PortableForm GetPackedForm() { return HasSeveralSites() ? PortableForm::kTagged : PortableForm::kCompact; }
 
 Block MakeErrorBlock(const MpiError& error) {
   return {nullptr,
@@ -226,14 +250,14 @@ uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capa
                                           : message.bytes.size() / packed_size_ * portable_size_;
   }
   if (const std::optional<PackedContent> content = FindPackedContent(*message.type)) {
-    return UnpackPackedMessage(message, *content, destination, capacity);
+    return UnpackPackedMessage(message, *content, GetMessageForm(*content), destination, capacity);
   }
   CheckOrigin(*message.type);
   const TypePtr& type = RemoveOrigin(message.type);
   if (predefined_handle_ == MPI_PACKED) {
     RecordPackedContent(type != message.type ? PackedContent::kOwnBytes : PackedContent::kValues);
-    Bytes portable(GetPortableMessageSize(*type, message.bytes.size()));
-    EncodePortable(*type, message.bytes, portable.data());
+    Bytes portable(message.bytes.size() / type->size() * GetPortableSize(*type, GetPackedForm()));
+    EncodePortable(*type, message.bytes, portable.data(), GetPackedForm());
     return CopyBytes(portable, destination, capacity);
   }
   if (predefined_handle_ == MPI_BYTE) return CopyMemoryImage(*type, message.bytes, destination, capacity);
@@ -244,13 +268,41 @@ uint64_t Datatype::Unpack(const Block& message, void* destination, uint64_t capa
   return UnpackMemoryImage(message.bytes, destination, capacity);
 }
 
-uint64_t Datatype::UnpackPackedMessage(const Block& message, PackedContent content, void* destination,
-                                       uint64_t capacity) {
+void Datatype::UnpackBuffer(ByteView buffer, void* destination, uint64_t count) {
+  if (buffer.empty()) return;
+  const TypePtr& type = GetPackedMessageType();
+  UnpackPackedMessage({type, {nullptr, buffer}, true}, *FindPackedContent(*type), GetPackedForm(),
+                      destination, count);
+}
+
+std::optional<uint64_t> Datatype::GetReceivedSize(const TypePtr& message_type, uint64_t portable_size) const {
+  if (portable_size == 0 || portable_size_ == 0) return portable_size;
+  const Type& own_type = *memory_type_->packed_type();
+  if (const std::optional<PackedContent> content = FindPackedContent(*message_type)) {
+    const std::optional<uint64_t> scalar_count =
+        CountScalars(own_type, portable_size, GetMessageForm(*content));
+    return scalar_count ? std::optional(GetPortableSize(own_type, *scalar_count)) : std::nullopt;
+  }
+  const TypePtr& type = RemoveOrigin(message_type);
+  const uint64_t value_count = portable_size / GetPortableSize(*type);
+  if (predefined_handle_ == MPI_PACKED) return value_count * GetPortableSize(*type, GetPackedForm());
+  if (predefined_handle_ == MPI_BYTE) return value_count * GetMemoryImageSize(*type);
+  if (type != message_type && HasOnlyBytes(*type) && !HasOnlyBytes(own_type)) {
+    if (portable_size % memory_type_->data_size() != 0) return std::nullopt;
+    return portable_size / memory_type_->data_size() * portable_size_;
+  }
+  // No receive takes a type that does not match, but a program may size its buffer in such units.
+  if (!HaveMatchingScalars(*FindFirstScalar(*type), *FindFirstScalar(own_type))) return portable_size;
+  return GetPortableSize(own_type, value_count * type->scalar_count());
+}
+
+uint64_t Datatype::UnpackPackedMessage(const Block& message, PackedContent content, PortableForm form,
+                                       void* destination, uint64_t capacity) {
   // Foreign bytes among packed values are refused only where they are unpacked.
   if (content == PackedContent::kUnpacked || (has_opaque_bytes() && predefined_handle_ != MPI_PACKED)) {
     CheckOrigin(*message.type);
   }
-  if (predefined_handle_ != MPI_PACKED) return UnpackPortable(message.bytes, destination, capacity);
+  if (predefined_handle_ != MPI_PACKED) return UnpackPortable(message.bytes, form, destination, capacity);
   RecordPackedContent(content);
   return CopyBytes(message.bytes, destination, capacity);
 }
@@ -282,15 +334,16 @@ uint64_t Datatype::UnpackValues(const TypePtr& source_type, ByteView packed, voi
   return GetPortableSize(*packed_type(), scalar_count);
 }
 
-uint64_t Datatype::UnpackPortable(ByteView portable, void* destination, uint64_t capacity) {
-  if (portable.size() > capacity * portable_size_) {
-    ThrowTruncation(portable.size(), capacity * portable_size_, "packed bytes");
-  }
-  Bytes packed = DecodePortable(*packed_type(), portable);
+uint64_t Datatype::UnpackPortable(ByteView portable, PortableForm form, void* destination,
+                                  uint64_t capacity) {
+  const uint64_t value_size = GetPortableSize(*packed_type(), form);
+  if (portable.size() > capacity * value_size)
+    ThrowTruncation(portable.size(), capacity * value_size, "packed bytes");
+  Bytes packed = DecodePortable(*packed_type(), portable, form);
   TypePtr type = packed_type();
-  if (portable.size() % portable_size_ != 0) {
+  if (portable.size() % value_size != 0) {
     // The message ends inside a value: describe exactly the scalars that it has.
-    type = MakePrefixType(type, *CountScalars(*type, portable.size()));
+    type = MakePrefixType(type, *CountScalars(*type, portable.size(), form));
     packed.resize(type->size());
   }
   return UnpackValues(type, packed, destination, capacity);

@@ -9,6 +9,7 @@
 #include "mpi/common/error.h"
 #include "mpi/common/handle_table.h"
 #include "mpi/datatype/byte_origin.h"
+#include "mpi/datatype/portable_form.h"
 
 namespace metacomm::mpi {
 
@@ -31,6 +32,9 @@ void ThrowIfRefused(const Block& block);
 // The portable size of a message of `packed_size` bytes.
 uint64_t GetPortableMessageSize(const Type& type, uint64_t packed_size);
 
+// The form of this job's MPI_PACKED buffers. Within one site, they need no room for other widths.
+PortableForm GetPackedForm();
+
 // Thread-safe, except for the methods that change it.
 class Datatype {
  public:
@@ -47,7 +51,7 @@ class Datatype {
 
   // Whether MPI calls accept it: it is committed and has no variable-length array.
   bool is_transferable() const { return is_transferable_; }
-  // The size of one value in an MPI_PACKED buffer, which is also the unit of an MPI_Status.
+  // The size of one value in PortableForm::kCompact, which is the unit of an MPI_Status.
   uint64_t portable_size() const { return portable_size_; }
 
   // The rest needs a transferable type. Values are packed in the declared ABI.
@@ -71,6 +75,12 @@ class Datatype {
   // kConversion or kInvalidArgument (the types do not match) and writes nothing, or MPI_ERR_TRUNCATE.
   uint64_t Unpack(const Block& message, void* destination, uint64_t capacity);
 
+  // The same for a part of an MPI_PACKED buffer of this process.
+  void UnpackBuffer(ByteView buffer, void* destination, uint64_t count);
+  // What Unpack would return for a message of `portable_size` and enough capacity, or nullopt if the message
+  // ends inside a scalar. The type need not be committed.
+  std::optional<uint64_t> GetReceivedSize(const TypePtr& message_type, uint64_t portable_size) const;
+
   // The call that made the type, as MPI_Type_get_contents reports it.
   struct Constructor {
     int combiner = MPI_COMBINER_NAMED;
@@ -85,10 +95,10 @@ class Datatype {
 
  private:
   uint64_t UnpackValues(const TypePtr& source_type, ByteView packed, void* destination, uint64_t capacity);
-  uint64_t UnpackPackedMessage(const Block& message, PackedContent content, void* destination,
-                               uint64_t capacity);
+  uint64_t UnpackPackedMessage(const Block& message, PackedContent content, PortableForm form,
+                               void* destination, uint64_t capacity);
   uint64_t UnpackMemoryImage(ByteView image, void* destination, uint64_t capacity);
-  uint64_t UnpackPortable(ByteView portable, void* destination, uint64_t capacity);
+  uint64_t UnpackPortable(ByteView portable, PortableForm form, void* destination, uint64_t capacity);
 
   MemoryTypePtr memory_type_;
   MPI_Datatype predefined_handle_;

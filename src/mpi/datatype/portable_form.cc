@@ -13,15 +13,23 @@ namespace {
 
 // Little-endian, with 64-bit long and pointers.
 constexpr Abi kPortableAbi{};
-constexpr size_t kTaggedComponentSize = 17;
+constexpr size_t kLongComponentSize = 17;
+// Marks the tag of a number that is no long double.
+constexpr uint8_t kShortTagBit = 0x80;
 
-bool IsTagged(const Type& scalar) {
+bool IsLongDouble(const Type& scalar) {
   return scalar.format().encoding > Encoding::kBinary64 || scalar.c_type() == CType::kLongDouble ||
          scalar.c_type() == CType::kLongDoubleComplex;
 }
 
-size_t GetPortableComponentSize(const Type& scalar) {
-  return IsTagged(scalar) ? kTaggedComponentSize : GetScalarFormat(scalar.c_type(), kPortableAbi).size;
+bool IsTagged(const Type& scalar, PortableForm form) {
+  return IsLongDouble(scalar) || (form == PortableForm::kTagged &&
+                                  scalar.format().encoding >= Encoding::kSigned && scalar.format().size > 1);
+}
+
+size_t GetPortableComponentSize(const Type& scalar, PortableForm form) {
+  if (IsLongDouble(scalar)) return kLongComponentSize;
+  return IsTagged(scalar, form) ? 1 + sizeof(uint64_t) : GetScalarFormat(scalar.c_type(), kPortableAbi).size;
 }
 
 // Calls visit(scalar, count) for the runs of equal scalars in `count` values, while it returns true.
@@ -40,12 +48,25 @@ bool VisitRuns(const Type& type, uint64_t count, const Visitor& visit) {
   return true;
 }
 
-ScalarFormat ParseTag(uint8_t tag) {
-  const auto encoding = static_cast<Encoding>(tag);
-  if (encoding < Encoding::kBinary64 || encoding > Encoding::kDoubleDouble) {
-    throw Error(ErrorCode::kInvalidArgument, "the packed data has no long double at this position");
+uint8_t MakeTag(const Type& scalar) {
+  const ScalarFormat format = scalar.format();
+  if (IsLongDouble(scalar)) return static_cast<uint8_t>(format.encoding);
+  return kShortTagBit | static_cast<uint8_t>(format.is_float() ? Encoding::kBinary64 : format.encoding);
+}
+
+// Throws unless `tag` is that of a value that matches `scalar`.
+ScalarFormat ParseTag(uint8_t tag, const Type& scalar) {
+  const bool is_long = IsLongDouble(scalar);
+  const auto encoding = static_cast<Encoding>(is_long ? tag : tag ^ kShortTagBit);
+  const bool is_match = is_long ? encoding >= Encoding::kBinary64 && encoding <= Encoding::kDoubleDouble
+                        : scalar.format().is_float()
+                            ? encoding == Encoding::kBinary64
+                            : encoding == Encoding::kSigned || encoding == Encoding::kUnsigned;
+  if (!is_match) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "the packed data has no " + std::string(GetCTypeName(scalar.c_type())) + " at this position");
   }
-  const uint8_t size = encoding == Encoding::kBinary64 ? 8 : encoding == Encoding::kX87 ? 10 : 16;
+  const uint8_t size = encoding <= Encoding::kBinary64 ? 8 : encoding == Encoding::kX87 ? 10 : 16;
   return {encoding, size, ByteOrder::kLittle};
 }
 
@@ -58,11 +79,12 @@ std::string DescribeRefusal(ScalarFormat source_format, const uint8_t* source, c
 
 }  // namespace
 
-uint64_t GetPortableSize(const Type& type) {
-  if (type.kind() == Type::Kind::kScalar) return GetPortableComponentSize(type) * type.component_count();
-  if (type.kind() == Type::Kind::kArray) return type.element_count() * GetPortableSize(*type.element());
+uint64_t GetPortableSize(const Type& type, PortableForm form) {
+  if (type.kind() == Type::Kind::kScalar)
+    return GetPortableComponentSize(type, form) * type.component_count();
+  if (type.kind() == Type::Kind::kArray) return type.element_count() * GetPortableSize(*type.element(), form);
   uint64_t size = 0;
-  for (const Field& field : type.fields()) size += GetPortableSize(*field.type);
+  for (const Field& field : type.fields()) size += GetPortableSize(*field.type, form);
   return size;
 }
 
@@ -79,29 +101,31 @@ uint64_t GetPortableSize(const Type& type, uint64_t scalar_count) {
   return size;
 }
 
-std::optional<uint64_t> CountScalars(const Type& type, uint64_t portable_size) {
+std::optional<uint64_t> CountScalars(const Type& type, uint64_t portable_size, PortableForm form) {
   if (portable_size == 0) return 0;
-  const uint64_t value_size = GetPortableSize(type);
+  const uint64_t value_size = GetPortableSize(type, form);
   if (value_size == 0) return std::nullopt;
   uint64_t scalar_count = portable_size / value_size * type.scalar_count();
   uint64_t remaining_size = portable_size % value_size;
   VisitRuns(type, 1, [&](const Type& scalar, uint64_t count) {
-    const uint64_t whole_count = std::min(count, remaining_size / GetPortableSize(scalar));
+    const uint64_t whole_count = std::min(count, remaining_size / GetPortableSize(scalar, form));
     scalar_count += whole_count;
-    remaining_size -= whole_count * GetPortableSize(scalar);
+    remaining_size -= whole_count * GetPortableSize(scalar, form);
     return whole_count == count;
   });
   return remaining_size == 0 ? std::optional(scalar_count) : std::nullopt;
 }
 
-void EncodePortable(const Type& type, ByteView packed, uint8_t* output) {
+void EncodePortable(const Type& type, ByteView packed, uint8_t* output, PortableForm form) {
   if (packed.empty()) return;
   const uint8_t* source = packed.data();
   VisitRuns(type, packed.size() / type.size(), [&](const Type& scalar, uint64_t count) {
     const ScalarFormat format = scalar.format();
-    const bool is_tagged = IsTagged(scalar);
-    const ScalarFormat portable = is_tagged ? ParseTag(static_cast<uint8_t>(format.encoding))
-                                            : GetScalarFormat(scalar.c_type(), kPortableAbi);
+    const bool is_tagged = IsTagged(scalar, form);
+    const size_t component_size = GetPortableComponentSize(scalar, form);
+    const uint8_t tag = MakeTag(scalar);
+    const ScalarFormat portable =
+        is_tagged ? ParseTag(tag, scalar) : GetScalarFormat(scalar.c_type(), kPortableAbi);
     if (!is_tagged && format == portable) {
       output = std::copy_n(source, count * scalar.size(), output);
       source += count * scalar.size();
@@ -109,23 +133,23 @@ void EncodePortable(const Type& type, ByteView packed, uint8_t* output) {
     }
     for (uint64_t index = 0; index < count * scalar.component_count(); ++index) {
       if (is_tagged) {
-        std::memset(output, 0, kTaggedComponentSize);
-        *output = static_cast<uint8_t>(format.encoding);
+        std::memset(output, 0, component_size);
+        *output = tag;
       }
       if (!ConvertScalar(format, source, portable, output + (is_tagged ? 1 : 0))) {
         throw Error(ErrorCode::kConversion,
                     DescribeRefusal(format, source, *Type::MakeScalar(scalar.c_type(), portable)));
       }
       source += format.size;
-      output += is_tagged ? kTaggedComponentSize : portable.size;
+      output += component_size;
     }
     return true;
   });
 }
 
-Bytes DecodePortable(const Type& type, ByteView portable) {
+Bytes DecodePortable(const Type& type, ByteView portable, PortableForm form) {
   if (portable.empty()) return {};
-  const std::optional<uint64_t> scalar_count = CountScalars(type, portable.size());
+  const std::optional<uint64_t> scalar_count = CountScalars(type, portable.size(), form);
   if (!scalar_count) {
     throw Error(
         ErrorCode::kInvalidArgument,
@@ -139,7 +163,8 @@ Bytes DecodePortable(const Type& type, ByteView portable) {
   VisitRuns(type, value_count, [&](const Type& scalar, uint64_t count) {
     count = std::min(count, remaining_count);
     remaining_count -= count;
-    const bool is_tagged = IsTagged(scalar);
+    const bool is_tagged = IsTagged(scalar, form);
+    const size_t value_size = GetPortableComponentSize(scalar, form) - (is_tagged ? 1 : 0);
     ScalarFormat format = GetScalarFormat(scalar.c_type(), kPortableAbi);
     if (!is_tagged && format == scalar.format()) {
       output = std::copy_n(source, count * scalar.size(), output);
@@ -147,7 +172,7 @@ Bytes DecodePortable(const Type& type, ByteView portable) {
       return remaining_count > 0;
     }
     for (uint64_t index = 0; index < count * scalar.component_count(); ++index) {
-      if (is_tagged) format = ParseTag(*source++);
+      if (is_tagged) format = ParseTag(*source++, scalar);
       if (!ConvertScalar(format, source, scalar.format(), output)) {
         const uint64_t offset = output - packed.data();
         const std::string path = LocateOffset(type, packed, offset % type.size()).path;
@@ -155,7 +180,7 @@ Bytes DecodePortable(const Type& type, ByteView portable) {
                                                 (path.empty() ? "" : ", field " + path) + ": " +
                                                 DescribeRefusal(format, source, scalar));
       }
-      source += is_tagged ? kTaggedComponentSize - 1 : format.size;
+      source += value_size;
       output += scalar.format().size;
     }
     return remaining_count > 0;
@@ -165,7 +190,7 @@ Bytes DecodePortable(const Type& type, ByteView portable) {
 
 uint64_t ComputePortableChecksum(const Type* type, ByteView packed, uint64_t seed) {
   const auto is_portable = [](const Type& scalar, uint64_t) {
-    return !IsTagged(scalar) && scalar.format() == GetScalarFormat(scalar.c_type(), kPortableAbi);
+    return !IsLongDouble(scalar) && scalar.format() == GetScalarFormat(scalar.c_type(), kPortableAbi);
   };
   if (type == nullptr || packed.empty() || VisitRuns(*type, 1, is_portable))
     return ComputeChecksum(packed, seed);
@@ -177,9 +202,9 @@ uint64_t ComputePortableChecksum(const Type* type, ByteView packed, uint64_t see
   uint8_t* position = portable.data();
   VisitRuns(*type, count, [&](const Type& scalar, uint64_t run_length) {
     uint8_t* const end = position + run_length * GetPortableSize(scalar);
-    for (; IsTagged(scalar) && position != end; position += kTaggedComponentSize) {
-      std::array<uint8_t, kTaggedComponentSize> widest{kWidestTag};
-      if (ConvertScalar(ParseTag(*position), position + 1, ParseTag(kWidestTag), &widest[1]))
+    for (; IsLongDouble(scalar) && position != end; position += kLongComponentSize) {
+      std::array<uint8_t, kLongComponentSize> widest{kWidestTag};
+      if (ConvertScalar(ParseTag(*position, scalar), position + 1, ParseTag(kWidestTag, scalar), &widest[1]))
         std::ranges::copy(widest, position);
     }
     position = end;

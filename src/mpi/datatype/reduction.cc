@@ -1,10 +1,14 @@
 #include "mpi/datatype/reduction.h"
 
 #include <algorithm>
+#include <cfenv>
+#include <cmath>
 #include <complex>
 #include <cstring>
+#include <limits>
 
 #include "mpi/datatype/block_storage.h"
+#include "mpi/datatype/handle_retention.h"
 
 namespace metacomm::mpi {
 namespace {
@@ -30,12 +34,29 @@ Kernel MakeKernel(Function /*function*/) {
   };
 }
 
+// The sign and payload of a computed NaN depend on the architecture.
+template <typename Value>
+Value NormalizeNan(Value value) {
+  if constexpr (std::is_same_v<Value, float> || std::is_same_v<Value, double>) {
+    if (std::isnan(value)) return std::numeric_limits<Value>::quiet_NaN();
+  }
+  return value;
+}
+
+template <typename Real>
+std::complex<Real> NormalizeNan(std::complex<Real> value) {
+  return {NormalizeNan(value.real()), NormalizeNan(value.imag())};
+}
+
 template <typename Value>
 Kernel FindArithmeticKernel(MPI_Op op) {
   // Integers wrap around, which needs unsigned arithmetic.
   using Wide = std::conditional_t<std::is_integral_v<Value>, uint64_t, Value>;
-  if (op == MPI_SUM) return MakeKernel<Value>(std::plus<Wide>());
-  return op == MPI_PROD ? MakeKernel<Value>(std::multiplies<Wide>()) : nullptr;
+  if (op == MPI_SUM)
+    return MakeKernel<Value>([](Wide left, Wide right) { return NormalizeNan(left + right); });
+  if (op == MPI_PROD)
+    return MakeKernel<Value>([](Wide left, Wide right) { return NormalizeNan(left * right); });
+  return nullptr;
 }
 
 template <typename Value>
@@ -163,8 +184,7 @@ MPI_Datatype WidenDatatype(MPI_Datatype datatype) {
 }
 
 // Long doubles differ between ABIs, and so does the rounding of complex multiplication.
-bool HasPortableArithmetic(MPI_Op op, const Type& type) {
-  const Type& scalar = type.kind() == Type::Kind::kScalar ? type : *type.fields()[0].type;
+bool HasPortableArithmetic(MPI_Op op, const Type& scalar) {
   return scalar.format().encoding <= Encoding::kBinary64 && (scalar.component_count() == 1 || op == MPI_SUM);
 }
 
@@ -186,13 +206,29 @@ Reducer::Reducer(MPI_Op op, MPI_Datatype datatype, int count)
       datatype_(GetTransferableDatatype(handle_)),
       count_(count) {
   CheckNonNegative(MPI_ERR_COUNT, "count", count);
-  if (operation_.user_function != nullptr) return;
+  if (operation_.user_function != nullptr) {
+    handle_reference_ = RetainDatatypeHandle(handle_);
+    return;
+  }
   kernel_ = FindKernel(op, *datatype_);
   if (kernel_ == nullptr) {
     throw MpiError(MPI_ERR_OP, "the predefined operation is not defined for " +
                                    (datatype_->name.empty() ? "a derived datatype" : datatype_->name));
   }
-  is_portable_ = HasPortableArithmetic(op, *datatype_->memory_type()->packed_type());
+  const Type& type = *datatype_->memory_type()->packed_type();
+  const Type& scalar = type.kind() == Type::Kind::kScalar ? type : *type.fields()[0].type;
+  is_portable_ = HasPortableArithmetic(op, scalar);
+  has_reals_ = scalar.format().is_float();
+}
+
+void Reducer::CombineInMemory(const uint8_t* left, const uint8_t* right, uint8_t* result) const {
+  if (!has_reals_) return kernel_(left, right, result, count_);
+  // The program may round otherwise, or flush subnormal numbers to zero, and not on every rank alike.
+  std::fenv_t environment;
+  std::fegetenv(&environment);
+  std::fesetenv(FE_DFL_ENV);
+  kernel_(left, right, result, count_);
+  std::fesetenv(&environment);
 }
 
 Reducer::Operand Reducer::LoadOperand(const Block& block) const {
@@ -224,7 +260,7 @@ Block Reducer::Combine(const Block& left, const Block& right) const {
   };
   if (kernel_ != nullptr && datatype_->is_identity() && is_in_memory_form(left) && is_in_memory_form(right)) {
     auto storage = AllocateBlockStorage(size);
-    kernel_(left.bytes.data(), right.bytes.data(), storage.get(), count_);
+    CombineInMemory(left.bytes.data(), right.bytes.data(), storage.get());
     const ByteView bytes(storage.get(), size);
     return {left.type, {std::move(storage), bytes}};
   }
@@ -232,7 +268,7 @@ Block Reducer::Combine(const Block& left, const Block& right) const {
     const Operand input = LoadOperand(left);
     const Operand result = LoadOperand(right);
     if (kernel_ != nullptr) {
-      kernel_(input.address, result.address, result.address, count_);
+      CombineInMemory(input.address, result.address, result.address);
     } else {
       int count = count_;
       MPI_Datatype handle = handle_;

@@ -45,9 +45,7 @@ class Reducer {
   uint64_t GetOperandSize() const {
     return count_ * static_cast<uint64_t>(datatype_->memory_type()->extent());
   }
-  void CombineInMemory(const uint8_t* left, const uint8_t* right, uint8_t* result) const {
-    kernel_(left, right, result, count_);
-  }
+  void CombineInMemory(const uint8_t* left, const uint8_t* right, uint8_t* result) const;
 
  private:
   struct Operand {
@@ -60,9 +58,11 @@ class Reducer {
   Operation operation_;
   MPI_Datatype handle_;  // Of the type in which this process computes.
   DatatypePtr datatype_;
+  std::shared_ptr<void> handle_reference_;  // For a user operation.
   int count_;
   Kernel kernel_ = nullptr;
   bool is_portable_ = false;
+  bool has_reals_ = false;
 };
 
 }  // namespace metacomm::mpi

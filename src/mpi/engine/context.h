@@ -7,13 +7,16 @@
 namespace metacomm::mpi {
 
 // The communication state of one communicator. It exists from the first message that names it, which may be
-// before this rank has opened it. Once open, `id`, `group` and `rank` are constant; the rest needs the
+// before this rank has opened it. Once open, `id`, the groups and `rank` are constant; the rest needs the
 // engine's lock.
 struct Context {
   explicit Context(ContextId context_id) : id(context_id) {}
 
   ContextId id;
   GroupPtr group;  // Null until open.
+  // Of an inter-communicator or its hidden local communicator: the other group, whose deaths also end
+  // collective operations.
+  GroupPtr other_group;
   int rank = 0;
 
   std::array<MatchQueue, 2> queues;

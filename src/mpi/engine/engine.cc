@@ -17,6 +17,10 @@ uint64_t GetEagerWindow(Rank world_size) {
 // The time after a death in which a program may still install its error handler.
 constexpr Duration kAbortVoteDelay = 2s;
 
+MpiError MakeDeathError(Rank process) {
+  return {MPIX_ERR_PROC_FAILED, "rank " + std::to_string(process) + " of MPI_COMM_WORLD has died"};
+}
+
 }  // namespace
 
 Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolerant)
@@ -45,11 +49,12 @@ Context& Engine::LookUpContext(ContextId id) {
   return *context;
 }
 
-std::shared_ptr<Context> Engine::OpenContext(ContextId id, GroupPtr group, int rank) {
+std::shared_ptr<Context> Engine::OpenContext(ContextId id, GroupPtr group, GroupPtr other_group, int rank) {
   const Lock lock = AcquireLock();
   Context& context = GetContext(id);
   context.rank = rank;
   context.group = std::move(group);
+  context.other_group = std::move(other_group);
   context.agreement.Open(
       context.rank, context.group->size(),
       [this, &context](int destination, const AgreementMessage& message) {
@@ -81,10 +86,14 @@ std::optional<MpiError> Engine::FindError(Context& context, Lane lane, int rank)
     return MpiError(MPIX_ERR_REVOKED, "a rank has called MPIX_Comm_revoke");
   }
   if (dead_processes_.empty()) return std::nullopt;
+  if (lane == Lane::kCollective && context.other_group) {
+    for (const Rank process : dead_processes_) {
+      if (context.other_group->FindRank(process) != MPI_UNDEFINED) return MakeDeathError(process);
+    }
+  }
   if (lane == Lane::kCollective && !context.failed_ranks.empty()) rank = context.failed_ranks.front();
   if (rank < 0 || !dead_processes_.contains(context.group->members()[rank])) return std::nullopt;
-  return MpiError(MPIX_ERR_PROC_FAILED,
-                  "rank " + std::to_string(context.group->members()[rank]) + " of MPI_COMM_WORLD has died");
+  return MakeDeathError(context.group->members()[rank]);
 }
 
 void Engine::FailRequests() {

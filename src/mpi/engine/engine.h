@@ -37,7 +37,7 @@ class Engine final : private MessageReceiver {
   Lock AcquireLock() { return Lock(messenger_.mutex()); }
 
   // `group` has the processes that messages can name, and `rank` is the source of those that this one sends.
-  std::shared_ptr<Context> OpenContext(ContextId id, GroupPtr group, int rank);
+  std::shared_ptr<Context> OpenContext(ContextId id, GroupPtr group, GroupPtr other_group, int rank);
   // Pending requests still complete.
   void CloseContext(Context& context);
 

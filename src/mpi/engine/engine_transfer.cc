@@ -156,7 +156,7 @@ void Engine::HandleSendAnswer(Rank sender, MessageKind kind, uint64_t transfer_i
   awaiting_sends_.erase(entry);
   request.state = State::kDone;
   if (kind == MessageKind::kCancelled) {
-    request.status.private_is_cancelled = 1;
+    request.status.private_flags = kCancelledFlag;
   } else if (request.is_offered) {
     Transmit(request, MessageHeader(MessageKind::kPayload, transfer_id));
   }
@@ -192,7 +192,7 @@ void Engine::Cancel(Lock& /*lock*/, Request& request) {
   if (request.state == State::kPosted) {
     request.context->GetQueue(request.lane).RemoveReceive(request);
     request.state = State::kDone;
-    request.status.private_is_cancelled = 1;
+    request.status.private_flags = kCancelledFlag;
     messenger_.NotifyWaiters();
   } else if (request.state == State::kAwaitingPeer && request.is_send) {
     // A logged message cannot be taken back, nor one whose match may go unanswered.

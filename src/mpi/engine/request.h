@@ -11,6 +11,14 @@ struct Context;
 
 constexpr MPI_Status kEmptyStatus = {MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_SUCCESS, 0, 0, 0};
 
+// MPI_Status::private_flags has this bit and, above it, the result of AddProbedType or 0.
+constexpr int kCancelledFlag = 1;
+
+inline void SetProbedTypeKey(MPI_Status& status, int key) {
+  status.private_flags = key << 1 | (status.private_flags & kCancelledFlag);
+}
+inline int GetProbedTypeKey(const MPI_Status& status) { return status.private_flags >> 1; }
+
 inline void SetStatusSize(MPI_Status& status, uint64_t portable_size) {
   status.private_size_high = static_cast<unsigned>(portable_size >> 32);
   status.private_size_low = static_cast<unsigned>(portable_size);

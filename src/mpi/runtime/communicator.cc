@@ -24,8 +24,11 @@ Communicator::Communicator(GroupPtr group, GroupPtr remote_group, Rank process,
 
 void Communicator::Open(Engine& engine, ContextId id) {
   engine_ = &engine;
-  context_ = engine.OpenContext(id, is_inter() ? remote_group_ : group_, rank_);
-  if (local_) local_->Open(engine, HashContextId({id, kLocal}));
+  context_ =
+      engine.OpenContext(id, is_inter() ? remote_group_ : group_, is_inter() ? group_ : nullptr, rank_);
+  if (!local_) return;
+  local_->engine_ = &engine;
+  local_->context_ = engine.OpenContext(HashContextId({id, kLocal}), group_, remote_group_, rank_);
 }
 
 void Communicator::Close() {

@@ -155,6 +155,8 @@ MPI_Comm AddCommunicator(Communicator& parent, ContextId id, GroupPtr group, Gro
 
 void RemoveCommunicator(MPI_Comm handle) {
   const CommunicatorPtr communicator = communicators->Remove(handle);
+  // The error handler of a pending request must not get a handle that may name another communicator.
+  communicator->handle = MPI_COMM_NULL;
   // Any other reference is a request's, which may be persistent and start a receive later.
   if (communicator.use_count() == 1) communicator->Close();
 }

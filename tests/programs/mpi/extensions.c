@@ -61,18 +61,19 @@ static void test_mismatched_types(void) {
 }
 
 static void test_refused_unpack(void) {
-  char packed[16];
+  char packed[64];
   long values[2] = {kWideValue, 3};
-  int position = 0;
-  if (rank == 0) MPI_Pack(values, 2, MPI_LONG, packed, sizeof packed, &position, WORLD);
-  MPI_Bcast(packed, sizeof packed, MPI_PACKED, 0, WORLD);
+  int position = 0, size;
+  MPI_Pack_size(2, MPI_LONG, WORLD, &size);
+  if (rank == 0) MPI_Pack(values, 2, MPI_LONG, packed, size, &position, WORLD);
+  MPI_Bcast(packed, size, MPI_PACKED, 0, WORLD);
   position = 0;
   values[0] = values[1] = 0;
-  const int error_code = MPI_Unpack(packed, sizeof packed, &position, &values[0], 1, MPI_LONG, WORLD);
+  const int error_code = MPI_Unpack(packed, size, &position, &values[0], 1, MPI_LONG, WORLD);
   CHECK(is_legacy ? error_code == MPI_ERR_CONVERSION && values[0] == 0 : values[0] == kWideValue);
-  CHECK(MPI_Unpack(packed, sizeof packed, &position, &values[1], 1, MPI_LONG, WORLD) == MPI_SUCCESS);
+  CHECK(MPI_Unpack(packed, size, &position, &values[1], 1, MPI_LONG, WORLD) == MPI_SUCCESS);
   CHECK(values[1] == 3);
-  CHECK(MPI_Unpack(packed, sizeof packed, &position, &values[1], 1, MPI_LONG, WORLD) == MPI_ERR_TRUNCATE);
+  CHECK(MPI_Unpack(packed, size, &position, &values[1], 1, MPI_LONG, WORLD) == MPI_ERR_TRUNCATE);
 }
 
 static void test_collectives_never_narrow(void) {

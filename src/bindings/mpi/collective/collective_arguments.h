@@ -3,6 +3,7 @@
 
 #include "bindings/mpi/requests.h"
 #include "mpi/collective/collectives.h"
+#include "mpi/collective/output_backup.h"
 #include "mpi/runtime/runtime.h"
 
 namespace metacomm::mpi {
@@ -22,13 +23,19 @@ struct PartitionedBuffer {
     BufferParts parts;
     parts.reserve(size);
     for (int rank = 0; rank < size; ++rank) {
-      const DatatypePtr& type = GetTransferableDatatype(datatypes != nullptr ? datatypes[rank] : datatype);
       const int part_count = is_uniform ? count : (&Dereference(counts))[rank];
+      // The type of an empty part may be MPI_DATATYPE_NULL.
+      const DatatypePtr& type = GetTransferableDatatype(datatypes == nullptr ? datatype
+                                                        : part_count == 0    ? MPI_INT
+                                                                             : datatypes[rank]);
       const int64_t displacement = is_uniform                      ? int64_t{rank} * count
                                    : byte_displacements != nullptr ? byte_displacements[rank]
                                                                    : (&Dereference(displacements))[rank];
       const int64_t offset = displacement * (datatypes != nullptr ? 1 : type->memory_type()->extent());
-      parts.push_back(Buffer(address, part_count, type).Displace(offset));
+      const bool is_absolute = address == MPI_BOTTOM && datatypes != nullptr;
+      parts.push_back(is_absolute
+                          ? Buffer(reinterpret_cast<void*>(static_cast<uintptr_t>(offset)), part_count, type)
+                          : Buffer(address, part_count, type).Displace(offset));
     }
     return parts;
   }

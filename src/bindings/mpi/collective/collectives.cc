@@ -54,13 +54,15 @@ int Gather(const CollectiveInvocation& invocation, const OwnPart& input, const P
   return invocation.Run([&](Communicator& communicator, const auto& start) {
     const bool is_root = CheckRoot(communicator, root);
     if (communicator.is_inter()) {
-      return start([&communicator, transfers = GetRootedTransfers(communicator, root, output, input)] {
-        RunExchange(communicator, transfers.second, transfers.first);
+      return start([&communicator, transfers = GetRootedTransfers(communicator, root, output, input),
+                    parts = output.Split(is_root ? communicator.peer_count() : 0)] {
+        RunWithOutputBackup(communicator, parts,
+                            [&] { RunExchange(communicator, transfers.second, transfers.first); });
       });
     }
     start([&communicator, root, own_part = input.Check(is_root),
            parts = output.Split(is_root ? communicator.size() : 0)] {
-      RunGather(communicator, root, own_part, parts);
+      RunWithOutputBackup(communicator, parts, [&] { RunGather(communicator, root, own_part, parts); });
     });
   });
 }
@@ -85,8 +87,10 @@ int Allgather(const CollectiveInvocation& invocation, const OwnPart& input, cons
   return invocation.Run([&](Communicator& communicator, const auto& start) {
     start([&communicator, own_part = input.Check(!communicator.is_inter()),
            parts = output.Split(communicator.peer_count())] {
-      if (!communicator.is_inter()) return RunAllgather(communicator, own_part, parts);
-      RunExchange(communicator, AssignToRanks(BufferParts(parts.size(), *own_part)), AssignToRanks(parts));
+      RunWithOutputBackup(communicator, parts, [&] {
+        if (!communicator.is_inter()) return RunAllgather(communicator, own_part, parts);
+        RunExchange(communicator, AssignToRanks(BufferParts(parts.size(), *own_part)), AssignToRanks(parts));
+      });
     });
   });
 }
@@ -97,8 +101,10 @@ int Alltoall(const CollectiveInvocation& invocation, const PartitionedBuffer& in
     const bool is_in_place = input.address == MPI_IN_PLACE && !communicator.is_inter();
     start([&communicator, inputs = input.Split(is_in_place ? 0 : communicator.peer_count()),
            outputs = output.Split(communicator.peer_count())] {
-      if (!communicator.is_inter()) return RunAlltoall(communicator, inputs, outputs);
-      RunExchange(communicator, AssignToRanks(inputs), AssignToRanks(outputs));
+      RunWithOutputBackup(communicator, outputs, [&] {
+        if (!communicator.is_inter()) return RunAlltoall(communicator, inputs, outputs);
+        RunExchange(communicator, AssignToRanks(inputs), AssignToRanks(outputs));
+      });
     });
   });
 }

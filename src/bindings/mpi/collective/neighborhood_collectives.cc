@@ -18,10 +18,14 @@ int ExchangeWithNeighbors(const CollectiveInvocation& invocation, const Partitio
       const size_t index = topology.kind == MPI_CART ? position ^ 1 : position;
       sends.emplace_back(topology.destinations[index], inputs[is_one_input ? 0 : index]);
     }
+    BufferParts outputs;
     for (const Buffer& part : output.Split(static_cast<int>(topology.sources.size()))) {
       receives.emplace_back(topology.sources[receives.size()], part);
+      if (receives.back().first != MPI_PROC_NULL) outputs.push_back(part);
     }
-    start([&communicator, sends, receives] { RunExchange(communicator, sends, receives); });
+    start([&communicator, sends, receives, outputs] {
+      RunWithOutputBackup(communicator, outputs, [&] { RunExchange(communicator, sends, receives); });
+    });
   });
 }
 

@@ -3,7 +3,6 @@
 # processor flush subnormal numbers to zero. No fault is injected.
 # Expected: one bit pattern on both ranks.
 # CONTROL=1 omits -ffast-math.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

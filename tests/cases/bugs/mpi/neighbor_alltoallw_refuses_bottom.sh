@@ -3,7 +3,6 @@
 # displacements are addresses from MPI_Get_address. No fault is injected.
 # Expected: "13 2" on rank 0.
 # CONTROL=1 gives the same addresses relative to an array.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

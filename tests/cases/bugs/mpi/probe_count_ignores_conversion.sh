@@ -3,7 +3,6 @@
 # Rank 1 sizes its array with MPI_Probe and MPI_Get_count, receives, and prints the mean. No fault is injected.
 # Expected: the count 4 and the mean 25, or an error.
 # CONTROL=1 uses MPI_UNSIGNED_LONG at both sites.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/size_type_common.sh"
 
