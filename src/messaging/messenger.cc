@@ -59,6 +59,7 @@ class Messenger::Implementation {
   }
 
   std::mutex& mutex() { return loop_.mutex(); }
+  EventLoop& loop() { return loop_; }
   ProgressEngine& engine() { return engine_; }
   Transport& transport() { return *transport_; }
 
@@ -250,6 +251,11 @@ void Messenger::WaitUntil(Lock& lock, const std::function<bool()>& is_done) {
 }
 
 void Messenger::NotifyWaiters() { implementation_->engine().NotifyWaiters(); }
+
+void Messenger::NotifyWaitersAfter(Duration delay) {
+  implementation_->loop().StartTimer(delay, [this] { NotifyWaiters(); });
+}
+
 bool Messenger::IsDead(Rank rank) const { return implementation_->IsDead(rank); }
 
 bool Messenger::HasEnded(Rank rank) const { return implementation_->HasEnded(rank); }

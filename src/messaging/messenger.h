@@ -62,6 +62,8 @@ class Messenger {
   void WaitUntil(Lock& lock, const std::function<bool()>& is_done);
   // Makes waiting threads call `is_done` again, after a change that no message caused. Cheap if none waits.
   void NotifyWaiters();
+  // The same after `delay`.
+  void NotifyWaitersAfter(Duration delay);
 
   // With [mpi_reissue], workers do not die: the messages to and from a rank start afresh with its first
   // message from a newer process, or with this call.

@@ -19,8 +19,10 @@ compared.
 
 ## Fix
 
-Open.
+If the last answer is all zeros, the replay also repeats and compares the last task of that gap with another answer,
+which shows the lost set-up. This detects more, but not all: a set-up that changes none of the repeated answers is still
+missed. Only a replay of every task could exclude that.
 
 ## Cost
 
-Unknown.
+One more repeated task after an answer of zeros.

@@ -20,8 +20,11 @@ detects the deadlock.
 
 ## Fix
 
-Open.
+When rank 0 has waited or polled for 1 s, and no worker has a task, it tells the restarted workers, which then take
+their fillers. The message of this script is then refused, as any that is no answer. A first version hung a random farm
+with requests for work: a needless filler made the next request count as surplus. A request after the last filler now
+cancels that.
 
 ## Cost
 
-Unknown.
+An idle restarted worker may repeat tasks while rank 0 waits.

@@ -21,8 +21,11 @@ the withheld tasks instead. With MPI_Ibcast, the background thread consumes the 
 
 ## Fix
 
-Open.
+A task overtakes an earlier message only after a filler for each omitted task, also those omitted before other messages;
+if no filler fits, the job ends. MPI_Waitall reports the receives that are complete before it waits, so it needs no
+guess. The last message of a non-blocking collective call counts as consumed when the program completes the request,
+which corrects the form with MPI_Ibcast (USES_BROADCAST=1).
 
 ## Cost
 
-Unknown.
+A worker that counts nothing, but waits for a task while an earlier message is unread, runs more fillers.

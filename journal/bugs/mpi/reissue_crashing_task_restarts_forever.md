@@ -20,8 +20,8 @@ makes it null, although the answer is incomplete.
 
 ## Fix
 
-Open.
+An idle report resets the count of deaths only if the worker has no task whose answer may be incomplete.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,8 @@ Rank 0 holds a kPartialOutput back until the worker sends another header. Worker
 
 ## Fix
 
-Open.
+A worker releases its partial answer after 100 polls, as it does in a blocking call.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,9 @@ task is still unanswered.
 
 ## Fix
 
-Open.
+A repeated result that differs and cannot be compared stays on record while the worker holds an unanswered task, so its
+next new result ends the job.
 
 ## Cost
 
-Unknown.
+With result_tolerance = inf and answers that vary, tasks of several messages need task_messages.

@@ -21,8 +21,8 @@ together, and the worker repeats that task with the wrong parameters.
 
 ## Fix
 
-Open.
+The replay holds a message back until the results that preceded it are repeated, or the program waits.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,9 @@ later or never, so MPI_Finalize checks nothing.
 
 ## Fix
 
-Open.
+Without a number in result_messages, a successful probe ends the answer, so the report is refused in its MPI_Send. With
+a number, it was refused already.
 
 ## Cost
 
-Unknown.
+A worker that finds a message by a probe between two parts of an answer needs result_messages.

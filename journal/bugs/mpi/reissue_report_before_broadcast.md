@@ -19,8 +19,10 @@ barrier. After the broadcast, FindLastAnswer returns nothing, so CheckLastAnswer
 
 ## Fix
 
-Open.
+The last answer is kept until the next task. The worker reports whether it may have asked for a task since: a collective
+call, or a blocking receive of one other tag, is no such request. `preflight` skips collective inputs in the same way.
+The refusal is still in MPI_Finalize, so rank 0 can print the wrong total before the job fails.
 
 ## Cost
 
-Unknown.
+None measured.

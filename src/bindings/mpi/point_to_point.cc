@@ -175,6 +175,7 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   }
   if (error) throw MpiError(*error);
 
+  if (message->receipt != 0) engine.ReportProbe(lock);
   if (flag != nullptr) *flag = 1;
   result.MPI_SOURCE = message->source;
   result.MPI_TAG = message->tag;

@@ -22,11 +22,13 @@ MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<voi
   communicator->engine().StartOperation(call->request);
   call->operation_number = communicator->operations().Post([call, operation = std::move(operation)] {
     std::optional<MpiError> error;
+    Engine::SetThreadOperation(&call->request);
     try {
       operation();
     } catch (const std::exception&) {
       error = TranslateException();
     }
+    Engine::SetThreadOperation(nullptr);
     if (error && error->error_class() == kFatalErrorClass)
       RaiseError(nullptr, "a non-blocking collective call", *error);
     call->communicator->engine().CompleteOperation(call->request, error);
@@ -90,6 +92,11 @@ class RequestList {
     const auto is_reached = [&] {
       if (scan()) return true;
       if (!engine.is_reissuing()) return false;
+      // The call is certain to return these, so the task that it also waits for may depend on them.
+      if (is_blocking && goal == Goal::kAll && engine.process().rank != kMasterRank) {
+        while (ReportConsumptions(engine, lock)) continue;
+        if (scan()) return true;
+      }
       for (const Entry& entry :
            std::span(entries_).subspan(ready_count, goal == Goal::kAll ? 1 : entries_.size())) {
         engine.ReportStall(lock, stall_kind, entry.call->request);
@@ -169,6 +176,18 @@ class RequestList {
       is_interrupted = Engine::IsInterrupted(lock, call->request);
     }
   };
+  // Returns whether it has reported any, which may have completed others.
+  bool ReportConsumptions(Engine& engine, Engine::Lock& lock) {
+    bool has_reported = false;
+    for (Entry& entry : entries_) {
+      Request& request = entry.call->request;
+      if (request.receipt == 0 || !engine.IsComplete(lock, request)) continue;
+      engine.ReportConsumption(lock, request);
+      has_reported = true;
+    }
+    return has_reported;
+  }
+
   static constexpr MPI_Status kInterruptedStatus = {MPI_ANY_SOURCE, MPI_ANY_TAG,
                                                     MPIX_ERR_PROC_FAILED_PENDING};
 

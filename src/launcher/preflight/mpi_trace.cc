@@ -108,8 +108,9 @@ void CheckWorker(Rank rank, const WorkerTrace& worker, MpiTraceAnalysis& analysi
   if (rules.task_message_count != 0 && input_count > rules.task_message_count) {
     rules.prologue_message_count = input_count - rules.task_message_count;
   }
-  const auto last_event = std::find_if(worker.events.rbegin(), worker.events.rend(),
-                                       [](const Event& event) { return event.kind != "barrier"; });
+  const auto last_event = std::find_if(worker.events.rbegin(), worker.events.rend(), [](const Event& event) {
+    return event.is_input ? event.kind == "message" : event.kind != "barrier";
+  });
   analysis.ends_with_answer |= !last_event->is_input && last_event->HasTag(rules.result_tags);
   for (const Event& event : std::span(first_result, worker.events.data() + worker.events.size())) {
     analysis.has_later_broadcasts |= event.is_input && event.kind == "broadcast";

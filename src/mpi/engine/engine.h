@@ -70,7 +70,7 @@ class Engine final : private MessageReceiver {
   // Waits for completion, as a blocking call does: an interrupted receive fails.
   void Wait(Lock& lock, Request& request) {
     if (!IsComplete(lock, request)) WaitForPending(lock, request);
-    if (request.receipt != 0) ReportConsumption(lock, request);
+    if (request.receipt != 0) ReportConsumption(lock, request, request.tag != MPI_ANY_TAG);
   }
 
   // The rest of this group is for jobs with [mpi_reissue], in which every send is buffered.
@@ -78,7 +78,12 @@ class Engine final : private MessageReceiver {
   // Sends one block of a collective operation to several ranks.
   void SendToAll(Lock& lock, const Context& context, std::span<const int> ranks, int tag, const Block& block);
   // The program learns that a receive with a receipt is complete.
-  void ReportConsumption(Lock& lock, Request& request);
+  // `is_specific` is as in Replay.
+  void ReportConsumption(Lock& lock, Request& request, bool is_specific = false);
+  void ReportProbe(Lock& /*lock*/) { reissue_->HandleProbe(); }
+  // Says which non-blocking collective operation this thread runs, or null. The program consumes the last
+  // message of that operation only when it completes `operation`.
+  static void SetThreadOperation(Request* operation);
   // The program waits for, or has polled for, a message that has not arrived. This may deliver one.
   void ReportStall(Lock& lock, Stall::Kind kind, const Context& context, Lane lane, int source, int tag);
   void ReportStall(Lock& lock, Stall::Kind kind, const Request& request) {
@@ -174,6 +179,8 @@ class Engine final : private MessageReceiver {
   void StartReissue(Lock& lock);
   // Rank 0 ends the job if this process has loaded other code than an earlier one.
   void ReportLoadedCode() const;
+  // Reports the consumption that the operation of this thread has deferred.
+  void ReportDeferredConsumption();
   void SendLogged(Request& request, SendMode mode);
   void CheckNotReissuing() const;
 

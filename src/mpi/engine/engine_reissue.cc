@@ -1,6 +1,18 @@
 #include "mpi/engine/engine.h"
 
 namespace metacomm::mpi {
+namespace {
+
+thread_local Request* thread_operation = nullptr;
+
+}  // namespace
+
+void Engine::SetThreadOperation(Request* operation) { thread_operation = operation; }
+
+void Engine::ReportDeferredConsumption() {
+  if (thread_operation != nullptr && thread_operation->receipt != 0)
+    reissue_->HandleConsumption(std::exchange(thread_operation->receipt, 0), false);
+}
 
 void Engine::StartReissue(Lock& lock) {
   // An acceptance for an earlier process of this rank must not complete a send of this one.
@@ -34,6 +46,7 @@ void Engine::ReportLoadedCode() const {
 
 void Engine::SendLogged(Request& request, SendMode mode) {
   ReportLoadedCode();
+  ReportDeferredConsumption();
   const Context& context = *request.context;
   request.transfer_id = mode == SendMode::kSynchronous ? next_transfer_id_++ : 0;
   const Envelope envelope{GetProcess(request), MakeAddress(context.id, request.lane), context.rank,
@@ -49,14 +62,18 @@ void Engine::SendLogged(Request& request, SendMode mode) {
 void Engine::SendToAll(Lock& /*lock*/, const Context& context, std::span<const int> ranks, int tag,
                        const Block& block) {
   ReportLoadedCode();
+  ReportDeferredConsumption();
   std::vector<Rank> destinations;
   for (const int rank : ranks) destinations.push_back(context.group->members()[rank]);
   reissue_->SendToAll(destinations, {0, MakeAddress(context.id, Lane::kCollective), context.rank, tag},
                       block);
 }
 
-void Engine::ReportConsumption(Lock& /*lock*/, Request& request) {
-  reissue_->HandleConsumption(std::exchange(request.receipt, 0));
+void Engine::ReportConsumption(Lock& /*lock*/, Request& request, bool is_specific) {
+  const Receipt receipt = std::exchange(request.receipt, 0);
+  if (thread_operation == nullptr) return reissue_->HandleConsumption(receipt, is_specific);
+  ReportDeferredConsumption();
+  thread_operation->receipt = receipt;
 }
 
 void Engine::ReportStall(Lock& /*lock*/, Stall::Kind kind, const Context& context, Lane lane, int source,

@@ -41,7 +41,9 @@ class ReissueEndpoint {
   virtual void SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block);
   virtual void SendAcceptance(Rank sender, uint64_t transfer_id) = 0;
   virtual void HandleMatch(Receipt /*receipt*/) {}
-  virtual void HandleConsumption(Receipt /*receipt*/) {}
+  // As in Replay.
+  virtual void HandleConsumption(Receipt /*receipt*/, bool /*is_specific*/) {}
+  virtual void HandleProbe() {}
   // May deliver messages.
   virtual void HandleStall(const Stall& stall) = 0;
   // Returns when every rank has called it.

@@ -31,7 +31,7 @@ class AnswerTracker {
     current_->checksum = ExtendHash(current_->checksum, checksum);
     current_->shape = ExtendHash(ExtendHash(current_->shape, static_cast<uint64_t>(tag)), portable_size);
   }
-  // The worker has taken another message.
+  // The worker has taken another task.
   void EndAnswer() {
     if (current_) previous_shape_ = std::exchange(current_, std::nullopt)->shape;
   }

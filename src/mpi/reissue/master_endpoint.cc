@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kMinForwardedSize = 64;
 // A log of this many steps shows a table that declares too little.
 constexpr size_t kWarningLogSize = 10'000;
+// Rank 0 is taken to be blocked if it still waits or polls this long after the latest message.
+constexpr Duration kIdleTimeout = 1s;
 
 std::string DescribeTask(const Step& task) {
   constexpr int kShownValueCount = 8;
@@ -99,9 +101,12 @@ class MasterEndpoint final : public ReissueEndpoint {
   }
 
   void HandleStall(const Stall& stall) override {
-    if (restarted_ranks_.empty() || stall.kind != Stall::Kind::kExclusive) return;
+    if (restarted_ranks_.empty()) return;
     const Envelope awaited{.address = stall.address, .tag = stall.tag};
-    if (stall.tag == MPI_ANY_TAG || awaited.HasDeclaredTag(job_.mpi_reissue.result_tags)) return;
+    if (stall.kind != Stall::Kind::kExclusive || stall.tag == MPI_ANY_TAG ||
+        awaited.HasDeclaredTag(job_.mpi_reissue.result_tags)) {
+      return AnnounceIdleness(stall);
+    }
     if (stall.sender) return AnnounceWait(workers_.at(*stall.sender), MessageRole::kOther, true);
     for (const Rank rank : restarted_ranks_) AnnounceWait(workers_[rank], MessageRole::kOther, false);
   }
@@ -128,7 +133,9 @@ class MasterEndpoint final : public ReissueEndpoint {
     TypeEncoder sent_types;
     TypeDecoder received_types;
     uint64_t step_count = 0;
-    uint64_t received_other_count = 0;  // Of the outputs that are not results.
+    uint64_t received_count = 0;        // Of the outputs.
+    uint64_t received_other_count = 0;  // Of those that are not results.
+    std::optional<std::pair<uint64_t, uint64_t>> announced_idleness;
     std::optional<std::tuple<uint64_t, uint64_t, MessageRole, bool>> announced_wait;
     std::list<ForwardedInput> forwarded_inputs;
     std::vector<std::pair<WorkerHeader, Block>> partial_answer;
@@ -167,6 +174,30 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (process.announced_wait == std::tuple(count, process.step_count, role, is_exclusive)) return;
     SendStep(worker, {.kind = Step::Kind::kWait, .role = role, .is_ordered = is_exclusive, .count = count});
     process.announced_wait = {count, process.step_count, role, is_exclusive};
+  }
+
+  // Such a worker may also owe a message that ends a wait for results. It is told only when no result is due,
+  // because a worker that counts nothing repeats its tasks in vain.
+  void AnnounceIdleness(const Stall& stall) {
+    if (const TimePoint now = GetMonotonicTime(); now < message_time_ + kIdleTimeout) {
+      if (now < notification_time_) return;
+      notification_time_ = message_time_ + kIdleTimeout;
+      return environment_.messenger.NotifyWaitersAfter(notification_time_ - now);
+    }
+    const auto has_task = [](const Worker& worker) {
+      return !worker.has_finalized && worker.log.FindUnansweredTask() != nullptr;
+    };
+    if (std::ranges::any_of(workers_, has_task)) return;
+    for (const Rank rank : restarted_ranks_) {
+      Worker& worker = workers_[rank];
+      Process& process = *worker.process;
+      if (worker.has_finalized || !process.lacks_tasks || stall.sender.value_or(rank) != rank ||
+          process.announced_idleness == std::pair(process.received_count, process.step_count)) {
+        continue;
+      }
+      SendStep(worker, {.kind = Step::Kind::kIdle, .count = process.received_count});
+      process.announced_idleness = {process.received_count, process.step_count};
+    }
   }
 
   void RelayAcceptance(Rank receiver, Envelope envelope) {
@@ -212,9 +243,9 @@ class MasterEndpoint final : public ReissueEndpoint {
           "task_messages, result_messages, prologue_messages or a persistent key",
           worker.rank, worker.log.size()));
     }
-    // A process may poll for other messages before it takes the task that crashes it.
+    // A process may poll for other messages before it takes or completes the task that crashes it.
     const bool has_survived = header.kind == WorkerHeader::Kind::kIdle
-                                  ? worker.log.FindUnansweredTask() == nullptr
+                                  ? worker.log.FindCurrentTask() == nullptr
                                   : header.kind != WorkerHeader::Kind::kProgress;
     if (has_survived) worker.death_count = 0;
     if (header.kind == WorkerHeader::Kind::kOutput || header.kind == WorkerHeader::Kind::kPartialOutput) {
@@ -233,6 +264,8 @@ class MasterEndpoint final : public ReissueEndpoint {
     Envelope envelope = header.envelope;
     worker.log.RecordOutput(header.role, envelope, block, header.checksum);
     if (header.role == MessageRole::kResult) worker.lacked_tasks_at_result = worker.process->lacks_tasks;
+    ++worker.process->received_count;
+    if (!restarted_ranks_.empty()) message_time_ = GetMonotonicTime();
     if (header.role != MessageRole::kResult) ++worker.process->received_other_count;
     if (header.role == MessageRole::kFinalize) {
       if (auto answer = worker.log.FindLastAnswer(); answer && header.has_stopped_at_result) {
@@ -299,6 +332,8 @@ class MasterEndpoint final : public ReissueEndpoint {
   RankCodeRecord code_record_;
   std::vector<LastAnswer> last_answers_;
   size_t finalized_count_ = 0;
+  TimePoint message_time_;       // Of the latest output since a restart.
+  TimePoint notification_time_;  // When a blocked call next reports its stall.
   bool has_warned_ = false;
   std::optional<TrialRecorder> trial_;
 };

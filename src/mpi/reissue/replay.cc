@@ -9,17 +9,17 @@
 namespace metacomm::mpi {
 namespace {
 
-// A program that has polled this often without receiving anything is taken to be blocked.
-constexpr uint32_t kBlockingPollCount = 100;
-
 // Inputs are numbered from 1.
 constexpr uint64_t kFillerId = 0;
 
-enum ReceiptFlag : uint8_t { kIsTask = 1, kIsReplayed = 2, kFlagCount = 2 };
+enum ReceiptFlag : uint8_t { kIsTask = 1, kIsReplayed = 2, kIsCollective = 4, kFlagCount = 3 };
 
-Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed) {
-  return id << kFlagCount | (is_task ? kIsTask : 0) | (is_replayed ? kIsReplayed : 0);
+Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed, bool is_collective = false) {
+  return id << kFlagCount | (is_task ? kIsTask : 0) | (is_replayed ? kIsReplayed : 0) |
+         (is_collective ? kIsCollective : 0);
 }
+
+bool IsWait(const Step& step) { return step.kind == Step::Kind::kWait || step.kind == Step::Kind::kIdle; }
 
 [[noreturn]] void ThrowMisuse(const std::string& reason) {
   throw MpiError(kFatalErrorClass, "this worker was restarted, and " + reason);
@@ -41,32 +41,40 @@ void Replay::AddStep(Step step) {
   // Rank 0 is no longer waiting.
   if (wait_) prerequisites_.erase(kWaitKey);
   wait_.reset();
-  if (!withheld_steps_.empty() && withheld_steps_.back().kind == Step::Kind::kWait)
-    withheld_steps_.pop_back();
+  if (!withheld_steps_.empty() && IsWait(withheld_steps_.back())) withheld_steps_.pop_back();
   withheld_steps_.push_back(std::move(step));
   ReleaseSteps();
 }
 
-void Replay::ReleaseSteps() {
-  while (!withheld_steps_.empty()) {
-    const Step& step = withheld_steps_.front();
-    if (!prerequisites_.empty() && (step.role == MessageRole::kTask || step.kind == Step::Kind::kGap)) return;
+bool Replay::IsWithheld(const Step& step) const {
+  if (step.role == MessageRole::kTask || step.kind == Step::Kind::kGap) return !prerequisites_.empty();
+  return step.kind == Step::Kind::kInput && awaited_result_key_;
+}
+
+bool Replay::ReleaseSteps(const std::optional<Stall>& stall) {
+  bool has_ended_stall = false;
+  while (!withheld_steps_.empty() && !IsWithheld(withheld_steps_.front())) {
     Step released = std::move(withheld_steps_.front());
     withheld_steps_.pop_front();
+    has_ended_stall |= stall && released.kind == Step::Kind::kInput && stall->Matches(released.envelope);
     ReleaseStep(std::move(released));
   }
+  return has_ended_stall;
 }
 
 void Replay::ReleaseStep(Step step) {
   const bool is_task = step.role == MessageRole::kTask;
   switch (step.kind) {
     case Step::Kind::kInput:
-      if (step.is_ordered || (!is_task && !step.is_replayed && omitted_input_count_ > 0))
+      if (step.is_ordered || (!is_task && !step.is_replayed && CountOmittedInputs() > 0))
         prerequisites_[step.id] = false;
-      return deliver_(step, MakeReceipt(step.id, is_task, step.is_replayed));
+      return deliver_(step, MakeReceipt(step.id, is_task, step.is_replayed,
+                                        GetLane(step.envelope.address) == Lane::kCollective));
     case Step::Kind::kOutput:
-      if (step.role != MessageRole::kResult &&
-          std::ranges::count(expected_outputs_, step.id, &Step::id) != 0) {
+      if (std::ranges::count(expected_outputs_, step.id, &Step::id) == 0) return;
+      if (step.role == MessageRole::kResult) {
+        awaited_result_key_ = step.id;
+      } else {
         prerequisites_[step.id] = false;
       }
       return;
@@ -77,7 +85,8 @@ void Replay::ReleaseStep(Step step) {
       omitted_input_count_ += step.count;
       return;
     case Step::Kind::kWait:
-      if (step.count != sent_other_count_) return;
+    case Step::Kind::kIdle:
+      if (step.count != (step.kind == Step::Kind::kWait ? sent_other_count_ : sent_count_)) return;
       wait_ = std::move(step);
       prerequisites_[kWaitKey] = false;
   }
@@ -87,6 +96,11 @@ void Replay::CompletePrerequisite(uint64_t key) {
   if (prerequisites_.erase(key) == 0) return;
   earlier_omitted_input_count_ += std::exchange(omitted_input_count_, 0);
   ReleaseSteps();
+}
+
+void Replay::EndWait() {
+  wait_.reset();
+  CompletePrerequisite(kWaitKey);
 }
 
 void Replay::HandleMatch(Receipt receipt) {
@@ -103,14 +117,17 @@ void Replay::OpenTask(bool is_filler, bool is_replayed) {
   if (!is_replayed) CheckAnswerLength();
   const uint32_t message_count = rules_.task_message_count;
   if (!has_unanswered_task()) task_message_count_ = 0;
-  if (message_count == 0) owed_result_count_ = 0;
-  if (task_message_count_++ % std::max(message_count, 1U) == 0)
+  if (message_count == 0) owed_result_count_ = missing_result_count_ = 0;
+  // A worker that holds several tasks may have answered them in another order than its earlier process.
+  has_unverified_result_ = has_diverged_ = has_unverified_result_ && missing_result_count_ > 0;
+  if (task_message_count_++ % std::max(message_count, 1U) == 0) {
     owed_result_count_ += rules_.result_message_count;
+    missing_result_count_ += std::max(rules_.result_message_count, 1U);
+  }
   has_taken_task_ = has_open_task_ = true;
   has_taken_new_task_ |= !is_replayed;
   has_taken_filler_ |= is_filler;
   is_in_filler_ = is_filler;
-  has_diverged_ = false;
   result_count_ = 0;
 }
 
@@ -120,10 +137,17 @@ void Replay::CheckAnswerLength() const {
     ThrowDivergence();
 }
 
-Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
+Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific) {
   const uint64_t id = receipt >> kFlagCount;
   const bool is_task = (receipt & kIsTask) != 0;
+  const bool is_collective = (receipt & kIsCollective) != 0;
   poll_count_ = 0;
+  may_have_asked_for_task_ |= is_task || !(is_collective || is_specific);
+  // The loop has asked for a task after its last filler too, and this is the reply to the surplus request.
+  if (is_in_filler_ && has_open_task_ && is_latest_result_request_ && id != kFillerId)
+    has_surplus_request_ = false;
+  // As in WorkerLog, those messages were no tasks.
+  if (is_collective && has_unanswered_task()) missing_result_count_ = 0;
   if (is_task) {
     OpenTask(id == kFillerId, (receipt & kIsReplayed) != 0);
   } else if (result_count_ > 0) {
@@ -133,10 +157,22 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt) {
   return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task};
 }
 
+// What follows may be the reply to that message, and so no part of the latest answer.
+void Replay::HandleProbe() {
+  may_have_asked_for_task_ = true;
+  if (result_count_ > 0 && rules_.result_message_count == 0) has_open_task_ = false;
+}
+
+bool Replay::AwaitsWithheldTask(const Stall& stall) const {
+  return !withheld_steps_.empty() && stall.Matches(withheld_steps_.front().envelope);
+}
+
 bool Replay::DeliverFiller(const Stall& stall) {
   if (fillers_.empty() || has_unanswered_task() || !stall.Matches(fillers_.front().envelope)) return false;
-  // A loop may also count its tasks across prerequisites, but a needless filler costs time.
-  uint64_t& count = omitted_input_count_ == 0 && wait_ ? earlier_omitted_input_count_ : omitted_input_count_;
+  // A loop may also count its tasks across prerequisites. A needless filler costs time, so those wait until
+  // rank 0 does, or until the alternative is to release a task early.
+  const bool uses_earlier_count = omitted_input_count_ == 0 && (wait_ || AwaitsWithheldTask(stall));
+  uint64_t& count = uses_earlier_count ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
   // The loop then ends with a filler, and its last real task should have had no request for another.
   if (has_open_task_ && !is_in_filler_ && is_latest_result_request_) has_surplus_request_ = true;
@@ -145,25 +181,47 @@ bool Replay::DeliverFiller(const Stall& stall) {
   return true;
 }
 
-void Replay::HandleStall(const Stall& stall) {
-  if (GetLane(stall.address) == Lane::kPointToPoint) has_stalled_since_result_ = true;
-  if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
-  if (prerequisites_.empty() || (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount))
-    return;
-  poll_count_ = 0;
-  const bool awaits_withheld_task =
-      !withheld_steps_.empty() && stall.Matches(withheld_steps_.front().envelope);
-  // One call may complete a prerequisite together with the task.
+// The program waits for a task before it has completed the prerequisites. Returns whether it has dropped
+// them.
+bool Replay::DropPrerequisites(const Stall& stall) {
   const bool are_matched =
       std::ranges::all_of(prerequisites_, [](const auto& entry) { return entry.second; });
-  if (!are_matched && DeliverFiller(stall)) return;
-  if (awaits_withheld_task && (are_matched || expected_outputs_.empty())) {
-    while (!withheld_steps_.empty() && !prerequisites_.empty())
-      CompletePrerequisite(prerequisites_.rbegin()->first);
+  if (!are_matched && !expected_outputs_.empty()) return false;
+  const bool is_task_incomplete = task_message_count_ % std::max(rules_.task_message_count, 1U) != 0;
+  if (omitted_input_count_ > 0 && !is_task_incomplete) {
+    if (stall.kind == Stall::Kind::kPoll) return false;
+    ThrowMisuse(
+        "waits for a task before it has received the messages that precede it, and no answered task can be "
+        "repeated instead; if it still holds a task, set task_messages in [mpi_reissue]");
+  }
+  prerequisites_.clear();
+  earlier_omitted_input_count_ += std::exchange(omitted_input_count_, 0);
+  return true;
+}
+
+void Replay::HandleStall(const Stall& stall) {
+  const Envelope awaited{
+      .peer = stall.sender.value_or(kMasterRank), .address = stall.address, .tag = stall.tag};
+  may_have_asked_for_task_ |= GetLane(stall.address) == Lane::kPointToPoint &&
+                              (stall.kind != Stall::Kind::kExclusive || stall.tag == MPI_ANY_TAG ||
+                               awaited.HasDeclaredTag(rules_.task_tags));
+  if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
+  if ((prerequisites_.empty() && !awaited_result_key_) ||
+      (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount))
     return;
+  poll_count_ = 0;
+  for (;;) {
+    // The program needs something else before it can repeat that result.
+    while (std::exchange(awaited_result_key_, std::nullopt)) {
+      if (ReleaseSteps(stall)) return;
+    }
+    if (prerequisites_.empty() || DeliverFiller(stall)) return;
+    if (!AwaitsWithheldTask(stall) || !DropPrerequisites(stall)) break;
+    if (ReleaseSteps(stall)) return;
   }
   if (stall.kind != Stall::Kind::kExclusive) return;
-  if (awaits_withheld_task) ThrowMisuse("waits for a task before it has repeated the sends that preceded it");
+  if (AwaitsWithheldTask(stall))
+    ThrowMisuse("waits for a task before it has repeated the sends that preceded it");
   if (wait_ && wait_->is_ordered && stall.sender == kMasterRank &&
       (wait_->role == MessageRole::kFinalize || history_.has_dropped_persistent_messages)) {
     ThrowMisuse(
@@ -178,7 +236,10 @@ MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
 }
 
 void Replay::CompareResults(const Block& expected, const Block& block) {
-  if (!expected.type || std::isinf(result_tolerance_)) return;
+  if (!expected.type || std::isinf(result_tolerance_)) {
+    has_unverified_result_ = has_diverged_;
+    return;
+  }
   const ValueSample reference = SampleValues(*expected.type, expected.bytes);
   const ValueSample sample = block.type ? SampleValues(*block.type, block.bytes) : ValueSample();
   const auto differences = MeasureDifferences(reference, sample, result_tolerance_);
@@ -194,8 +255,9 @@ void Replay::CompareResults(const Block& expected, const Block& block) {
 
 bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Block& block,
                             uint64_t checksum) {
-  if (role == MessageRole::kResult && has_open_task_ && is_in_filler_) return true;
   const bool is_request = IsRequest(role, checksum);
+  if (role == MessageRole::kResult && is_in_filler_ && (IsAnswerDue() || (is_request && has_open_task_)))
+    return true;
   if (is_request && !has_open_task_ && std::exchange(has_surplus_request_, false)) return true;
   const auto expected = std::ranges::find_if(expected_outputs_, [&](const Step& other) {
     return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
@@ -216,7 +278,9 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
   if (has_open_task_ && expected->checksum != checksum) CompareResults(expected->block, block);
   const uint64_t key = expected->id;
   expected_outputs_.erase(expected);
+  if (awaited_result_key_ == key) awaited_result_key_.reset();
   CompletePrerequisite(key);
+  ReleaseSteps();
   return true;
 }
 
@@ -229,9 +293,8 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
                 "; if it does not, or that does not matter, set stateless_collectives in [mpi_reissue]");
   }
   // A request for work may be repeated at any time.
-  const bool is_answer_due = has_open_task_ && (rules_.result_message_count == 0 || owed_result_count_ > 0);
-  if (IsRequest(role, checksum) && !is_answer_due) return;
-  if (role != MessageRole::kResult || !is_answer_due) {
+  if (IsRequest(role, checksum) && !IsAnswerDue()) return;
+  if (role != MessageRole::kResult || !IsAnswerDue()) {
     ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
                 std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence +
                 (role == MessageRole::kResult
@@ -249,13 +312,14 @@ bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, const Block
   if (is_new) CheckNewOutput(role, envelope, checksum);
   if (is_result) {
     owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);
-    has_stalled_since_result_ = false;
+    missing_result_count_ -= std::min<uint64_t>(missing_result_count_, 1);
+    may_have_asked_for_task_ = false;
     is_latest_result_request_ = IsRequest(role, checksum);
   }
-  if (is_result || !is_new) return is_new;
-  ++sent_other_count_;
-  wait_.reset();
-  CompletePrerequisite(kWaitKey);
+  if (!is_new) return false;
+  ++sent_count_;
+  if (!is_result) ++sent_other_count_;
+  if (!is_result || (wait_ && wait_->kind == Step::Kind::kIdle)) EndWait();
   return true;
 }
 

@@ -40,7 +40,10 @@ class Replay {
   void AddStep(Step step);
   void HandleMatch(Receipt receipt);
   // The program has seen the completion of the receive.
-  Consumption HandleConsumption(Receipt receipt);
+  // `is_specific` says that the program has waited for this message's tag and for nothing else.
+  Consumption HandleConsumption(Receipt receipt, bool is_specific = false);
+  // A probe has shown the program a message.
+  void HandleProbe();
   // Throws if nothing can end the stall.
   void HandleStall(const Stall& stall);
 
@@ -52,9 +55,7 @@ class Replay {
   bool IsRequest(MessageRole role, uint64_t checksum) const {
     return role == MessageRole::kResult && opening_checksums_.contains(checksum);
   }
-  bool has_omitted_inputs() const {
-    return omitted_input_count_ + earlier_omitted_input_count_ > 0 || has_taken_filler_;
-  }
+  bool has_omitted_inputs() const { return CountOmittedInputs() > 0 || has_taken_filler_; }
   bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
   bool has_open_task() const { return has_open_task_; }
   bool has_unanswered_task() const { return has_open_task_ && result_count_ == 0; }
@@ -62,20 +63,31 @@ class Replay {
   uint64_t result_count() const { return result_count_; }
   // Whether a repeated result differs beyond the tolerance, which is fatal except in a trial.
   bool has_failed_repetition() const { return has_failed_repetition_; }
-  // Whether it has asked for no message since its latest result, although its loop counts no tasks.
-  bool has_stopped_at_result() const { return !has_stalled_since_result_ && !has_taken_filler_; }
+  // Whether it has asked for no task since its latest result, although its loop has not counted them all.
+  bool has_stopped_at_result() const {
+    return !may_have_asked_for_task_ && !(has_taken_filler_ && CountOmittedInputs() == 0);
+  }
 
  private:
   // The keys of prerequisites_ other than input ids.
   static constexpr uint64_t kFirstOutputKey = uint64_t{1} << 63;
   static constexpr uint64_t kWaitKey = UINT64_MAX;
 
-  void ReleaseSteps();
+  uint64_t CountOmittedInputs() const { return omitted_input_count_ + earlier_omitted_input_count_; }
+  bool IsAnswerDue() const {
+    return has_open_task_ && (rules_.result_message_count == 0 || owed_result_count_ > 0);
+  }
+  bool IsWithheld(const Step& step) const;
+  // Returns whether it has delivered an input that ends `stall`.
+  bool ReleaseSteps(const std::optional<Stall>& stall = {});
   void ReleaseStep(Step step);
   void CompletePrerequisite(uint64_t key);
   void OpenTask(bool is_filler, bool is_replayed);
   void CheckAnswerLength() const;
+  bool AwaitsWithheldTask(const Stall& stall) const;
   bool DeliverFiller(const Stall& stall);
+  bool DropPrerequisites(const Stall& stall);
+  void EndWait();
   void CompareResults(const Block& expected, const Block& block);
   bool SuppressOutput(MessageRole role, const Envelope& envelope, const Block& block, uint64_t checksum);
   void CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const;
@@ -89,7 +101,9 @@ class Replay {
   std::map<uint64_t, bool> prerequisites_;
   std::list<Step> expected_outputs_;  // The id is the key of the prerequisite.
   uint64_t next_output_key_ = kFirstOutputKey;
-  std::optional<Step> wait_;  // The kWait that still holds.
+  std::optional<Step> wait_;  // The kWait or kIdle that still holds.
+  // The key of a result that the program has yet to repeat, and that may have caused the inputs that follow.
+  std::optional<uint64_t> awaited_result_key_;
 
   std::vector<Step> fillers_;
   std::vector<Step> next_fillers_;
@@ -99,18 +113,21 @@ class Replay {
   bool is_in_filler_ = false;  // The latest task is one, so its results are suppressed.
 
   std::set<uint64_t> opening_checksums_;  // Of the results that precede the first task.
-  uint64_t sent_other_count_ = 0;         // The new outputs that are not results.
+  uint64_t sent_count_ = 0;               // The new outputs.
+  uint64_t sent_other_count_ = 0;         // Those that are not results.
   uint64_t result_count_ = 0;
-  uint64_t task_message_count_ = 0;  // Since the latest result.
-  uint64_t owed_result_count_ = 0;   // According to result_messages.
+  uint64_t task_message_count_ = 0;    // Since the latest result.
+  uint64_t owed_result_count_ = 0;     // According to result_messages.
+  uint64_t missing_result_count_ = 0;  // The same, with one for each task if that is "any".
   uint32_t poll_count_ = 0;
-  bool has_stalled_since_result_ = false;
+  bool may_have_asked_for_task_ = false;  // Since the latest result.
   bool is_latest_result_request_ = false;
   bool has_surplus_request_ = false;  // It stands for the first request of the next generation.
   bool has_taken_task_ = false;
   bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;
-  bool has_diverged_ = false;  // A result since the latest task message differs in any bit.
+  bool has_diverged_ = false;           // A result of the current answer differs in any bit.
+  bool has_unverified_result_ = false;  // It could not be compared, so it may be that of another task.
   bool has_failed_repetition_ = false;
 };
 

@@ -120,6 +120,67 @@ TEST_F(ReplayTest, OmitsTasksOfTwoMessagesOnceTheirCountsAgreeAgain) {
   EXPECT_EQ(log_.size(), 2U);
 }
 
+TEST_F(ReplayTest, FillsTasksThatWereOmittedBeforeAnEarlierMessage) {
+  constexpr int kParameterTag = 4;
+  rules_.result_message_count = 1;
+  for (const uint64_t checksum : {10, 20}) LogTask({checksum});
+  log_.RecordConsumption(LogInput(kOtherTag));
+  LogInput(kParameterTag);
+  LogInput(kTaskTag);
+  Restart();
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  replay_->HandleMatch(receipts_[kParameterTag].at(0));
+  for (int count = 0; count < 2; ++count) {
+    TakeTask();
+    EXPECT_FALSE(SendResult(20));
+  }
+  replay_->HandleConsumption(receipts_[kParameterTag].at(0));
+  TakeTask();
+  EXPECT_TRUE(SendResult(30));
+}
+
+TEST_F(ReplayTest, RefusesReorderedAnswersWithoutResultMessages) {
+  LogTask({});
+  LogTask({20});
+  LogTask({});
+  Restart();
+  TakeTask();
+  TakeTask();
+  EXPECT_FALSE(SendResult(10));
+  TakeTask();
+  EXPECT_THROW(SendResult(20), MpiError);
+}
+
+TEST_F(ReplayTest, WaitForOneOtherTagIsNoRequestForATask) {
+  LogTask({10});
+  LogTask({});
+  for (int count = 0; count < 2; ++count) LogInput(kOtherTag);
+  Restart();
+  TakeTask();
+  EXPECT_TRUE(SendResult(20));
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0), true);
+  EXPECT_TRUE(replay_->has_stopped_at_result());
+  replay_->HandleConsumption(receipts_[kOtherTag].at(1), false);
+  EXPECT_FALSE(replay_->has_stopped_at_result());
+}
+
+TEST_F(ReplayTest, NeedlessFillerSuppressesNoLaterRequest) {
+  constexpr uint64_t kRequest = 7;
+  log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, {}, kRequest);
+  LogTask({10, kRequest});
+  LogTask({});
+  Restart();
+  EXPECT_FALSE(SendResult(kRequest));
+  TakeTask();
+  for (const uint64_t checksum : {uint64_t{20}, kRequest}) EXPECT_TRUE(SendResult(checksum));
+  replay_->AddStep({.kind = Step::Kind::kIdle, .count = 2});
+  TakeTask();
+  for (const uint64_t checksum : {uint64_t{10}, kRequest}) EXPECT_FALSE(SendResult(checksum));
+  replay_->AddStep(log_.AddInput({.tag = kOtherTag}, {}));
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  EXPECT_TRUE(SendResult(kRequest));
+}
+
 TEST_F(ReplayTest, RefusesMoreResultsThanDeclared) {
   rules_.result_message_count = 1;
   LogTask({10});
@@ -146,7 +207,9 @@ TEST_F(ReplayTest, LastAnswerIsTrustedOnlyIfItIsAConstantAcknowledgement) {
   ++restarted.checksum;
   EXPECT_TRUE(is_unverified({intact, restarted}));
 
-  LogInput(kOtherTag);
+  log_.RecordConsumption(LogInput(kOtherTag));
+  EXPECT_TRUE(log_.FindLastAnswer());
+  LogTask({});
   EXPECT_FALSE(log_.FindLastAnswer());
 }
 

@@ -38,6 +38,7 @@ struct Step {
     kGap,     // Answered tasks with `count` messages are omitted here.
     kFiller,  // A message of the last such task, for a worker that counts its tasks. These precede their gap.
     kWait,    // Rank 0 waits for a message that is no result, having received `count` such messages.
+    kIdle,    // Rank 0 waits for any message, having received `count`, and no worker has a task.
   };
 
   Kind kind = Kind::kInput;
@@ -52,6 +53,9 @@ struct Step {
   Block block;            // Of an input, or of a result that must be reproduced; sent separately.
   METACOMM_FIELDS(kind, role, id, is_replayed, is_ordered, envelope, count, checksum)
 };
+
+// A program that has polled this often without receiving anything is taken to be blocked.
+constexpr uint32_t kBlockingPollCount = 100;
 
 // A receive or probe that has found no message.
 struct Stall {

@@ -45,8 +45,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void HandleMatch(Receipt receipt) override { replay_->HandleMatch(receipt); }
 
-  void HandleConsumption(Receipt receipt) override {
-    const auto [id, is_task] = replay_->HandleConsumption(receipt);
+  void HandleConsumption(Receipt receipt, bool is_specific) override {
+    const auto [id, is_task] = replay_->HandleConsumption(receipt, is_specific);
     if (id) consumed_ids_.push_back(*id);
     bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
     if (is_task) {
@@ -56,10 +56,12 @@ class WorkerEndpoint final : public ReissueEndpoint {
     if (is_due) SendHeader({.kind = WorkerHeader::Kind::kProgress});
   }
 
+  void HandleProbe() override { replay_->HandleProbe(); }
+
   void HandleStall(const Stall& stall) override {
     ExitIfJobHasEnded();
     // The answer is shorter than result_messages says, or rank 0 is asked something in its middle.
-    if (has_partial_answer_ && stall.kind != Stall::Kind::kPoll)
+    if (has_partial_answer_ && (stall.kind != Stall::Kind::kPoll || ++poll_count_ >= kBlockingPollCount))
       SendHeader({.kind = WorkerHeader::Kind::kProgress});
     const uint64_t previous_count = delivery_count_;
     replay_->HandleStall(stall);
@@ -84,6 +86,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void SendHeader(WorkerHeader header, const Block& block = {}) {
     has_partial_answer_ = header.kind == WorkerHeader::Kind::kPartialOutput;
+    poll_count_ = 0;
     header.consumed_ids.swap(consumed_ids_);
     Transmit(kMasterRank, Serialize(header), block);
     header.consumed_ids.swap(consumed_ids_);
@@ -174,6 +177,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   std::vector<uint64_t> consumed_ids_;
   TimePoint task_time_;
   bool has_partial_answer_ = false;
+  uint32_t poll_count_ = 0;  // Since its latest part.
   bool has_been_idle_ = false;
 };
 

@@ -1,6 +1,16 @@
 #include "mpi/reissue/worker_log.h"
 
 namespace metacomm::mpi {
+namespace {
+
+bool HasNonzeroResult(const std::vector<Step>& task) {
+  return std::ranges::any_of(task, [](const Step& step) {
+    return step.kind == Step::Kind::kOutput &&
+           std::ranges::any_of(step.block.bytes.view(), [](uint8_t byte) { return byte != 0; });
+  });
+}
+
+}  // namespace
 
 MessageRole WorkerLog::ClassifyInput(const Envelope& envelope) {
   if (envelope.HasCollectiveTag(CollectiveTag::kBarrier)) return MessageRole::kBarrier;
@@ -55,7 +65,8 @@ void WorkerLog::CutOpenTasks() {
   const OpenTasks tasks = *std::exchange(open_tasks_, std::nullopt);
   if (++answer_count_ > max_cut_count_) return;
   std::vector<Step> last_task;
-  for (auto& [step, unused] : std::span(trace_).subspan(tasks.first_index)) {
+  for (Entry& entry : std::span(trace_).subspan(tasks.first_index)) {
+    Step& step = entry.step;
     if (!tasks.has_other_steps) {
       last_task.push_back(std::move(step));
     } else if (step.kind == Step::Kind::kOutput) {
@@ -70,6 +81,11 @@ void WorkerLog::CutOpenTasks() {
   }
   Entry& gap = trace_.back();
   gap.step.count += tasks.input_count;
+  if (HasNonzeroResult(last_task)) {
+    gap.nonzero_task.clear();
+  } else if (HasNonzeroResult(gap.last_task)) {
+    gap.nonzero_task = std::move(gap.last_task);
+  }
   gap.last_task = std::move(last_task);
   has_omitted_tasks_ = true;
 }
@@ -118,8 +134,8 @@ void WorkerLog::AppendOtherStep(Step step) {
 void WorkerLog::RecordConsumption(uint64_t id) {
   auto input = unconsumed_inputs_.extract(id);
   if (!input) throw Error(ErrorCode::kProtocol, "input " + std::to_string(id) + " is unknown or consumed");
-  if (input.mapped().role != MessageRole::kBarrier) answers_.EndAnswer();
   if (input.mapped().role != MessageRole::kTask) return AppendOtherStep(std::move(input.mapped()));
+  answers_.EndAnswer();
   has_started_tasks_ = true;
   CutTasksIfAnswered();
   if (!open_tasks_) open_tasks_ = {.first_index = trace_.size()};
@@ -157,17 +173,16 @@ const Step* WorkerLog::FindCurrentTask() const {
   return task == nullptr && open_tasks_ ? &trace_[open_tasks_->first_index].step : task;
 }
 
-std::optional<LastAnswer> WorkerLog::FindLastAnswer() const {
-  return unconsumed_inputs_.empty() ? answers_.current() : std::nullopt;
-}
-
 std::vector<WorkerLog::Entry> WorkerLog::RestoreLastCutTask() const {
   const auto gap = std::find_if(trace_.rbegin(), trace_.rend(),
                                 [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; });
   if (gap == trace_.rend()) return trace_;
   std::vector<Entry> trace(trace_.begin(), gap.base());
-  trace.back().step.count -= std::ranges::count(gap->last_task, Step::Kind::kInput, &Step::kind);
-  for (const Step& step : gap->last_task) trace.push_back({step});
+  const size_t gap_index = trace.size() - 1;
+  for (const std::vector<Step>* task : {&gap->nonzero_task, &gap->last_task}) {
+    trace[gap_index].step.count -= std::ranges::count(*task, Step::Kind::kInput, &Step::kind);
+    for (const Step& step : *task) trace.push_back({step});
+  }
   trace.insert(trace.end(), gap.base(), trace_.end());
   return trace;
 }
@@ -186,7 +201,7 @@ std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
   for (const auto& [id, input] : unconsumed_inputs_) get_remaining(input)[id] = &input;
 
   std::vector<Step> steps;
-  for (const auto& [step, last_task] : trace) {
+  for (const auto& [step, last_task, nonzero_task] : trace) {
     for (const Step& filler : last_task) {
       if (filler.kind == Step::Kind::kInput) steps.emplace_back(filler).kind = Step::Kind::kFiller;
     }

@@ -29,14 +29,14 @@ class WorkerLog {
   void RecordOutput(MessageRole role, const Envelope& envelope, Block block, uint64_t checksum);
 
   // The steps for a new process, unconsumed inputs included. With `repeats_answered_task`, the latest gap
-  // ends before its last task, so that the process must reproduce that answer.
+  // ends before its last task and Entry::nonzero_task, so that the process must reproduce those answers.
   std::vector<Step> MakeReplay(bool repeats_answered_task) const;
   // The first message of the oldest task that lacks results, or null.
   const Step* FindUnansweredTask() const;
   // The same, or else of a task whose answer may be incomplete.
   const Step* FindCurrentTask() const;
-  // The latest answer, if no message for the worker has followed it.
-  std::optional<LastAnswer> FindLastAnswer() const;
+  // The latest answer, if the worker has taken no task since.
+  std::optional<LastAnswer> FindLastAnswer() const { return answers_.current(); }
   bool has_omitted_tasks() const { return has_omitted_tasks_; }
 
   bool has_started_tasks() const { return has_started_tasks_; }
@@ -48,6 +48,8 @@ class WorkerLog {
   struct Entry {
     Step step;
     std::vector<Step> last_task;  // Of a gap: the inputs, which are its fillers, and the results.
+    // If those results are all zero, as they may be whatever the worker's state: the last task with others.
+    std::vector<Step> nonzero_task;
   };
   // The tasks that the worker has taken since it last had none.
   struct OpenTasks {

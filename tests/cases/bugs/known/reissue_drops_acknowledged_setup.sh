@@ -3,7 +3,6 @@
 # answer is 0 for any set-up. The worker is killed once, in task 6.
 # Expected: the total 460, or a nonzero exit status.
 # CONTROL=1 does not kill the worker.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

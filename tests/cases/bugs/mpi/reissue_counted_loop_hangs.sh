@@ -3,7 +3,6 @@
 # receives every message with MPI_ANY_TAG. One worker is killed once.
 # Expected: exit status 0 and the total 820, or a refusal.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

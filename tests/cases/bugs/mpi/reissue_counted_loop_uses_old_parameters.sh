@@ -4,7 +4,6 @@
 # persistent message, as docs/mpi-reissue.md requires. The worker is killed once, in task 8 of generation 1.
 # Expected: 40 correct answers, or a nonzero exit status.
 # CONTROL=1 kills no worker. USES_BROADCAST=1 sends the parameters with MPI_Ibcast.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

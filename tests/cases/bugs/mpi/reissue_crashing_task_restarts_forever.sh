@@ -3,7 +3,6 @@
 # and then computes and sends the value. Task 5 crashes every process. The table has the default result_messages.
 # Expected: a nonzero exit status after 3 crashes.
 # CONTROL=1 omits the call of MPI_Iprobe.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

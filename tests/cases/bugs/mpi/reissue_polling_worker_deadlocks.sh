@@ -4,7 +4,6 @@
 # injected.
 # Expected: exit status 0 and the total 385, as with MPI_Wait, or without [mpi_reissue].
 # CONTROL=1 waits with MPI_Wait.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

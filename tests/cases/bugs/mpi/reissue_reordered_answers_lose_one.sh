@@ -4,7 +4,6 @@
 # killed once.
 # Expected: one answer for each of the 6 tasks, or a nonzero exit status.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

@@ -4,7 +4,6 @@
 # latest parameters. The worker is killed once, in the first task of generation 3.
 # Expected: exit status 0 and the total 5500, as without the kill.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

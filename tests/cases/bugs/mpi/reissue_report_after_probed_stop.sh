@@ -4,7 +4,6 @@
 # the minimal one of docs/mpi-reissue.md.
 # Expected: the total 465, or a nonzero exit status.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

@@ -3,7 +3,6 @@
 # accumulated, and leaves its loop. Rank 0 then broadcasts the total. One worker is killed once.
 # Expected: the total 1830, or a nonzero exit status. The same program without MPI_Bcast is refused.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 
