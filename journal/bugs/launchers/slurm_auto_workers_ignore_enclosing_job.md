@@ -19,8 +19,8 @@ SLURM_JOB_ID.
 
 ## Fix
 
-Open.
+Inside a Slurm job, a site without `submit_host` uses `srun --whole` in place of salloc.
 
 ## Cost
 
-Unknown.
+None.

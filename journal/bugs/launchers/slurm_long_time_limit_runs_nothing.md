@@ -20,8 +20,8 @@ src/launcher/slurm/slurm_commands.cc reads "INVALID" as 0 s.
 
 ## Fix
 
-Open.
+"INVALID" counts as no answer. A host whose limit has passed keeps the deadline of an earlier answer.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,8 @@ MakeTimeLeftQuery and MakeReleaseCommand are open to the same.
 
 ## Fix
 
-Open.
+The agent's squeue and scancel run without the variables that their manuals list as filters or modes.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,8 @@ SshWrapper::WrapCommand in src/launcher/ssh/ssh_wrapper.cc takes any command of 
 
 ## Fix
 
-Open.
+A script that `ssh_command` names by a path is treated like any other script, so its `ssh` is the one in PATH.
 
 ## Cost
 
-Unknown.
+None.

@@ -5,7 +5,7 @@ Test: `tests/cases/bugs/tools/old_release_at_site_is_reported_as_ssh_failure.sh`
 
 ## Symptom
 
-The master's host is upgraded, and an ssh site still has release 0.2.0. Needs METACOMM_0_2_0_PREFIX.
+The master's host is upgraded, and an ssh site still has release 0.2.0.
 
 Expected: status 2 with "the host has another version of metacomm", or another message that names the release.
 

@@ -42,6 +42,18 @@ CommandLine AddClusterOption(const SiteConfig& site, CommandLine command) {
   return command;
 }
 
+// The user's variables would add filters to the options, or make scancel ask or signal instead.
+CommandLine RemoveOptionVariables(const CommandLine& command) {
+  CommandLine result = {"env"};
+  for (const char* name :
+       {"SQUEUE_ACCOUNT", "SQUEUE_FORMAT2", "SQUEUE_LICENSES", "SQUEUE_NAMES", "SQUEUE_PARTITION",
+        "SQUEUE_QOS", "SQUEUE_USERS", "SCANCEL_ACCOUNT", "SCANCEL_BATCH", "SCANCEL_INTERACTIVE",
+        "SCANCEL_PARTITION", "SCANCEL_QOS", "SCANCEL_STATE", "SCANCEL_USER", "SCANCEL_WCKEY"})
+    AppendWords(result, {"-u", name});
+  AppendWords(result, command);
+  return result;
+}
+
 // Returns the rest of the first line that starts with `prefix`. With --clusters, squeue prints a heading.
 std::string FindLine(const std::string& output, const std::string& prefix) {
   std::istringstream lines(output);
@@ -90,8 +102,12 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
     task_command.push_back("--working-directory=" + site.working_directory);
   task_command.emplace_back("--");
   std::vector<CommandLine> parts = {command, site.slurm.options, name_option, task_command};
-  // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
-  if (site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task")) {
+  const bool takes_whole_nodes =
+      site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task");
+  if (takes_whole_nodes && site.slurm.submit_host.empty() && std::getenv("SLURM_JOB_ID") != nullptr) {
+    parts.front().emplace_back("--whole");  // Unlike srun, salloc would request a second job.
+  } else if (takes_whole_nodes) {
+    // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
     const CommandLine allocation = {"salloc", "--exclusive", "--no-kill",
                                     fmt::format("--nodes={}", share.node_count)};
     parts = {allocation, site.slurm.options, name_option, command, task_command};
@@ -103,12 +119,12 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
 }
 
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {
-  return AddClusterOption(site, {"scancel", "--quiet", "--name=" + share.job_name});
+  return AddClusterOption(site, RemoveOptionVariables({"scancel", "--quiet", "--name=" + share.job_name}));
 }
 
 CommandLine MakePendingReasonQuery(const SiteConfig& site, const AllocationShare& share) {
-  return AddClusterOption(
-      site, {"squeue", "--noheader", "--states=PENDING", "--format=%t %r", "--name=" + share.job_name});
+  return AddClusterOption(site, RemoveOptionVariables({"squeue", "--noheader", "--states=PENDING",
+                                                       "--format=%t %r", "--name=" + share.job_name}));
 }
 
 std::string ParsePendingReason(const std::string& output) {
@@ -118,13 +134,14 @@ std::string ParsePendingReason(const std::string& output) {
 
 // The id of an array's last job also selects the array's other jobs, which %A tells apart.
 CommandLine MakeTimeLeftQuery(const std::string& job_id) {
-  return {"squeue", "--noheader", "--states=RUNNING", "--format=%A %L", "--jobs=" + job_id};
+  return RemoveOptionVariables(
+      {"squeue", "--noheader", "--states=RUNNING", "--format=%A %L", "--jobs=" + job_id});
 }
 
 std::optional<Duration> ParseTimeLeft(const std::string& output, const std::string& job_id) {
   const std::string text = FindLine(output, job_id + " ");
   if (text == "UNLIMITED") return Duration::max();
-  if (text == "INVALID") return 0s;  // The job has exceeded its limit.
+  // "INVALID" is no answer: it means that the limit has passed, or that more than 365 days remain.
   static const std::regex syntax(R"((?:(\d{1,4})-)?(?:(\d\d?):)?(\d\d?):(\d\d))");
   std::smatch match;
   if (!std::regex_match(text, match, syntax)) return std::nullopt;

@@ -18,6 +18,7 @@ TEST(SlurmCommandsTest, ParsesTheTimeLeftOfOneJobOfAnArray) {
   EXPECT_EQ(ParseTimeLeft("17 0:00\n", "17"), 0s);
   EXPECT_EQ(ParseTimeLeft("17 UNLIMITED\n", "17"), Duration::max());
   EXPECT_EQ(ParseTimeLeft("17 NOT_SET\n", "17"), std::nullopt);
+  EXPECT_EQ(ParseTimeLeft("17 INVALID\n", "17"), std::nullopt);
   EXPECT_EQ(ParseTimeLeft("", "17"), std::nullopt);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/system/executable.h"
 #include "launcher/process/child_process.h"
@@ -68,8 +69,13 @@ std::string FormatShellCommand(const CommandLine& command) {
 
 CommandLine SshWrapper::WrapCommand(CommandLine command) {
   if (!IsSshCommand(command)) return command;
-  const bool is_ssh = Path(command.front()).filename() == "ssh";
-  const std::optional<Path> executable = FindExecutable(is_ssh ? command.front() : "ssh");
+  // A script of that name would find this wrapper as its own ssh.
+  const auto given = FindExecutable(command.front());
+  std::string magic(2, '\0');
+  std::ifstream(given.value_or("")).read(magic.data(), 2);
+  const bool is_ssh =
+      Path(command.front()).filename() == "ssh" && (magic != "#!" || command.front() == "ssh");
+  const std::optional<Path> executable = is_ssh ? given : FindExecutable("ssh");
   if (!executable) return command;
   if (!directory_) {
     directory_.emplace("/tmp");  // $TMPDIR may be too long for the name of a socket.

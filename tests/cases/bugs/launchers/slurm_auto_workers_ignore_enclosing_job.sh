@@ -2,7 +2,6 @@
 # `metacomm run` is given in a batch job that has both nodes of the cluster. Its Slurm site has workers = "auto".
 # CONTROL=1 sets workers = 4 instead.
 # Expected: the members run in the batch job, and no other Slurm job is submitted.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

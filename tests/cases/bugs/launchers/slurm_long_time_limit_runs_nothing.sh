@@ -2,7 +2,6 @@
 # The partition's time limit is 999 days, and the site asks for no --time, so that its job gets that limit. CONTROL=1
 # makes the limit 300 days.
 # Expected: the 20 members of 0.2 s are saved in one allocation.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

@@ -2,7 +2,6 @@
 # The user's environment has SQUEUE_PARTITION=debug, and the site's request for the partition batch exceeds that one's
 # time limit. CONTROL=1 leaves the variable out.
 # Expected: the event allocation_blocked, with the reason PartitionTimeLimit.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

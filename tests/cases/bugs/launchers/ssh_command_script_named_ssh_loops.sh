@@ -2,7 +2,6 @@
 # A site's ssh_command is a script with the name "ssh", outside PATH, which runs `exec ssh OPTION... "$@"`. With
 # CONTROL=1, its name is "ssh_lab".
 # Expected: the job completes.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_sshd "AuthorizedKeysFile $work_directory/ssh/user_key.pub"

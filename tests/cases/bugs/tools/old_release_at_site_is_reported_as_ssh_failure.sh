@@ -1,13 +1,15 @@
 #!/bin/bash
-# The master's host is upgraded, and an ssh site still has release 0.2.0. Needs METACOMM_0_2_0_PREFIX.
+# The master's host is upgraded, and an ssh site still has release 0.2.0. Its stand-in greets as the agents of
+# that release and of 0.3.0 do, and exits.
 # Expected: status 2 with "the host has another version of metacomm", or another message that names the release.
 # CONTROL=1 has this release at the site.
 # Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
-[ -x "${METACOMM_0_2_0_PREFIX:-}/bin/metacomm" ] || report_setup_error "METACOMM_0_2_0_PREFIX names no installation"
+printf '#!/bin/sh\necho metacomm agent protocol 2\nsleep 0.2\n' > old_metacomm
+chmod +x old_metacomm
 write_ssh_site
-[ -n "${CONTROL:-}" ] || echo "metacomm_path = \"$METACOMM_0_2_0_PREFIX/bin/metacomm\"" >> sites.toml
+[ -n "${CONTROL:-}" ] || echo "metacomm_path = \"$work_directory/old_metacomm\"" >> sites.toml
 printf '%s\n' x 1 2 > table.csv
 run_on_origin timeout -k 5 40 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" -- echo '{x}' 2> run.log
