@@ -2,6 +2,7 @@
 
 import collections
 import enum
+import functools
 import itertools
 import math
 import struct
@@ -23,6 +24,7 @@ from .errors import RefusedError, StoppedError, warn_of_results
 OUTCOME_HEADER = struct.Struct("=QQQQqQ")
 POLL_SECONDS = 0.25
 CLOSING_POLL_SECONDS = 0.005
+HEARTBEAT_SECONDS = 1
 # Two calls for each worker may run, and as many as have ended within this time. Others can be cancelled.
 WINDOW_SECONDS = 0.25
 MAX_BATCH_COUNT = 4096
@@ -149,7 +151,8 @@ class Dispatcher:
             raise error
 
     def run_thread(self) -> None:
-        job = self.session.job
+        job, has_ended = self.session.job, threading.Event()
+        threading.Thread(target=self.send_heartbeats, args=(has_ended,), daemon=True).start()
         while True:
             self.is_woken = False
             is_closing, is_running = bool(self.closing), job.is_running()
@@ -168,10 +171,26 @@ class Dispatcher:
                 self.fail_futures(error)
                 while self.stop_events:
                     self.stop_events.popleft().set()
+        has_ended.set()
         # A refusal can come after a call has been answered from the log.
         if not self.is_stopped and isinstance(end_error := job.wait_for_end(), RefusedError):
             self.closing_error = end_error
         self.session.close()
+
+    def send_heartbeats(self, has_ended: threading.Event) -> None:
+        """Otherwise, during a long callback, the master would run the calls that can still be cancelled."""
+        while not has_ended.wait(HEARTBEAT_SECONDS):
+            self.send_request("send_heartbeat")
+
+    def poll_check(self, start_time: float) -> bool:
+        """Keeps the workers busy during a long ScriptCheck. Returns whether to interrupt that."""
+        if self.held_futures and time.monotonic() > start_time + HEARTBEAT_SECONDS:
+            self.release_futures()
+            for call_id in list(self.held_futures):
+                self.release_future(call_id)
+            cancelled_ids, self.cancelled_ids = self.cancelled_ids, []
+            self.send_request("update_calls", cancelled_ids=cancelled_ids, released_id=self.next_call_id)
+        return bool(self.stop_events)
 
     def exchange_calls(self, is_closing: bool, is_running: bool) -> None:
         if self.must_start:
@@ -276,7 +295,9 @@ class Dispatcher:
         future, directory = self.futures[call_id], self.session.output_directory
         if type_index >= 0 and (check := getattr(future, "_script_check", None)):
             may_refuse = not self.session.accepts_changes
-            check.check_unit(unit_id, row_index, may_refuse, is_interrupted=lambda: bool(self.stop_events))
+            check.check_unit(
+                unit_id, row_index, may_refuse, functools.partial(self.poll_check, time.monotonic())
+            )
             check.close()
             if self.stop_events:  # The result is unchecked. run_thread fails its future.
                 return

@@ -5,17 +5,27 @@ Labels become field names or coordinates, a mask becomes a missing value, and a 
 
 import datetime
 import json
+import math
 import pathlib
 import sys
 from typing import Any
 
 from ._adapters import get_type_name, is_plain_array
 from ._labels import convert_labelled_values
-from ._values import BUILTIN_SCHEMAS, AnnotatedArray, Schema, describe_schema, infer_schema, merge_schemas
+from ._values import (
+    BUILTIN_SCHEMAS,
+    AnnotatedArray,
+    Schema,
+    convert_to_array,
+    describe_schema,
+    infer_schema,
+    merge_schemas,
+)
 
 TIME_UNITS = {"D": "days", "h": "hours", "m": "minutes", "s": "seconds"} | {
     f"{symbol}s": f"{prefix}seconds" for symbol, prefix in (("m", "milli"), ("u", "micro"), ("n", "nano"))
 }
+TIME_TYPES = (datetime.date, datetime.timedelta)
 # NetCDF's default fill value for floats.
 FLOAT_MISSING_VALUE = 9.9692099683868690e36
 
@@ -131,17 +141,32 @@ def annotate_labelled_array(name: str, path: str, value: Any) -> dict[str, Annot
     return fields
 
 
+def is_text_sequence(value: Any) -> bool:
+    """Of a list, or of an array or Series of one dimension without labels."""
+    if type(value) is not list:
+        is_unlabelled = get_type_name(value) == "pandas.Series" and not list_coordinates(value)[0]
+        if not (is_unlabelled or is_plain_array(value)) or value.ndim != 1:
+            return False
+    return len(value) > 0 and all(isinstance(item, (str, pathlib.PurePath)) for item in value)
+
+
 def annotate_field(name: str, prefix: str, value: Any) -> dict[str, Any]:
     """Returns the field `name` and its coordinates. `prefix` has the names of the enclosing records."""
     if type(value) in BUILTIN_SCHEMAS:
         return {name: value}
     if isinstance(value, dict) or type(value) is tuple:
         return {name: annotate_record(value, f"{prefix}{name}.")}
+    if value is None:
+        return {name: math.nan}
+    if type(value) is list and value and all(isinstance(item, TIME_TYPES) for item in value):
+        value = convert_to_array(list(map(convert_time, value)))
+    if is_text_sequence(value):
+        return {name: list(map(str, value))}
     if isinstance(value, pathlib.PurePath):
         return {name: str(value)}
     if get_type_name(value) in ("pandas.Series", "xarray.DataArray"):
         return annotate_labelled_array(name, prefix + name, value)
-    if isinstance(value, (datetime.date, datetime.timedelta)):
+    if isinstance(value, TIME_TYPES):
         value = convert_time(value)
     if hasattr(value, "dtype") and (
         value.dtype.kind in "Mm" or not (is_plain_array(value) or value.shape == ())
@@ -164,6 +189,8 @@ def annotate_record(record: dict[Any, Any] | tuple[Any, ...], prefix: str) -> An
 
 
 def annotate_result(result: Any) -> Any:
+    if result is None:
+        raise TypeError("the result has the type NoneType; does the function lack a return statement?")
     if isinstance(result, dict) or type(result) is tuple:
         return annotate_record(result, "")
     fields = annotate_field("value", "", result)

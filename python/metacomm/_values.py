@@ -209,6 +209,8 @@ def infer_field_schema(value: Any) -> Schema | None:
             "attributes": value.attributes,
         }
         return "annotated", schema, json.dumps(annotations)
+    if type(value) is list and value and all(type(item) is str for item in value):
+        return "array", TEXT, (len(value),)
     if hasattr(value, "__array__") or type(value) is list:
         array = convert_to_array(value)
         return make_array_schema(get_scalar_schema(array.dtype), array.shape)
@@ -361,6 +363,8 @@ def make_encoder(schema: Schema) -> Encoder:
     if is_item_list(schema):
         encode_item = make_encoder(schema[1])
         return lambda value: VECTOR_LENGTH.pack(len(value)) + b"".join(map(encode_item, value))
+    if schema[:2] == ("array", TEXT):  # Only a field has this type.
+        return lambda value: b"".join(map(make_encoder(TEXT), value))
     if schema[0] == "record":
         fields = [(name or index, make_encoder(field)) for index, (name, field) in enumerate(schema[1])]
         return lambda value: b"".join([encode(value[key]) for key, encode in fields])

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from ._adapters import get_type_name
 from ._columns import Column, pack_column
 from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_argument_column
 from ._futures import MapFuture, SubmittedFuture
@@ -39,8 +40,8 @@ def pack_items(iterables: tuple[Any, ...], is_legacy: bool) -> tuple[Column, tup
     """Also returns the functions and classes that must travel with the items."""
     if len(iterables) == 1:
         is_array = hasattr(iterables[0], "shape") and not hasattr(iterables[0], "columns")
-        # Iteration over a Series gives built-in numbers, which are wider than its own.
-        if hasattr(iterables[0], "iloc") and is_array and not is_legacy:
+        # Iteration over a Series or Index gives built-in numbers, which are wider than its own.
+        if get_type_name(iterables[0]).startswith("pandas.") and is_array and not is_legacy:
             is_array = str(iterables[0].dtype) in ("float64", "int64", "bool")
         iterables = (iterables[0] if is_array else list(iterables[0]),)
         try:

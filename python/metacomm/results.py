@@ -74,6 +74,7 @@ class Field:
     One unit without a result raises an error. Among several, it has NaN if the field has floats, None if it
     has objects, NaT if it has times, and otherwise the array is masked. The field's missing value, if any, is
     treated likewise. `dimensions` has the names of its arrays' dimensions, and `coordinates` their labels.
+    `units` is empty if the members differ in them.
     """
 
     def __init__(self, results: Results, description: dict[str, Any]) -> None:
@@ -86,6 +87,15 @@ class Field:
         self._time_types = {name: UnitRanges(units) for name, units in description["time_types"].items()}
         if any(self._time_types):
             self._attributes["python_dtype"] = max(filter(None, self._time_types), key=get_time_resolution)
+        # The first unit with each of the physical units that the members have, if those differ.
+        self._member_units = {units: ids[0] for units, ids in description["member_units"].items() if units}
+        if any(self._time_types) and self._member_units:
+            finest_id = self._time_types[self._attributes["python_dtype"]].boundaries[0]
+            self._member_units = {
+                units: first for units, first in self._member_units.items() if first == finest_id
+            }
+        if self._member_units:
+            self.units = next(iter(self._member_units)) if len(self._member_units) == 1 else ""
         self.dimensions = tuple(filter(None, self._attributes.get("dimensions", "").split("/")))
         self.coordinates = {
             part["name"][len(self.name) + 1 :]: Field(results, part) for part in description["coordinates"]
@@ -196,6 +206,11 @@ class Field:
         import numpy
 
         is_saved = self._results._saved_units.find_members(unit_ids)
+        if not self._results._failed_units.find_members(unit_ids[~is_saved]).all():
+            self._results._warn_of_missing_units()
+        if len(self._member_units) > 1:
+            examples = [f"unit {first} has {units!r}" for units, first in self._member_units.items()][:2]
+            warn_of_results([f"the members differ in the units of {self.name}: {', and '.join(examples)}"])
         saved_ids, row_indices = unit_ids[is_saved].astype("u8"), None
         if not (saved_ids[1:] > saved_ids[:-1]).all():
             saved_ids, row_indices = numpy.unique(saved_ids, return_inverse=True)

@@ -57,20 +57,25 @@ const MemberTable* RunReader::GetMembers(const ReadableVariable& variable) const
   return variable.description.result_variable_index ? nullptr : results_.GetMembers();
 }
 
-RunReader::Json RunReader::ListTimeTypes(size_t variable_index) {
-  std::map<uint64_t, std::string> dtypes;  // By type id.
-  std::map<std::string, RangeSet> units;   // By dtype.
+RunReader::Json RunReader::GroupUnits(size_t variable_index,
+                                      const std::function<std::string(const ResultVariable&)>& get_key) {
+  std::map<uint64_t, std::string> keys;   // By type id.
+  std::map<std::string, RangeSet> units;  // By key.
   for (const auto& [type_id, layout] : results_.layouts())
-    units[dtypes[type_id] = layout.variables()[variable_index].GetAttribute(kTimeTypeAttribute)];
-  Json types = Json::object();
-  if (units.size() < 2) return types;
-  results_.reader().ScanResults(
-      results_.state().saved_units,
-      [&](uint64_t unit_id, const StoredResult& result) { units[dtypes[result.type_id]].Insert(unit_id); });
-  for (const auto& [dtype, dtype_units] : units) {
-    if (!dtype_units.empty()) types[dtype] = ListBoundaries(dtype_units);
+    units[keys[type_id] = get_key(layout.variables()[variable_index])];
+  Json groups = Json::object();
+  if (units.size() < 2) return groups;
+  if (units_by_type_.empty()) {
+    results_.reader().ScanResults(results_.state().saved_units,
+                                  [&](uint64_t unit_id, const StoredResult& result) {
+                                    units_by_type_[result.type_id].Insert(unit_id);
+                                  });
   }
-  return types;
+  for (const auto& [type_id, type_units] : units_by_type_) units[keys[type_id]].Insert(type_units);
+  for (const auto& [key, key_units] : units) {
+    if (!key_units.empty()) groups[key] = ListBoundaries(key_units);
+  }
+  return groups;
 }
 
 RunReader::Json RunReader::DescribeField(size_t variable_index) {
@@ -100,7 +105,10 @@ RunReader::Json RunReader::DescribeField(size_t variable_index) {
           {"units", source.units},
           {"fill_value", variable.fill_value},
           {"attributes", attributes},
-          {"time_types", ListTimeTypes(variable_index)},
+          {"time_types",
+           GroupUnits(variable_index,
+                      [](const ResultVariable& own) { return own.GetAttribute(kTimeTypeAttribute); })},
+          {"member_units", GroupUnits(variable_index, &ResultVariable::units)},
           {"coordinates", coordinates}};
 }
 

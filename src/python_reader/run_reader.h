@@ -36,14 +36,15 @@ class RunReader {
     bool is_masked = false;    // Its integers become floats.
   };
 
-  // Returns the saved units by the dtype of their times, or "", if the result types differ in it.
-  Json ListTimeTypes(size_t variable_index);
+  // Returns the saved units by a property of the variable, or nothing if all result types agree on it.
+  Json GroupUnits(size_t variable_index, const std::function<std::string(const ResultVariable&)>& get_key);
   Json DescribeField(size_t variable_index);
   void CheckOutcomes(const RangeSet& units) const;
   // Null unless the variable may need the table.
   const MemberTable* GetMembers(const ReadableVariable& variable) const;
 
   RunResults results_;
+  std::map<uint64_t, RangeSet> units_by_type_;  // It is filled on demand.
   std::vector<ReadableVariable> variables_;
   std::vector<nc_type> column_types_;
 };

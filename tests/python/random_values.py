@@ -14,6 +14,7 @@ import pandas
 import xarray
 
 DTYPES = ["?", "i1", "u2", "i4", "i8", "u8", "f4", "f8", "c8", "c16", "M8[s]", "M8[ns]", "m8[ns]", "U4"]
+CENTRAL_EUROPEAN_WINTER_TIME = datetime.timezone(datetime.timedelta(hours=1), "CET")
 
 
 def make_array(generator, shape, dtypes=DTYPES):
@@ -129,6 +130,10 @@ def make_unusual_values():
         pandas.DataFrame([[1, 2.5]], columns=["a", "a"]),
         xarray.DataArray([[1]], dims=("y", "x")).stack(cell=("y", "x")),
         xarray.Dataset({"a": 1}),
+        pandas.Series([1.0], pandas.date_range("2020", periods=1, tz="Europe/Oslo", name="time")).to_xarray(),
+        pandas.Series([1.0], pandas.CategoricalIndex(["clay"], name="soil")).to_xarray(),
+        pandas.Series([1], pandas.date_range("2020-07", periods=1, tz=CENTRAL_EUROPEAN_WINTER_TIME)),
+        pandas.Series([1, 2], pandas.date_range("2020-01-15", periods=2, freq=pandas.DateOffset(months=1))),
     ]
 
 
@@ -147,6 +152,8 @@ def assert_identical(actual, expected, seed):
         pandas.testing.assert_frame_equal(actual, expected, check_exact=True, obj=message)
     elif isinstance(expected, xarray.DataArray):
         assert actual.identical(expected) and actual.dtype == expected.dtype, message
+        for name, index in expected.indexes.items():
+            assert actual.indexes[name].dtype == index.dtype, message
     elif isinstance(expected, numpy.ndarray):
         assert (actual.dtype, actual.shape) == (expected.dtype, expected.shape), message
         assert numpy.asarray(actual).tobytes() == numpy.asarray(expected).tobytes(), message

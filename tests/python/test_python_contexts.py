@@ -116,3 +116,46 @@ def test_interrupt_during_the_check_of_the_script_is_raised(run_script):
             sys.exit(0)
         sys.exit("the interrupt was lost")
     """)
+
+
+def test_setting_that_changes_between_calls_is_refused(run_model, run_script):
+    script = f"""{MODEL}
+    with metacomm.Pool(**options) as pool:
+        for roughness in (1, 7):
+            ctypes.CDLL("./routing.so").set_roughness(roughness)
+            print(pool.submit(simulate, 1.0).result())
+    """
+    completed = run_script(script, 1, environment={"SCALE": "1"}, expected_status=1)
+    assert completed.stdout == "1.0\n" and "does not reproduce" in completed.stderr
+
+
+def test_memoized_setting_is_checked_whenever_it_changes(run_script):
+    script = """
+        import functools
+
+        @functools.lru_cache(maxsize=4)
+        def get_settings():
+            return {"roughness": 1.0}
+
+        with metacomm.Pool(workers=1) as pool:
+            for roughness in [1.0] * 6 + [2.0]:
+                get_settings()["roughness"] = roughness
+                print(*pool.map(lambda flow: flow * get_settings()["roughness"], [1.0]))
+    """
+    completed = run_script(script, expected_status=1)
+    assert completed.stdout == "1.0\n" * 6 and "does not reproduce" in completed.stderr
+
+
+def test_long_unit_is_repeated_only_by_the_first_script(run_script):
+    script = """
+        def simulate(flow):
+            if "METACOMM_RANK" in os.environ:
+                time.sleep(5.1)
+            else:
+                os.mkdir(f"check{os.getpid()}")
+            return flow
+
+        metacomm.map(simulate, {"flow": [1.0]}, output="output", workers=1)
+        print(sum(name.startswith("check") for name in os.listdir()))
+    """
+    assert [run_script(script).stdout for _ in range(2)] == ["1\n"] * 2

@@ -176,3 +176,31 @@ def test_fields_keep_masks_times_and_coordinates(workspace, run_script):
         results = metacomm.map(make_series, table, output="ragged", workers=1, result_type=("f8", None))
         assert [len(times) for times in results["value"].coordinates["time"]] == [3, 2]
     """)
+
+
+def test_fields_keep_lists_of_texts_and_dates_and_the_resolution_of_each_unit(run_script):
+    run_script("""
+        import datetime, pandas, pytest, xarray
+
+        starts = ["2020-01-01", "2020-01-01 00:00:00.25", "2020-01-01"]
+
+        def simulate(index):
+            return {
+                "breach": 2.5 if index else None,
+                "gauges": ["a" * index, "bc"],
+                "days": [datetime.date(2020, 1, 1 + index)],
+                "flow": pandas.Series([1.0], pandas.DatetimeIndex([starts[index]], name="time")),
+            }
+
+        results = metacomm.map(simulate, {"index": range(3)}, output="output", workers=2)
+        numpy.testing.assert_equal(results["breach"][:], [numpy.nan, 2.5, 2.5])
+        assert results["gauges"][:].tolist() == [["", "bc"], ["a", "bc"], ["aa", "bc"]]
+        assert results["days"][2].tolist() == [datetime.date(2020, 1, 3)]
+        times = results["flow"].coordinates["time"]
+        assert list(times[::-1, 0]) == [numpy.datetime64(start) for start in starts[::-1]]
+        assert not times.units.startswith("seconds")
+
+        arrays = [xarray.DataArray([1.0, 2.0], {"gauge": labels}) for labels in ([7, 8], [8, 7])]
+        with pytest.raises(metacomm.UnitsFailedError, match="different labels"):
+            metacomm.map(lambda index: arrays, {"index": [0]}, output="stacked", workers=1)
+    """)

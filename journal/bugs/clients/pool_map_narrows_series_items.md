@@ -21,8 +21,8 @@ numbers. make_decoder (_values.py) does so only for float64, int64, complex128 a
 
 ## Fix
 
-Open.
+`Pool.map` iterates over a Series or Index whose dtype is narrower than the built-in number.
 
 ## Cost
 
-Unknown.
+A directory that an earlier release began keeps the narrow items, so that its calls match.

@@ -21,8 +21,9 @@ lowest type id, and does not compare them with those of the other layouts.
 
 ## Fix
 
-Open.
+The reader groups the saved units by their physical units. If those differ, `Field.units` is empty, and reading the
+field gives a ResultsWarning that names two of them.
 
 ## Cost
 
-Unknown.
+Opening such a run scans its results once.

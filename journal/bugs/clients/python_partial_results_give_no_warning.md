@@ -19,8 +19,8 @@ Field._read_rows do not.
 
 ## Fix
 
-Open.
+Indexing a field warns if a selected unit has no outcome.
 
 ## Cost
 
-Unknown.
+None.

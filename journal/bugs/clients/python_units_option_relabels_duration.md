@@ -21,8 +21,9 @@ duration.
 
 ## Fix
 
-Open.
+The option `units` does not apply to a time or duration, whose units say what its integer counts.
 
 ## Cost
 
-Unknown.
+Further units of a run of 0.3.0 with such a field fail, since its saved results have the other label; use
+`recompute=True`.

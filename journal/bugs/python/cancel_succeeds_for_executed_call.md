@@ -18,8 +18,9 @@ CallServer::CheckTimeouts releases all calls, while their futures stay cancellab
 
 ## Fix
 
-Open.
+A thread that runs no user code sends the heartbeat. During a long check in the script, the dispatcher releases the held
+calls itself.
 
 ## Cost
 
-Unknown.
+During a long callback, workers get no further calls, as with a ProcessPoolExecutor.

@@ -19,8 +19,9 @@ array.
 
 ## Fix
 
-Open.
+Lists and unlabelled columns of texts, and lists of dates, are fields. `None` in a dict or tuple is NaN. A result that
+is only `None` still fails, and the manual says so.
 
 ## Cost
 
-Unknown.
+None.

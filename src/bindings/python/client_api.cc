@@ -95,6 +95,10 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     call.definition.function = SharedBytes::Copy(call.definition.function);
     for (SharedBytes& column : call.columns) column = SharedBytes::Copy(column);
     client.pool->matcher().AddCall(request.at("call_id"), std::move(call), request.at("kind"));
+  } else if (operation == "update_calls") {
+    client.pool->UpdateCalls(request);
+  } else if (operation == "send_heartbeat") {
+    client.pool->SendHeartbeat();
   } else if (operation == "abandon_calls") {
     client.pool->matcher().AbandonCalls();
   } else if (operation == "open_pool") {

@@ -118,9 +118,26 @@ void PoolClient::SendRequest(Closing closing) {
   connection_->Flush();
 }
 
-Reply PoolClient::Exchange(const Json& request) {
+void PoolClient::SendHeartbeat() {
+  const std::lock_guard lock(loop_.mutex());
+  if (!has_caught_up_ || previous_request_.empty()) return;
+  connection_->Send(FrameType::kEnsemble, previous_request_);
+  connection_->Flush();
+}
+
+void PoolClient::CancelAndRelease(const Json& request) {
   for (const uint64_t call_id : request.at("cancelled_ids")) matcher_.CancelCall(call_id);
   matcher_.ReleaseCalls(request.at("released_id"));
+}
+
+void PoolClient::UpdateCalls(const Json& request) {
+  CancelAndRelease(request);
+  const std::lock_guard lock(loop_.mutex());
+  SendRequest(Closing::kOpen);
+}
+
+Reply PoolClient::Exchange(const Json& request) {
+  CancelAndRelease(request);
   const bool is_job_running = request.at("is_job_running");
   const Closing closing = request.at("closing");
   Duration timeout = FromSeconds(request.at("timeout"));

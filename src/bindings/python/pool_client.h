@@ -8,7 +8,7 @@
 namespace metacomm::python {
 
 // The script's end of a Pool: it follows the log, and keeps a connection to the latest master. One thread
-// uses it, but any may call Wake.
+// at a time uses it, but any may call Wake.
 class PoolClient {
  public:
   // Precedes the `size` bytes of one unit's native value in the data of a reply.
@@ -31,10 +31,15 @@ class PoolClient {
   // Cancels, releases, matches and sends calls. Unless that gives outcomes, waits up to the request's
   // `timeout` for an event. Throws kInvalidArgument if the running job has another first call.
   Reply Exchange(const Json& request);
+  // Applies only the request's cancellations and releases, after an Exchange.
+  void UpdateCalls(const Json& request);
+  // Keeps the master from releasing the calls that the script holds back.
+  void SendHeartbeat();
   void Wake() { loop_.Wake(); }
 
  private:
   void AddOutcome(const CallMatcher::Outcome& outcome);
+  void CancelAndRelease(const Json& request);
   void ReadLog();
   void Connect();
   void Disconnect();

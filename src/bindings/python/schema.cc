@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "datatype/field_attributes.h"
+
 namespace metacomm::python {
 namespace {
 
@@ -87,7 +89,9 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
     Field& field = fields[index];
     const std::string name = prefix + type->GetFieldName(index);
     field.type = AnnotateFields(field.type, name + '.', options);
-    field.units = options["units"].value(name, field.units);
+    // The units of a time say what its integer counts.
+    if (!field.attributes.contains(kTimeTypeAttribute))
+      field.units = options["units"].value(name, field.units);
     field.precision = options["precision"].value(name, 0.0);
     options["units"].erase(name);
     options["precision"].erase(name);

@@ -3,7 +3,6 @@
 # its item.
 # Expected: 10000000000 for the item 100000, as from `map` and ProcessPoolExecutor. Iteration over a Series gives built-in numbers.
 # CONTROL=1 passes list(series).
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # "hours since" its own start, as Raven does. A script reads the time coordinate with metacomm.open.
 # Expected: the reader gives no single `units` for members that differ, or warns, or gives each member's times.
 # CONTROL=1 gives both members the same year.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 command -v ncgen > /dev/null || report_setup_error "ncgen is missing"

@@ -3,7 +3,6 @@
 # A script computes numpy.nanmean(metacomm.open("out")["peak"][:]).
 # Expected: a ResultsWarning, as to_pandas() and to_xarray() give.
 # CONTROL=1 reads the same values with to_pandas().
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 write_table 8

@@ -3,7 +3,6 @@
 # fields with units={"peak": "m3 s-1", "time_to_peak": "hours"}.
 # Expected: the export says 3 hours, in any unit, or the option is refused.
 # CONTROL=1 leaves time_to_peak out of `units`.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

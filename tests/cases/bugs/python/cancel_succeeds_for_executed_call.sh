@@ -2,7 +2,6 @@
 # A done callback takes 10 s, as a plot may. Before it ends, the script cancels its remaining futures.
 # Expected: no call has run whose future was cancelled.
 # CONTROL=1 adds no callback.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 mkdir executed

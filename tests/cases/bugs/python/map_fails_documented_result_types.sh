@@ -2,7 +2,6 @@
 # Functions of metacomm.map return None, a list of texts, a list of dates, and a DataFrame with a text column.
 # Expected: each unit is saved.
 # CONTROL=1 returns numbers in the same containers.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'
