@@ -1,5 +1,6 @@
 """A table run keeps the installed programs, libraries and modules that it started with."""
 
+import platform
 import sys
 
 import pytest
@@ -21,6 +22,8 @@ if not os.path.exists(os.path.dirname(__file__) + "/../data.txt"):
 ONE_WORKER = '[[site]]\nname = "local"\nworkers = 1\n'
 RELOCATABLE_KINDS = ["library", "shared_input_library", "nice", "shell", "absolute", "script", "module"]
 FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path", "variables", "sys_path"]
+# On other processors, a member that opens the changed path itself waits until the file is restored.
+HAS_PATH_REDIRECTION = platform.machine() == "x86_64"
 
 
 class Model:
@@ -112,7 +115,7 @@ def test_rebuild_does_not_reach_a_running_job(workspace, kind):
     job.wait_for_saved_count(1)
     model.install_version("newer")
     model.gate.touch()
-    if kind in FIXED_KINDS:
+    if kind == "sys_path" or (kind in FIXED_KINDS and not HAS_PATH_REDIRECTION):
         job.wait_for_status(lambda status: "has changed since the run started" in str(status))
         model.install_version("old")
     job.wait_for_exit()
@@ -237,9 +240,10 @@ def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocati
     link.unlink()
     link.symlink_to("newer")
     gate.touch()
-    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
-    link.unlink()
-    link.symlink_to("old")
+    if not HAS_PATH_REDIRECTION:
+        job.wait_for_status(lambda status: "has changed since the run started" in str(status))
+        link.unlink()
+        link.symlink_to("old")
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 2
 

@@ -169,6 +169,15 @@ def test_absolute_link_into_a_shared_directory_reaches_the_filled_template(works
     assert list_column(job, "stdout") == ["0", "1"]
 
 
+def test_link_in_an_input_directory_reaches_the_filled_template(workspace):
+    path = workspace.write_file("case/input", "base")
+    (path.parent / "fort.10").symlink_to("input")
+    workspace.write_file("input.tpl", "{x}")
+    options = ["--input", "case:.", "--template", "input.tpl"]
+    job = run_table(workspace, format_numbered_table(2), "cat", "fort.10", options=options)
+    assert list_column(job, "stdout") == ["0", "1"]
+
+
 def test_old_output_behind_a_staged_link_is_not_saved(workspace):
     workspace.write_file("model/results/flow", "42")
     (workspace.directory / "model/output").symlink_to("results")
@@ -247,6 +256,21 @@ def test_output_of_a_process_substitution_is_complete(workspace):
         workspace, "x\n7\n", "bash", "-c", script, options=["--output-column", "result,shape=scalar"]
     )
     assert list_column(job, "result") == ["7"]
+
+
+def test_output_that_is_finished_beside_an_idle_background_process_is_saved(workspace):
+    script = "sleep 100 & (sleep 0.7; echo {x} > result) &"
+    job = run_table(
+        workspace, "x\n7\n", "sh", "-c", script, options=["--output-column", "result,shape=scalar"]
+    )
+    assert list_column(job, "result") == ["7"]
+
+
+def test_standard_output_of_a_killed_background_process_is_not_saved(workspace):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    script = "(while sleep 0.1; do echo {x}; done) &"
+    job = run_table(workspace, "x\n7\n", "sh", "-c", script, configuration=configuration, expected_status=1)
+    assert "still writing the standard output" in list_column(job, "error")[0]
 
 
 def test_long_standard_output_stays_out_of_memory(workspace):

@@ -1,6 +1,8 @@
 """The files that units read and write (docs/files.md)."""
 
+import contextlib
 import shutil
+import sqlite3
 import subprocess
 import sys
 
@@ -228,6 +230,40 @@ def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed)
             workspace, format_numbered_table(3), *command, expected_status=0 if is_observed else 2, **settings
         )
         assert (f"in: file {rain} (" in job.read_output()) != is_observed
+
+
+def test_edit_of_a_file_that_an_unobserved_script_names_ends_the_run(workspace):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    rain, log, gate = (
+        workspace.write_file("rain", "1"),
+        workspace.write_file("log", "start"),
+        workspace.directory / "gate",
+    )
+    script = f"[ $1 != 2 ] || echo >> {log}; until [ $1 -lt 4 -o -e {gate} ]; do sleep 0.02; done; cat {rain}"
+    workspace.write_file("run.sh", script)
+    job = start_table(workspace, format_numbered_table(8), "sh", "run.sh", "{x}", configuration=configuration)
+    job.wait_for_saved_count(4)
+    rain.write_text("2")
+    gate.touch()
+    job.wait_for_exit(2)
+    assert "file rain (" in job.read_output()
+    assert list_column(job, "stdout", "--status", "saved") == ["1"] * 4
+
+
+@pytest.mark.parametrize("is_written", [True, False])
+def test_members_may_share_a_database_in_wal_mode(workspace, is_written):
+    path = workspace.directory / "runs.db"
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("pragma journal_mode = wal; create table runs(x)")
+    statement = "insert into runs values({x})" if is_written else "select * from runs"
+    script = (
+        f"import sqlite3; sqlite3.connect('{path}', timeout=60).executescript('{statement}'); print({{x}})"
+    )
+    for row_count in (20, 40):
+        job = run_table(
+            workspace, format_numbered_table(row_count), sys.executable, "-c", script, options=["--append"]
+        )
+        assert list_column(job, "stdout") == [f"{x}\n" for x in range(row_count)]
 
 
 def test_mpi_program_is_not_traced(workspace):

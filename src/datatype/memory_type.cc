@@ -78,7 +78,8 @@ void CheckRecordFields(uint64_t record_size, const std::vector<MemoryField>& fie
 
 void MemoryType::AddPart(const MemoryType& part, int64_t offset, uint64_t count, int64_t stride) {
   depth_ = std::max(depth_, part.depth_ + 1);
-  if (depth_ > kMaxTypeDepth)
+  // Each dimension of an array is a level here, but not in its packed type.
+  if (depth_ > kMaxTypeDepth + kMaxDimensionCount)
     ThrowInvalidLayout("nesting exceeds " + std::to_string(kMaxTypeDepth) + " levels");
   if (count == 0) return;
   const int64_t last_offset = ComputeOffset(offset, count - 1, stride);

@@ -21,8 +21,11 @@ member that has filled the cache reports forcing.txt, when it ends.
 
 ## Fix
 
-Open.
+A mark records whether another unit has read the contents, and whether units have left different contents at the path.
+Reading such a file without writing it, and without a lock, is a conflict. A rename decides that before any reader sees
+the new contents. Python workers are exempt for renames, since a `Pool` may change its data between rounds.
 
 ## Cost
 
-Unknown.
+After such an edit, the user must remove the cache too. A cache whose bytes differ at each filling is refused if it is
+filled again.

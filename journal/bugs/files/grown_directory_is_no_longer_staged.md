@@ -21,8 +21,8 @@ without a message.
 
 ## Fix
 
-Open.
+The files that the previous start has staged from a directory stay staged when it outgrows the limits.
 
 ## Cost
 
-Unknown.
+Each start reads `table.bin` once more.

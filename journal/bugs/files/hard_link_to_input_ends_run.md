@@ -20,8 +20,9 @@ for a new file, and a unit with side effects cannot be repeated for a check.
 
 ## Fix
 
-Open.
+A change time counts toward a file's age only up to the modification time of its directory, which a rename or a creation
+sets, and `chmod` or `ln` does not. A directory whose entries have also changed still makes the file look new.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ and Tracer::HandleWaitStatus does not continue a partial write.
 
 ## Fix
 
-Open.
+At the stop for an ignored signal, the tracer continues a partial `write` or `send` through the thread's registers, and
+restarts a descendant's call that has failed with EINTR. This is implemented for x86-64 only, and not for `writev`.
 
 ## Cost
 
-Unknown.
+One read of the registers for each signal.

@@ -18,8 +18,9 @@ Reaper::RecordUnfinishedPaths sees only the files that are open at the moment of
 
 ## Fix
 
-Open.
+If files change while descendants outlive the command, they get 2 s more. An output that changes in that period too
+fails the member, as does a standard output that still grows.
 
 ## Cost
 
-Unknown.
+Up to 2 s more for a member with a background process that writes.

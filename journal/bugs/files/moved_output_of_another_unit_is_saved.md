@@ -19,8 +19,9 @@ file are private.
 
 ## Fix
 
-Open.
+A rename into a private directory reads its source. After a rename to a shared path, reading the target reads the
+source, so a rotated log that nobody reads stays accepted.
 
 ## Cost
 
-Unknown.
+None.

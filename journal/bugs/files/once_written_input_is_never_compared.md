@@ -19,8 +19,9 @@ output. So the file is no input for the rest of the job, whoever has written it 
 
 ## Fix
 
-Open.
+A writer's mark has its revision and the stamp that the attempt left. It exempts the file only in that revision, and
+while the stamp is the same. The master's list of outputs also ends with the revision.
 
 ## Cost
 
-Unknown.
+None.

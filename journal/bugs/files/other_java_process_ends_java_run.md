@@ -21,8 +21,8 @@ The virtual machine ignores TMPDIR.
 
 ## Fix
 
-Open.
+`/tmp/hsperfdata_*` is exempt, like other temporary files.
 
 ## Cost
 
-Unknown.
+None.

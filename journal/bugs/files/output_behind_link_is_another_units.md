@@ -19,8 +19,9 @@ directory, and is not traced, so FileRules sees a write without a read.
 
 ## Fix
 
-Open.
+The worker passes the outputs that lie outside the scratch directory to the observer as reads, after it has collected
+them.
 
 ## Cost
 
-Unknown.
+One more listing of the outputs for each member.

@@ -19,8 +19,8 @@ RLIMIT_CPU, which the member has set itself.
 
 ## Fix
 
-Open.
+The tracer records an RLIMIT_CPU that a tracee sets, and takes a SIGKILL near that processor time for the member's own.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ PYTHONPATH. The tracer does not redirect a path that a script names.
 
 ## Fix
 
-Open.
+On x86-64, the tracer replaces the path in an `execve` or a read-only `open` of a changed file by that of its pinned
+copy.
 
 ## Cost
 
-Unknown.
+None until a file changes.

@@ -19,8 +19,9 @@ digest at its end equals that at its start.
 
 ## Fix
 
-Open.
+An attempt is repeated if an input's modification time has changed under the same inode, whatever its contents are at
+the end. An edit that also restores the time is not told from `chmod` or `ln`.
 
 ## Cost
 
-Unknown.
+A `touch` of an input repeats the attempts that are reading it.

@@ -19,8 +19,9 @@ FileRules::LoseDescriptor then counts it as read unless it was only appended to.
 
 ## Fix
 
-Open.
+A lost descriptor that has only overwritten its file counts as read if the file's access time changes. On a network file
+system, or with `noatime`, it still always does.
 
 ## Cost
 
-Unknown.
+None.

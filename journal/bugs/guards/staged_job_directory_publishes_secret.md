@@ -20,8 +20,9 @@ also the output directory of a Python run with its job/.
 
 ## Fix
 
-Open.
+`SelectTree` leaves out job directories and the output directories of all kinds of run. It serves `--shared-input`,
+`--input` and named paths. The code pin copies single files only.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,10 @@ trusts the mark without comparing the file's stamp with that of the attempt's wr
 
 ## Fix
 
-Open.
+For a path that several units write, the tracer digests the file once the attempt has closed it, at the writer's next
+fork or exit. Other contents at the read-back are a conflict, without any mark. The first unit of a site directory is
+not covered.
 
 ## Cost
 
-Unknown.
+One digest for each such write.

@@ -19,8 +19,10 @@ the run after both executions have appended, in place of stopping the second.
 
 ## Fix
 
-Open.
+A descendant is killed before it first appends to a file that a running execution of the same unit has written since
+this attempt began, and its attempt is repeated. That write shows that the other execution is alive, so a re-issue after
+a death is not affected. A C or Python unit that appends in the worker's own process still ends the run.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ FileRules::CreateEntry and IsProtectedByLock in ensemble/observer/file_rules.cc 
 
 ## Fix
 
-Open.
+A lock that was held from before the attempt's own write protects the file only if no other unit has written it since.
+That also covers `flock` on a file of the unit's own.
 
 ## Cost
 
-Unknown.
+None.

@@ -18,8 +18,10 @@ repeats no saved unit.
 
 ## Fix
 
-Open.
+The filter stops at `stat` and `access`. The existence and size of a tested path is reported as a listing, whose change
+makes a later launch check a saved unit. Treating it as an input would refuse every program that waits for a marker
+file. A change during a launch, or one that the checked unit does not depend on, is still missed.
 
 ## Cost
 
-Unknown.
+A stop for each such call, and up to 5,000 records for each worker.

@@ -19,8 +19,10 @@ the resume repeats no saved unit.
 
 ## Fix
 
-Open.
+A file that is read there is reported as a listing, whose change makes a later launch check a saved unit. Treating it as
+an input would refuse resumes for font and package caches. A change during a launch, or one that the checked unit does
+not depend on, is still missed.
 
 ## Cost
 
-Unknown.
+One digest for each such file.

@@ -18,8 +18,10 @@ The digest of a file above 1 GiB has only its size and modification time, and a 
 
 ## Fix
 
-Open.
+The change time of such a file is reported as a listing, whose change makes a later launch check a saved unit. A digest
+of the contents would differ from those in existing logs. A change during a launch, or one that the checked unit does
+not depend on, is still missed.
 
 ## Cost
 
-Unknown.
+One check after a copy or chmod of the file.

@@ -19,8 +19,8 @@ already outputs. The removal marks the path, so the read is neither an input nor
 
 ## Fix
 
-Open.
+The rename of a directory applies the rules to each file in it.
 
 ## Cost
 
-Unknown.
+One digest for each of those files.

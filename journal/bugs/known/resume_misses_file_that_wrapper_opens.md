@@ -19,8 +19,9 @@ ensemble/identity/argument_files.cc no longer compares the files that a wrapper 
 
 ## Fix
 
-Open.
+When the observer starts, the regular files that the program has inherited open for reading count as read. Files that
+the wrapper pipes or sources are not seen.
 
 ## Cost
 
-Unknown.
+None.

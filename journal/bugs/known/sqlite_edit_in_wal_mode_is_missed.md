@@ -18,8 +18,9 @@ output. ensemble/worker/retained_inputs.cc watches only the unchanged main file.
 
 ## Fix
 
-Open.
+A non-empty `-wal` file is part of its database's stamp and digest. A unit that takes SQLite's write lock marks the
+database as written by the job.
 
 ## Cost
 
-Unknown.
+One more `stat` for files whose size is a multiple of 512.

@@ -18,8 +18,10 @@ names another unit, if the reader has not written it too.
 
 ## Fix
 
-Open.
+A mark records whether another unit has read the contents, and whether units have left different contents at the path.
+Reading such a file without writing it, and without a lock, is a conflict. If only one unit had written the file by
+then, it looks like a cache, and the result is saved; the next writer of other contents then ends the run.
 
 ## Cost
 
-Unknown.
+Two digests for each overwrite of another unit's file, until the contents differ.

@@ -18,8 +18,11 @@ output, and never compares it again.
 
 ## Fix
 
-Open.
+The observer runs on Linux 3.10 on x86-64: it installs its filter with `prctl`, and reads calls from the registers. That
+was tested with the system calls of 3.10 on a current kernel, not on 3.10 itself. Where processes are not observed, a
+table's worker reports the files at the absolute paths in the command and its scripts as inputs, unless they change
+during the first attempt or only grow.
 
 ## Cost
 
-Unknown.
+Without the observer, a named file that members overwrite only now and then ends the run.

@@ -17,8 +17,10 @@ ensemble/observer/tracer.cc needs Linux 5.3, and nothing else detects the confli
 
 ## Fix
 
-Open.
+The observer runs on Linux 3.10 on x86-64: it installs its filter with `prctl`, and reads calls from the registers. That
+was tested with the system calls of 3.10 on a current kernel, not on 3.10 itself. Without any observer, nothing shows a
+conflict.
 
 ## Cost
 
-Unknown.
+Such sites now pay for observation.

@@ -21,8 +21,9 @@ owner's death. The name has the host, but not the pid namespace, unlike the SYST
 
 ## Fix
 
-Open.
+A directory's name has its worker's PID namespace. It is removed only by a worker of that namespace and of the same
+user.
 
 ## Cost
 
-Unknown.
+Directories that a killed container or an earlier release has left are not removed.

@@ -20,8 +20,9 @@ FindInterruption in src/table/member/interruption.cc does not know srun's "task 
 
 ## Fix
 
-Open.
+The tracer takes an exit status of `srun` that stands for a termination signal for a signal from outside, unless the
+member has signaled `srun` itself. Without the observer, srun's message on the standard error counts.
 
 ## Cost
 
-Unknown.
+None.

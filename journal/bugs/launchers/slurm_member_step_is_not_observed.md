@@ -19,8 +19,10 @@ that a member has called srun (BindStepsToNode in src/launcher/slurm/slurm_comma
 
 ## Fix
 
-Open.
+An attempt that executes `srun` or `docker` is reported as unobserved. Where processes are not observed, a table's
+worker reports the files at the absolute paths in the command and its scripts as inputs, unless they change during the
+first attempt or only grow. A path that the task computes is still missed.
 
 ## Cost
 
-Unknown.
+Such members count as having read all their staged files.

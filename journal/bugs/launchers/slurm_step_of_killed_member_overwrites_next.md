@@ -20,8 +20,9 @@ slurmstepd. WorkerDirectories::ClearAttempt then reuses the directory for the ne
 
 ## Fix
 
-Open.
+The reaper sends SIGTERM to `srun` and waits up to 2 s before it kills the descendants. After any kill, the directories
+are removed, and the next attempt has other paths.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,8 @@ control.
 
 ## Fix
 
-Open.
+`SelectTree` does not count the directory itself. A memory type may nest as deep as its packed type plus 64 dimensions.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ ContextChecker::ListDifferences finds none, and the context is agreed unchecked.
 
 ## Fix
 
-Open.
+Each file of a cell that a member reads is reported as an ordinary input, so the master compares its contents between
+workers and sites.
 
 ## Cost
 
-Unknown.
+One record in the log for each such file.

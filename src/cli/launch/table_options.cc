@@ -140,6 +140,18 @@ void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const Checkpoi
   });
 }
 
+// Members keep getting what those of the previous start have got.
+void ApplyEarlierJob(const Path& output_directory, TableRequest& request) {
+  try {
+    if (std::optional<TableJob> job = LoadTableJob(output_directory)) {
+      request.definition.command_files = std::move(job->definition.command_files);
+      request.keeps_input_links = job->keeps_input_links;
+    }
+  } catch (const Error&) {
+    return;  // The start repairs a damaged table.bin.
+  }
+}
+
 void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   TableRequest request = arguments.request;
   MemberDefinition& definition = request.definition;
@@ -159,6 +171,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     if (!site.sent_program.empty()) definition.site_programs[site.name] = site.sent_program;
   }
   AssignOutputAbis(arguments.output_abis, options.config, definition);
+  ApplyEarlierJob(options.output_directory, request);
   auto job = std::make_shared<const TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
   // No member gets the standard input, and a calling script may need the rest of it.

@@ -33,7 +33,8 @@ LaunchRecord ReadRecord(const fs::path& output_directory) {
   return contents.empty() ? LaunchRecord() : Deserialize<LaunchRecord>(SharedBytes::Copy(AsBytes(contents)));
 }
 
-// Also returns the parts of "--rain=FILE" and of a shell's command.
+}  // namespace
+
 std::set<std::string> ListWords(const std::vector<std::string>& arguments) {
   std::set<std::string> words;
   for (std::string argument : arguments) {
@@ -45,8 +46,6 @@ std::set<std::string> ListWords(const std::vector<std::string>& arguments) {
   }
   return words;
 }
-
-}  // namespace
 
 std::string GetComponentName(const std::string& argument) { return "file " + argument; }
 

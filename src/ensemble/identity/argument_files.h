@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "base/serialization.h"
 #include "ensemble/identity/fingerprint.h"
@@ -37,6 +38,8 @@ ArgumentFiles RecordArgumentFiles(const std::filesystem::path& output_directory,
 void RecordModifiedArgumentFiles(const std::filesystem::path& output_directory,
                                  std::filesystem::file_time_type start_time);
 
+// Also returns the parts of "--rain=FILE" and of a shell's command.
+std::set<std::string> ListWords(const std::vector<std::string>& arguments);
 std::string GetComponentName(const std::string& argument);
 
 }  // namespace metacomm

@@ -30,7 +30,9 @@ std::string ComputeDigest(ByteView bytes) { return fmt::format("{:016x}", Comput
 
 std::optional<uint64_t> ComputeFileChecksum(const std::string& path,
                                             const std::function<void()>& on_progress) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // The observer takes a new access time for a unit's read. Only the owner may use O_NOATIME.
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOATIME));
+  if (!file) file = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   Bytes block(size_t{64} << 10);
   uint64_t checksum = 0;
   for (size_t size = 0, block_count = 0;;) {

@@ -23,6 +23,10 @@ constexpr size_t kMaxPreviousInputCount = 1000;
 constexpr size_t kMaxEnteredLinkCount = 100;  // Each costs a comparison for each input.
 // A lock file holds at most a process id and a host name. HDF5 locks the data files that it writes.
 constexpr uint64_t kMaxLockFileSize = 256;
+// A file that stays open is looked for this often. Marks still show the writers of this site directory.
+constexpr int kMaxOpenFileListingCount = 32;
+// Most of the further ones belong to single units, which a check would not repeat.
+constexpr size_t kMaxStatusCount = 5000;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
@@ -48,6 +52,21 @@ bool IsModule(std::string_view path) {
   return name.ends_with(".py") || name.ends_with(".so") || name.find(".so.") != std::string_view::npos;
 }
 
+std::string DescribeConflict(const std::string& path) {
+  return fmt::format(
+      "units that run at the same time write {} and read it back, so one would get another's values. Give "
+      "each unit its own path, such as one in its scratch directory or a temporary directory",
+      path);
+}
+
+std::string DescribeForeignRead(const std::string& path) {
+  return fmt::format(
+      "a unit has read {} without writing it, and other units leave different contents there. Give each unit "
+      "its "
+      "own path. If the file is a cache, restore what it is made from, and remove it",
+      path);
+}
+
 // Programs also lock by creating a file or a directory such as "trace.lock", but not "block_3".
 bool HasLockName(std::string_view path) {
   const std::string_view name = GetFileName(path);
@@ -60,10 +79,10 @@ bool HasLockName(std::string_view path) {
 }  // namespace
 
 bool FileRules::IsExempt(const std::string& path) const {
-  // With PYTHONPYCACHEPREFIX, bytecode is in other directories too.
+  // With PYTHONPYCACHEPREFIX, bytecode is in other directories too. Java ignores TMPDIR for its counters.
   return IsBelowAny(path, directories_.exempt) || IsBelowAny(path, directories_.caches) ||
          (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
-         path.find(kBytecodeDirectory) != std::string::npos ||
+         path.starts_with("/tmp/hsperfdata_") || path.find(kBytecodeDirectory) != std::string::npos ||
          (path.find(".cpython-") != std::string::npos && path.find(".pyc") != std::string::npos);
 }
 
@@ -132,10 +151,15 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     RecordWrite(file, WriteMode::kAppend);
     return can_read ? resolved_path : std::nullopt;
   }
-  if (is_exclusive && HasLockName(path)) held_locks_.insert(file.path);
+  if (is_exclusive && HasLockName(path)) held_locks_[file.path] = ++operation_count_;
   if (can_read && !is_truncated && file.type == Type::kRegular) {
     // Fortran opens its inputs like this.
-    if (!outputs_.contains(file.path)) RecordInput(path, file, kind);
+    if (const auto output = outputs_.find(file.path); output == outputs_.end()) {
+      RecordInput(path, file, kind);
+    } else {
+      output->second.closed_version.reset();
+      open_outputs_.erase(file.path);
+    }
   } else {
     const bool had_fixed_output_path = has_fixed_output_path_;
     RecordWrite(file, is_truncated ? WriteMode::kReplace : WriteMode::kUpdate);
@@ -158,21 +182,64 @@ bool FileRules::HasOwnLink(const std::string& path) {
 
 void FileRules::ReadFile(const std::string& path, Kind kind) {
   const std::optional<std::string> resolved_path = ResolveSharedPath(path, true, kind != Kind::kListing);
-  if (!resolved_path) return;
+  if (!resolved_path) return RecordCacheRead(path);
   if (const auto output = outputs_.find(*resolved_path); output != outputs_.end())
     return RecordReadBack(output->first, output->second);
   const FileState file = environment_.ReadState(*resolved_path);
-  if (kind != Kind::kListing) return RecordInput(path, file, kind);
-  if (file.type == Type::kDirectory && !IsInSharedMemory(file.path) &&
-      listed_directories_.size() < kMaxRememberedPathCount && listed_directories_.insert(path).second) {
-    report_.files.push_back({kind, path, environment_.ComputeDigest(file)});
+  if (kind != Kind::kListing) {
+    RecordForeignRead(file);
+    return RecordInput(path, file, kind);
   }
+  if (file.type != Type::kDirectory || IsInSharedMemory(file.path)) return;
+  if (ObservedFile* listing = AddListing(path)) listing->digest = environment_.ComputeDigest(file);
+}
+
+ObservedFile* FileRules::AddListing(const std::string& name) {
+  if (listing_names_.size() >= kMaxRememberedPathCount) listing_names_.clear();
+  return listing_names_.insert(name).second ? &report_.files.emplace_back(Kind::kListing, name) : nullptr;
+}
+
+// Download tools keep data sets there, but most of the files change without any effect on results.
+void FileRules::RecordCacheRead(const std::string& path) {
+  if (!IsBelowAny(path, directories_.caches) || IsBelowAny(path, directories_.exempt) ||
+      IsBelowAny(path, directories_.privates))
+    return;
+  const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
+  if (ObservedFile* listing = file.type == Type::kRegular ? AddListing(path) : nullptr)
+    listing->digest = environment_.ComputeDigest(file);
+}
+
+void FileRules::ReadStatus(const std::string& path) {
+  const std::string name = path + " (status)";
+  if (status_count_ >= kMaxStatusCount || IsExempt(path) || HasOwnLink(path) || outputs_.contains(path) ||
+      listing_names_.contains(name))
+    return;
+  ++status_count_;
+  const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
+  AddListing(name)->digest =
+      file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
+}
+
+std::optional<WriterMark> FileRules::FindCoveringMark(const FileState& file) {
+  const std::optional<WriterMark> mark = environment_.ReadMark(file.path);
+  return mark && mark->Covers(file, revision_) ? mark : std::nullopt;
+}
+
+// Whether the attempt also writes the file is known only at its end.
+void FileRules::RecordForeignRead(const FileState& file) {
+  const auto known = known_digests_.find(file.path);
+  if (!unit_id_ || file.type != Type::kRegular || IsInSharedMemory(file.path) ||
+      (known != known_digests_.end() && known->second.stamp == file.stamp))
+    return;
+  const std::optional<WriterMark> mark = FindCoveringMark(file);
+  if (mark && mark->revision != 0 && mark->unit_id != *unit_id_ && !FindProtectingLock(file.path, true))
+    foreign_reads_[file.path] = *mark;
 }
 
 std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
   const auto known = known_digests_.find(file.path);
   if (known != known_digests_.end() && known->second.stamp == file.stamp) return known->second.digest;
-  if (environment_.ReadMark(file.path)) return std::nullopt;
+  if (FindCoveringMark(file)) return std::nullopt;
   if (file.type != Type::kRegular) return kMissingFileDigest;
   const uint64_t digest = environment_.ComputeDigest(file);
   if (known_digests_.size() >= kMaxRememberedPathCount) known_digests_.clear();
@@ -186,18 +253,24 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   // The path keeps its links, since one such as "current" may later select another version. The attempt's
   // own links select a file for this attempt only.
   const std::string& name = path != file.path && HasOwnLink(path) ? file.path : path;
-  Duration change_time = file.change_time;
+  Duration change_time{};
   if (digest) {
     Duration& path_time = known_digests_.at(file.path).path_time;
-    if (path_time == 0s) path_time = environment_.ReadPathTime(name);
-    change_time = std::max(change_time, path_time);
+    if (path_time == 0s)
+      path_time = std::max(environment_.ReadPathTime(name),
+                           name != file.path ? environment_.ReadPathTime(file.path) : 0s);
+    change_time = path_time;
   }
   for (const auto& [directory, time] : link_times_) {
     if (name.starts_with(directory)) change_time = std::max(change_time, time);
   }
   const Input input{
       digest ? ObservedFile{kind, name, *digest, file.stamp, change_time} : ObservedFile{Kind::kOutput, name},
-      file.path, file.inode_number};
+      file};
+  // The digest of such a file covers only its size and modification time.
+  if (ObservedFile* listing =
+          digest && file.size > kMaxDigestedInputSize ? AddListing(name + " (change time)") : nullptr)
+    listing->digest = file.change_time.count();
   const auto [entry, is_new] = inputs_.try_emplace(name, input);
   const ObservedFile& earlier = entry->second.file;
   if (is_new && digest && on_input_) on_input_(input.file);
@@ -212,17 +285,41 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
 FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode) {
   Output& output = outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp}).first->second;
   if (!unit_id_) {
-    if (!environment_.ReadMark(file.path)) environment_.WriteMark(file.path, {attempt_id_});
+    environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
+      return previous && previous->is_running ? std::nullopt : std::optional(WriterMark{attempt_id_});
+    });
     return output;
   }
   const bool was_appended = output.is_appended;
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.digest.reset();
-  const std::optional<WriterMark> mark = environment_.WriteMark(file.path, {attempt_id_, *unit_id_, true});
+  output.closed_version.reset();
+  output.source_writer.reset();
+  output.write_index = ++operation_count_;
+  output.is_shared_update |=
+      mode == WriteMode::kMap || (mode == WriteMode::kUpdate && FindProtectingLock(file.path));
+  const bool replaces_contents = mode != WriteMode::kAppend && !output.is_shared_update;
+  const std::optional<WriterMark> mark =
+      environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
+        const bool is_varying = previous && previous->is_varying && previous->Covers(file, revision_);
+        return WriterMark{attempt_id_, *unit_id_, true, revision_, std::nullopt, false, is_varying};
+      });
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
-  if (mode == WriteMode::kAppend || (mode == WriteMode::kUpdate && IsInSharedMemory(file.path)))
+  if (mark && mark->revision != 0 && mark->unit_id != *unit_id_) {
+    output.has_earlier_unit = true;
+    if (replaces_contents && file.type == Type::kRegular && !mark->is_varying &&
+        (mark->stamp || mark->has_reader) && mark->Covers(file, revision_)) {
+      output.earlier_digest = environment_.ComputeDigest(file);
+      output.has_earlier_reader = mark->has_reader;
+    }
+  }
+  if (replaces_contents) {
+    open_outputs_[file.path] = thread_id_;
+    open_file_listing_count_ = 0;
+  }
+  if (mode == WriteMode::kAppend || (mode != WriteMode::kReplace && IsInSharedMemory(file.path)))
     return output;
   // The directory that mkdtemp has created is an output of this attempt.
   const size_t name_end = file.path.find('/', directories_.temporary.size());
@@ -232,16 +329,52 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   return output;
 }
 
-bool FileRules::IsProtectedByLock(const std::string& path) {
+// `digest` is of the attempt's own contents.
+void FileRules::CompareWithEarlierUnit(const std::string& path, Output& output,
+                                       std::optional<uint64_t> digest) {
+  const std::optional<uint64_t> earlier_digest = std::exchange(output.earlier_digest, std::nullopt);
+  if (!earlier_digest || !digest || digest == earlier_digest) return;
+  if (output.has_earlier_reader) report_.conflict = DescribeForeignRead(path);
+  environment_.UpdateMark(path, [](std::optional<WriterMark> mark) {
+    if (mark) mark->is_varying = true;
+    return mark;
+  });
+}
+
+void FileRules::RecordClosedFiles() {
+  std::optional<std::set<std::string>> open_paths;
+  std::erase_if(open_outputs_, [&](const auto& entry) {
+    const auto& [path, thread_id] = entry;
+    if (thread_id != thread_id_) return false;
+    const auto output = outputs_.find(path);
+    // Only a path that units have in common is worth the time.
+    if (output == outputs_.end() || !output->second.has_earlier_unit) return true;
+    if (!open_paths) {
+      if (++open_file_listing_count_ > kMaxOpenFileListingCount) return true;
+      open_paths = list_open_files_();
+    }
+    if (open_paths->contains(path)) return false;
+    if (const FileState file = environment_.ReadState(path);
+        file.type == Type::kRegular && file.size <= kMaxDigestedInputSize)
+      output->second.closed_version = {file.stamp, environment_.ComputeDigest(file)};
+    return true;
+  });
+}
+
+std::optional<uint64_t> FileRules::FindProtectingLock(const std::string& path, bool skips_closed_files) {
   // SQLite locks DATABASE, and also writes DATABASE-journal or DATABASE-wal.
   const size_t suffix_offset = path.rfind('-');
   if (suffix_offset != std::string::npos && locked_files_.contains(path.substr(0, suffix_offset)))
-    return true;
-  return std::ranges::any_of(held_locks_, [&](const std::string& lock_path) {
+    return UINT64_MAX;
+  std::optional<uint64_t> latest_index;
+  for (const auto& [lock_path, index] : held_locks_) {
     const FileState lock = environment_.ReadState(lock_path);
-    return lock_path == path ? HasLockName(path)
-                             : lock.type != Type::kRegular || lock.size <= kMaxLockFileSize;
-  });
+    if (lock_path == path && HasLockName(path)) return UINT64_MAX;
+    if (lock_path != path && (lock.type != Type::kRegular || lock.size <= kMaxLockFileSize) &&
+        !(skips_closed_files && locked_files_.contains(lock_path) && !list_open_files_().contains(lock_path)))
+      latest_index = std::max(latest_index.value_or(0), index);
+  }
+  return latest_index;
 }
 
 std::optional<uint64_t> FileRules::ComputeContentDigest(const FileState& file) {
@@ -256,11 +389,22 @@ bool FileRules::HasOwnContents(const std::string& path, const Output& output) {
 }
 
 void FileRules::RecordReadBack(const std::string& path, Output& output) {
-  if ((!output.is_overwritten && !output.is_appended) || IsProtectedByLock(path)) return;
+  if (!output.is_overwritten && !output.is_appended) return;
+  const std::optional<uint64_t> lock_index = FindProtectingLock(path);
+  if (lock_index > output.write_index || (lock_index && !output.is_replaced)) return;
+  std::optional<WriterMark> writer = environment_.ReadMark(path);
+  if (writer && (writer->attempt_id == attempt_id_ || HasOwnContents(path, output))) writer.reset();
+  // A lock that the attempt has held since before its write protects only if it has kept the others out.
+  if (lock_index && !writer) return;
   output.is_read_back = true;
   if (output.is_appended) has_fixed_output_path_ = true;
-  const std::optional<WriterMark> mark = environment_.ReadMark(path);
-  if (mark && mark->attempt_id != attempt_id_ && !HasOwnContents(path, output)) output.read_writer = mark;
+  if (writer || output.source_writer) {
+    output.read_writer = writer ? writer : output.source_writer;
+  } else if (output.closed_version) {
+    const FileState file = environment_.ReadState(path);
+    output.has_unmarked_writer |= file.type == Type::kRegular && file.stamp != output.closed_version->stamp &&
+                                  environment_.ComputeDigest(file) != output.closed_version->digest;
+  }
 }
 
 // An attempt that only may have read another one's contents is repeated once, since the other one may be
@@ -278,7 +422,7 @@ void FileRules::CheckConflict(const std::string& path, const Output& output) {
         unit_id_.value_or(0), path);
     return;
   }
-  const bool is_certain = output.read_writer.has_value();
+  const bool is_certain = output.read_writer || output.has_unmarked_writer;
   const std::optional<WriterMark> other = is_certain ? output.read_writer : environment_.ReadMark(path);
   const bool has_other_writer = output.has_other_writer || (other && other->attempt_id != attempt_id_);
   if (!is_certain && (!has_other_writer || HasOwnContents(path, output))) return;
@@ -287,17 +431,15 @@ void FileRules::CheckConflict(const std::string& path, const Output& output) {
   } else if (std::exchange(contended_path_, path) != path && !is_certain) {
     report_.interruption = "another unit also wrote " + path;
   } else {
-    report_.conflict = fmt::format(
-        "units that run at the same time write {} and read it back, so one would get another's values. Give "
-        "each unit its own path, such as one in its scratch directory or a temporary directory",
-        path);
+    report_.conflict = DescribeConflict(path);
   }
 }
 
 void FileRules::ReadDescriptor(const std::string& resolved_path) {
   descriptor_reads_.insert(resolved_path);
   if (const auto output = outputs_.find(resolved_path); output != outputs_.end())
-    RecordReadBack(resolved_path, output->second);
+    return RecordReadBack(resolved_path, output->second);
+  if (!locked_files_.contains(resolved_path)) RecordForeignRead(environment_.ReadState(resolved_path));
 }
 
 void FileRules::WriteDescriptor(const std::string& resolved_path, bool is_at_end) {
@@ -306,15 +448,26 @@ void FileRules::WriteDescriptor(const std::string& resolved_path, bool is_at_end
   if (descriptor_reads_.contains(resolved_path)) ReadDescriptor(resolved_path);
 }
 
+void FileRules::MapDescriptor(const std::string& resolved_path) {
+  RecordWrite(environment_.ReadState(resolved_path), WriteMode::kMap);
+  if (descriptor_reads_.contains(resolved_path)) ReadDescriptor(resolved_path);
+}
+
 void FileRules::LoseDescriptor(const std::string& resolved_path) {
   // A log that stays open is not read.
   const auto output = outputs_.find(resolved_path);
   if (output != outputs_.end() && output->second.is_appended && !output->second.is_overwritten) return;
+  if (output != outputs_.end() && output->second.is_overwritten &&
+      !descriptor_reads_.contains(resolved_path)) {
+    std::optional<Duration>& access_time = output->second.lost_access_time;
+    if (!access_time) access_time = environment_.ReadAccessTime(resolved_path);
+    if (access_time) return;
+  }
   ReadDescriptor(resolved_path);
   if (const auto input = inputs_.find(resolved_path); input != inputs_.end()) {
     input->second.may_be_written = true;
   } else if (output == outputs_.end()) {
-    for (auto& [path, other] : inputs_) other.may_be_written |= other.resolved_path == resolved_path;
+    for (auto& [path, other] : inputs_) other.may_be_written |= other.state.path == resolved_path;
   }
 }
 
@@ -324,18 +477,45 @@ void FileRules::RenameFile(const std::string& old_path, const std::string& new_p
   if (!source_path && !target_path) return;
   const FileState source = environment_.ReadState(source_path.value_or(old_path));
   if (source.type == Type::kMissing) return;
-  if (target_path)
-    RecordWrite(environment_.ReadState(*target_path), WriteMode::kReplace).digest =
-        ComputeContentDigest(source);
+  if (source.type != Type::kDirectory) return MoveEntry(old_path, source_path, target_path);
+  // The kernel renames nothing to a directory that has entries.
+  if (target_path && !environment_.ListTree(*target_path).empty()) return;
+  for (const std::string& name : environment_.ListTree(source.path)) {
+    const auto append_name = [&](const std::optional<std::string>& path) {
+      return path ? std::optional(*path + '/' + name) : std::nullopt;
+    };
+    MoveEntry(fmt::format("{}/{}", old_path, name), append_name(source_path), append_name(target_path));
+  }
+  MoveEntry(old_path, source_path, target_path);
   if (!source_path) return;
   const std::string prefix = *source_path + '/';
-  for (auto entry = outputs_.lower_bound(prefix); entry != outputs_.end() && entry->first.starts_with(prefix);
-       entry = outputs_.erase(entry)) {
-    CheckConflict(entry->first, entry->second);
-    if (target_path)
-      RecordWrite({*target_path + entry->first.substr(source_path->size())}, WriteMode::kReplace);
+  for (auto entry = outputs_.lower_bound(prefix);
+       entry != outputs_.end() && entry->first.starts_with(prefix);)
+    entry = outputs_.erase(entry);
+}
+
+// The paths are those of ResolveSharedPath.
+void FileRules::MoveEntry(const std::string& old_path, const std::optional<std::string>& source_path,
+                          const std::optional<std::string>& target_path) {
+  const FileState source = environment_.ReadState(source_path.value_or(old_path));
+  if (target_path) {
+    // Reading the target is reading the source, which another unit may have overwritten.
+    const auto own_source = source_path ? outputs_.find(*source_path) : outputs_.end();
+    std::optional<WriterMark> writer =
+        own_source != outputs_.end() ? environment_.ReadMark(source.path) : std::nullopt;
+    if (writer && (writer->attempt_id == attempt_id_ || source.type == Type::kDirectory ||
+                   HasOwnContents(source.path, own_source->second)))
+      writer.reset();
+    Output& output = RecordWrite(environment_.ReadState(*target_path), WriteMode::kReplace);
+    output.digest = ComputeContentDigest(source);
+    output.source_writer = writer;
+    open_outputs_.erase(*target_path);
+    CompareWithEarlierUnit(*target_path, output, allows_changes_ ? std::nullopt : output.digest);
+  } else if (source.type == Type::kRegular) {
+    // Later reads are private.
+    ReadFile(source.path, Kind::kData);
   }
-  RemoveFile(old_path);
+  if (source_path) RemoveFile(old_path);
 }
 
 void FileRules::RemoveFile(const std::string& path) {
@@ -351,14 +531,17 @@ void FileRules::RemoveFile(const std::string& path) {
   } else if (unit_id_ && !IsInSharedMemory(file.path)) {
     report_.has_side_effects = true;
   }
-  if (file.type != Type::kDirectory) environment_.WriteMark(file.path, {attempt_id_, unit_id_.value_or(0)});
+  if (file.type == Type::kDirectory) return;
+  environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>&) {
+    return WriterMark{attempt_id_, unit_id_.value_or(0), false, unit_id_ ? revision_ : 0};
+  });
 }
 
 std::optional<std::string> FileRules::CreateEntry(const std::string& path) {
   std::optional<std::string> resolved_path = ResolveSharedPath(path, false, false);
   if (!resolved_path || environment_.ReadState(*resolved_path).type != Type::kMissing) return std::nullopt;
   outputs_.try_emplace(*resolved_path, Output{.is_replaced = unit_id_.has_value()});
-  if (HasLockName(path)) held_locks_.insert(*resolved_path);
+  if (HasLockName(path)) held_locks_[*resolved_path] = ++operation_count_;
   return resolved_path;
 }
 
@@ -378,21 +561,57 @@ void FileRules::LockFile(const std::string& resolved_path, LockType type) {
   if (IsBelowAny(resolved_path, directories_.privates) || IsBelowAny(resolved_path, directories_.caches))
     return;
   if (type == LockType::kUnlocked) held_locks_.erase(resolved_path);
-  if (type == LockType::kExclusive) held_locks_.insert(resolved_path);
+  // Closing the file releases a lock unseen.
+  if (type == LockType::kExclusive || held_locks_.contains(resolved_path))
+    held_locks_[resolved_path] = ++operation_count_;
   locked_files_.insert(resolved_path);
+  // In WAL mode, a connection locks DATABASE once, and DATABASE-shm for each transaction.
+  if (resolved_path.ends_with("-shm"))
+    locked_files_.insert(resolved_path.substr(0, resolved_path.rfind('-')));
+}
+
+void FileRules::WriteDatabase(const std::string& resolved_path) {
+  if (!IsBelowAny(resolved_path, directories_.privates) && !IsExempt(resolved_path))
+    RecordWrite(environment_.ReadState(resolved_path), WriteMode::kMap);
+}
+
+bool FileRules::IsSecondAppender(const std::string& path, Duration start_time) {
+  const std::optional<std::string> resolved_path =
+      unit_id_ ? ResolveSharedPath(path, true, false) : std::nullopt;
+  if (!resolved_path || outputs_.contains(*resolved_path)) return false;
+  const std::optional<WriterMark> mark = environment_.ReadMark(*resolved_path);
+  return mark && mark->is_running && IsOtherExecution(*mark) &&
+         environment_.ReadState(*resolved_path).change_time > start_time;
+}
+
+void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mark) {
+  if (outputs_.contains(path) || locked_files_.contains(path)) return;
+  if (mark.is_varying) report_.conflict = DescribeForeignRead(path);
+  if (mark.has_reader) return;
+  environment_.UpdateMark(path, [&](std::optional<WriterMark> current) {
+    if (current && current->attempt_id == mark.attempt_id) current->has_reader = true;
+    return current;
+  });
+}
+
+// An edit may have been undone since. A descriptor that was lost may have written equal contents.
+bool FileRules::Input::WasEditedInPlace(const FileState& current, uint64_t current_digest) const {
+  return current.inode_number == state.inode_number &&
+         (current_digest != file.digest ||
+          (!may_be_written && current.modification_time != state.modification_time));
 }
 
 void FileRules::FinishInput(const Input& input) {
   const ObservedFile& file = input.file;
-  if (outputs_.contains(input.resolved_path)) return report_.files.push_back({Kind::kOutput, file.path});
-  const FileState current = file.is_input() ? environment_.ReadState(input.resolved_path) : FileState();
+  if (outputs_.contains(input.state.path)) return report_.files.push_back({Kind::kOutput, file.path});
+  const FileState current = file.is_input() ? environment_.ReadState(input.state.path) : FileState();
   // flock(1) opens its lock file for reading.
   if (file.is_input() && current.size == 0 && locked_files_.contains(current.path)) return;
   if (file.is_input() && current.stamp != file.stamp) {
     const std::optional<uint64_t> digest = FindInputDigest(current);
     if (!digest) return report_.files.push_back({Kind::kOutput, file.path});
     // A file that was replaced or removed was still read whole.
-    if (*digest != file.digest && current.inode_number == input.inode_number) {
+    if (input.WasEditedInPlace(current, *digest)) {
       // The first such change may be the user's, which the next attempt then reads.
       if (input.may_be_written && std::exchange(has_unseen_writes_, true)) {
         RecordWrite(current, WriteMode::kUpdate).initial_stamp = file.stamp;
@@ -404,7 +623,9 @@ void FileRules::FinishInput(const Input& input) {
   report_.files.push_back(file);
 }
 
-void FileRules::FinishOutput(const std::string& path, const Output& output) {
+void FileRules::FinishOutput(const std::string& path, Output& output) {
+  if (output.lost_access_time && environment_.ReadAccessTime(path) != output.lost_access_time)
+    RecordReadBack(path, output);
   const bool is_on_disk = !IsInSharedMemory(path);
   if (is_on_disk && output.initial_stamp != 0) report_.files.push_back({Kind::kOutput, path});
   if (is_on_disk && (output.is_overwritten || output.is_replaced)) {
@@ -413,9 +634,17 @@ void FileRules::FinishOutput(const std::string& path, const Output& output) {
     if (file.stamp != output.initial_stamp && !is_lock_file) report_.has_side_effects = true;
   }
   CheckConflict(path, output);
-  const std::optional<WriterMark> mark =
-      output.is_overwritten || output.is_appended ? environment_.ReadMark(path) : std::nullopt;
-  if (mark && mark->attempt_id == attempt_id_) environment_.WriteMark(path, {attempt_id_, mark->unit_id});
+  if (!output.is_overwritten && !output.is_appended) return;
+  const FileState file = environment_.ReadState(path);
+  if (output.earlier_digest) CompareWithEarlierUnit(path, output, ComputeContentDigest(file));
+  const bool is_shared = output.is_shared_update || !output.is_overwritten || locked_files_.contains(path);
+  environment_.UpdateMark(path, [&](std::optional<WriterMark> mark) {
+    if (!mark || (mark->attempt_id != attempt_id_ && !mark->stamp)) return std::optional<WriterMark>();
+    // This attempt may have gone on writing after a later writer had ended.
+    mark->is_running = false;
+    mark->stamp = is_shared ? std::nullopt : std::optional(static_cast<uint32_t>(file.stamp));
+    return mark;
+  });
 }
 
 size_t FileRules::CountFiles() const { return inputs_.size() + outputs_.size(); }
@@ -429,11 +658,11 @@ bool FileRules::HasReport() const {
 AttemptSnapshot FileRules::TakeSnapshot() {
   AttemptSnapshot snapshot{.is_disturbed = !report_.interruption.empty() || !report_.conflict.empty()};
   for (const auto& [path, input] : inputs_) {
-    if (!input.file.is_input() || outputs_.contains(input.resolved_path)) continue;
+    if (!input.file.is_input() || outputs_.contains(input.state.path)) continue;
     // If the file has changed since it was read, no later attempt finds this digest unless it is restored.
-    const FileState current = environment_.ReadState(input.resolved_path);
+    const FileState current = environment_.ReadState(input.state.path);
     const std::optional<uint64_t> digest = FindInputDigest(current);
-    const bool is_modified = digest != input.file.digest && current.inode_number == input.inode_number;
+    const bool is_modified = digest && input.WasEditedInPlace(current, *digest);
     if (!digest || (is_modified && input.may_be_written)) continue;
     snapshot.is_disturbed |= is_modified;
     snapshot.input_digests[path] = input.file.digest;
@@ -462,11 +691,14 @@ void FileRules::ReportRemovedInputs() {
 AttemptReport FileRules::TakeReport() {
   if (unit_id_) ReportRemovedInputs();
   for (const auto& [path, input] : inputs_) FinishInput(input);
-  for (const auto& [path, output] : outputs_) FinishOutput(path, output);
+  for (const auto& [path, mark] : std::exchange(foreign_reads_, {})) FinishForeignRead(path, mark);
+  for (auto& [path, output] : outputs_) FinishOutput(path, output);
   inputs_.clear();
   outputs_.clear();
   link_times_.clear();
-  for (auto* paths : {&descriptor_reads_, &locked_files_, &held_locks_}) paths->clear();
+  held_locks_.clear();
+  open_outputs_.clear();
+  for (auto* paths : {&descriptor_reads_, &locked_files_}) paths->clear();
   has_fixed_output_path_ = false;
   ++attempt_id_;
   return std::exchange(report_, {});

@@ -10,14 +10,17 @@
 
 namespace metacomm {
 
+// A larger file is identified by its size and modification time, so that no unit waits minutes for a digest.
+constexpr uint64_t kMaxDigestedInputSize = uint64_t{1} << 30;
+
 struct FileState {
   enum class Type : uint8_t { kMissing, kRegular, kDirectory, kOther };
   std::string path;
   Type type = Type::kMissing;
   uint64_t size = 0;
   uint64_t inode_number = 0;
-  uint64_t stamp = 0;      // Differs after any change. 0 for a missing file.
-  Duration change_time{};  // Since the Unix epoch.
+  uint64_t stamp = 0;                           // Differs after any change. 0 for a missing file.
+  Duration change_time{}, modification_time{};  // Since the Unix epoch.
 };
 
 // The attempt that has last written a file.
@@ -25,7 +28,20 @@ struct WriterMark {
   uint64_t attempt_id = 0;
   uint64_t unit_id = 0;
   bool is_running = false;
+  uint32_t revision = 0;  // 0 for any.
+  // The low bits of the file's stamp at the end of the attempt, unless units share the file by updating it.
+  std::optional<uint32_t> stamp;
+  bool has_reader = false;  // Another unit has read these contents without a lock, and not written the file.
+  bool is_varying = false;  // Units have left different contents there.
+
+  // Whether the job has written what `file` holds, in `current_revision`. Otherwise the file is an input.
+  bool Covers(const FileState& file, uint32_t current_revision) const {
+    return (revision == 0 || revision >= current_revision) &&
+           (!stamp || *stamp == static_cast<uint32_t>(file.stamp));
+  }
 };
+// Returns the mark that replaces the previous one, or nullopt to keep that.
+using MarkUpdate = std::function<std::optional<WriterMark>(const std::optional<WriterMark>& previous)>;
 
 // All paths are absolute.
 class FileEnvironment {
@@ -39,18 +55,23 @@ class FileEnvironment {
   virtual std::string ReadLink(const std::string& path) = 0;
   // Returns when the file, or a link or renamed directory in `path`, has last changed, since the Unix epoch.
   virtual Duration ReadPathTime(const std::string& path) = 0;
+  // Returns nullopt if reads do not reliably set the access time.
+  virtual std::optional<Duration> ReadAccessTime(const std::string& path) = 0;
+  // Returns the relative paths of the files and links below `directory`.
+  virtual std::vector<std::string> ListTree(const std::string& directory) = 0;
   // Of a regular file's contents, or of the names in a directory.
   virtual uint64_t ComputeDigest(const FileState& file) = 0;
   // The workers of a site share the marks. One may be lost.
   virtual std::optional<WriterMark> ReadMark(const std::string& resolved_path) = 0;
   // Returns the previous mark. Of two concurrent callers, one gets the other's.
-  virtual std::optional<WriterMark> WriteMark(const std::string& resolved_path, const WriterMark& mark) = 0;
+  virtual std::optional<WriterMark> UpdateMark(const std::string& resolved_path,
+                                               const MarkUpdate& update) = 0;
 };
 
 // Each directory ends with a slash.
 struct RuleDirectories {
   std::vector<std::string> exempt;    // No rule applies below them.
-  std::vector<std::string> caches;    // Likewise, and their locks protect no other file.
+  std::vector<std::string> caches;    // Likewise for writes, and their locks protect no other file.
   std::vector<std::string> privates;  // Of this worker's attempts.
   std::string temporary;              // The parent of the directories that mkdtemp creates.
   // Their files can conflict, but are no inputs or side effects: most are semaphores and memory segments.
@@ -72,16 +93,33 @@ class FileRules {
   void SetInputCallback(std::function<void(const ObservedFile&)> callback) {
     on_input_ = std::move(callback);
   }
+  // It returns the files that the attempt's processes have open or mapped.
+  void SetOpenFileCallback(std::function<std::set<std::string>()> callback) {
+    list_open_files_ = std::move(callback);
+  }
   // Operations outside a unit are no side effects, and have no conflicts.
   void SetRunningUnit(std::optional<uint64_t> unit_id) { unit_id_ = unit_id; }
+
+  // With `allows_changes`, inputs may change within the revision, and so may the caches that units derive.
+  void SetRevision(uint32_t revision, bool allows_changes) {
+    revision_ = revision;
+    allows_changes_ = allows_changes;
+  }
+  // The thread whose operations follow.
+  void SetThread(int thread_id) { thread_id_ = thread_id; }
 
   // `flags` are those of open(2). Returns the resolved path if the descriptor can both read and write a
   // shared file. The caller then reports its first read and its first write, or that it cannot tell.
   std::optional<std::string> OpenFile(const std::string& path, int flags);
   void ReadDescriptor(const std::string& resolved_path);
   void WriteDescriptor(const std::string& resolved_path, bool is_at_end);
+  void MapDescriptor(const std::string& resolved_path);  // For writing.
   void LoseDescriptor(const std::string& resolved_path);
   void ExecuteFile(const std::string& path) { ReadFile(path, ObservedFile::Kind::kProgram); }
+  void RecordUnobserved(std::string reason) {
+    report_.files.push_back({ObservedFile::Kind::kUnobserved, std::move(reason)});
+  }
+  void ReadStatus(const std::string& path);
   void RenameFile(const std::string& old_path, const std::string& new_path);
   void RemoveFile(const std::string& path);
   void CreateDirectory(const std::string& path) { CreateEntry(path); }
@@ -91,6 +129,15 @@ class FileRules {
   void EnterDirectory(const std::string& path);
   enum class LockType : uint8_t { kUnlocked, kShared, kExclusive };
   void LockFile(const std::string& resolved_path, LockType type);
+  // A transaction is about to write to the write-ahead log of an SQLite database.
+  void WriteDatabase(const std::string& resolved_path);
+  // Whether opening `path` to append would be the attempt's first write of a file that a running execution of
+  // the same unit has written after `start_time`, since the Unix epoch.
+  bool IsSecondAppender(const std::string& path, Duration start_time);
+
+  // Records the contents of the files that the thread has written, unless they are still open. A later
+  // change then shows a writer whose marks are elsewhere.
+  void RecordClosedFiles();
 
   bool IsExempt(const std::string& path) const;
   size_t CountFiles() const;
@@ -105,9 +152,14 @@ class FileRules {
  private:
   struct Input {
     ObservedFile file;
-    std::string resolved_path;
-    uint64_t inode_number = 0;
+    FileState state;              // When it was opened.
     bool may_be_written = false;  // Through a descriptor that was lost.
+
+    bool WasEditedInPlace(const FileState& current, uint64_t current_digest) const;
+  };
+  struct KnownDigest {
+    uint64_t stamp = 0, digest = 0;
+    Duration path_time{};  // Zero until it is read.
   };
   struct Output {
     uint64_t initial_stamp = 0;
@@ -119,12 +171,17 @@ class FileRules {
     bool has_other_execution = false;       // Of this unit. It wrote between two appends of this one.
     std::optional<WriterMark> read_writer;  // Another attempt, whose contents were read back.
     std::optional<uint64_t> digest;         // Of the contents that a rename or a link has put there.
+    bool is_shared_update = false;          // It is mapped, or was updated under a lock.
+    bool has_earlier_unit = false;          // Another unit has written the path too.
+    bool has_unmarked_writer = false;       // It was read back with other contents than `closed_version`.
+    uint64_t write_index = 0;               // In the order of writes and locks.
+    std::optional<KnownDigest> closed_version;
+    std::optional<WriterMark> source_writer;   // Another attempt, which had written the source of a rename.
+    std::optional<uint64_t> earlier_digest;    // Of what an earlier unit had left, and
+    bool has_earlier_reader = false;           // whether a unit has read that.
+    std::optional<Duration> lost_access_time;  // When a descriptor that had not read it was lost.
   };
-  struct KnownDigest {
-    uint64_t stamp = 0, digest = 0;
-    Duration path_time{};  // Zero until it is read.
-  };
-  enum class WriteMode : uint8_t { kAppend, kUpdate, kReplace };
+  enum class WriteMode : uint8_t { kAppend, kUpdate, kMap, kReplace };
 
   // Returns nullopt if the path is exempt or private. The attempt's own links in `path` are read back.
   std::optional<std::string> ResolveSharedPath(const std::string& path, bool follows_link, bool is_read);
@@ -140,34 +197,56 @@ class FileRules {
   std::optional<uint64_t> ComputeContentDigest(const FileState& file);
   void ReadFile(const std::string& path, ObservedFile::Kind kind);
   void RecordInput(const std::string& path, const FileState& file, ObservedFile::Kind kind);
+  // Reports something that may matter to a unit, but whose change only calls for a check. Returns the entry
+  // for the caller to give a digest, or null if this worker has reported it before.
+  ObservedFile* AddListing(const std::string& name);
+  void RecordCacheRead(const std::string& path);
+  std::optional<WriterMark> FindCoveringMark(const FileState& file);
+  void RecordForeignRead(const FileState& file);
   // Returns nullopt if the job has written the file.
   std::optional<uint64_t> FindInputDigest(const FileState& file);
   Output& RecordWrite(const FileState& file, WriteMode mode);
+  void CompareWithEarlierUnit(const std::string& path, Output& output, std::optional<uint64_t> digest);
+  void MoveEntry(const std::string& old_path, const std::optional<std::string>& source_path,
+                 const std::optional<std::string>& target_path);
   void RecordReadBack(const std::string& path, Output& output);
   bool IsInSharedMemory(const std::string& path) const;
-  bool IsProtectedByLock(const std::string& path);
+  // Returns when the attempt took the latest lock that protects the file, as a write_index. With
+  // `skips_closed_files`, it spends the time to find the locks that close(2) has released.
+  std::optional<uint64_t> FindProtectingLock(const std::string& path, bool skips_closed_files = false);
   bool HasOwnContents(const std::string& path, const Output& output);
   void CheckConflict(const std::string& path, const Output& output);
   void ReportRemovedInputs();
+  void FinishForeignRead(const std::string& path, const WriterMark& mark);
   void FinishInput(const Input& input);
-  void FinishOutput(const std::string& path, const Output& output);
+  void FinishOutput(const std::string& path, Output& output);
 
   FileEnvironment& environment_;
   RuleDirectories directories_;
   std::function<void(const ObservedFile&)> on_input_;
+  std::function<std::set<std::string>()> list_open_files_ = [] { return std::set<std::string>(); };
   uint64_t attempt_id_;
   std::optional<uint64_t> unit_id_;
+  uint32_t revision_ = 0;
+  bool allows_changes_ = false;
+  int thread_id_ = 0;
+  uint64_t operation_count_ = 0;
 
   // Of the current attempt.
   AttemptReport report_;
   std::map<std::string, Input> inputs_;    // By the path that was opened.
-  std::map<std::string, Output> outputs_;  // By resolved path, as are the next three.
-  std::set<std::string> descriptor_reads_, locked_files_, held_locks_;
+  std::map<std::string, Output> outputs_;  // By resolved path, as are the next five.
+  std::set<std::string> descriptor_reads_, locked_files_;
+  std::map<std::string, uint64_t> held_locks_;       // See FindProtectingLock.
+  std::map<std::string, WriterMark> foreign_reads_;  // Of what other units have written.
+  std::map<std::string, int> open_outputs_;          // The threads that have opened them.
+  int open_file_listing_count_ = 0;
   std::map<std::string, Duration> link_times_;  // Of EnterDirectory, by the resolved path and a slash.
   bool has_fixed_output_path_ = false;
 
   std::unordered_map<std::string, KnownDigest> known_digests_;  // By resolved path.
-  std::set<std::string> listed_directories_;
+  std::set<std::string> listing_names_;
+  size_t status_count_ = 0;
   std::set<std::string> previous_inputs_;  // Of the previous attempt, and one that is gone.
   std::string contended_path_;             // An attempt was repeated because of it.
   bool has_unseen_writes_ = false;

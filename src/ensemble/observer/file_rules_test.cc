@@ -42,8 +42,21 @@ class MemoryFiles : public FileEnvironment {
   FileState ReadState(const std::string& path) override {
     const auto file = files.find(path);
     if (file == files.end()) return {path};
-    return {path, file->second.type, file->second.contents.size(), file->second.inode_number,
-            file->second.stamp};
+    return {path,
+            file->second.type,
+            file->second.contents.size(),
+            file->second.inode_number,
+            file->second.stamp,
+            0s,
+            Duration(file->second.stamp)};
+  }
+  std::optional<Duration> ReadAccessTime(const std::string&) override { return access_time; }
+  std::vector<std::string> ListTree(const std::string& directory) override {
+    std::vector<std::string> paths;
+    for (const auto& [path, file] : files) {
+      if (path.starts_with(directory + '/')) paths.push_back(path.substr(directory.size() + 1));
+    }
+    return paths;
   }
   uint64_t ComputeDigest(const FileState& file) override {
     ++digest_count;
@@ -53,15 +66,16 @@ class MemoryFiles : public FileEnvironment {
     return marks_.contains(path) ? std::optional(marks_[path]) : std::nullopt;
   }
   Duration ReadPathTime(const std::string& path) override { return links.contains(path) ? 1s : 0s; }
-  std::optional<WriterMark> WriteMark(const std::string& path, const WriterMark& mark) override {
+  std::optional<WriterMark> UpdateMark(const std::string& path, const MarkUpdate& update) override {
     const std::optional<WriterMark> previous = ReadMark(path);
-    marks_[path] = mark;
+    if (const std::optional<WriterMark> mark = update(previous)) marks_[path] = *mark;
     return previous;
   }
 
   std::map<std::string, File> files;
   std::map<std::string, std::string> links;
   int digest_count = 0;
+  std::optional<Duration> access_time;
 
  private:
   std::map<std::string, WriterMark> marks_;
@@ -76,6 +90,7 @@ class Worker : public FileRules {
                   (unit_id + 1) << 32),
         files_(files) {
     SetRunningUnit(unit_id);
+    SetRevision(1, false);
   }
 
   void Read(const std::string& path) { OpenFile(path, O_RDONLY); }
@@ -154,7 +169,8 @@ TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
   first_.ExecuteFile("/env/model");
   const AttemptReport report = first_.TakeReport();
   EXPECT_THAT(ListFiles(report),
-              ElementsAre(Pair(Kind::kData, "/data/rain"), Pair(Kind::kProgram, "/env/model")));
+              ElementsAre(Pair(Kind::kListing, "/home/.cache/fonts"), Pair(Kind::kData, "/data/rain"),
+                          Pair(Kind::kProgram, "/env/model")));
   EXPECT_THAT(report.private_reads, ElementsAre("/scratch/own"));
   EXPECT_FALSE(report.has_side_effects);
   // The next report finds that the inputs still exist, and forgets them.
@@ -211,7 +227,7 @@ TEST_F(FileRulesTest, OnlyAnEditInPlaceInterruptsTheReader) {
     first_.Read("/data/rain");
     if (is_replaced) files_.files.erase("/data/rain");
     files_.WriteFile("/data/rain", contents);
-    EXPECT_EQ(first_.TakeReport().interruption.empty(), is_replaced || contents == std::string("1"));
+    EXPECT_EQ(first_.TakeReport().interruption.empty(), is_replaced);
   }
 }
 
@@ -249,6 +265,64 @@ TEST_F(FileRulesTest, TemporaryFilesAreNoSideEffect) {
   const AttemptReport report = first_.TakeReport();
   EXPECT_FALSE(report.has_side_effects);
   EXPECT_THAT(report.files, IsEmpty());
+}
+
+TEST_F(FileRulesTest, WrittenFileIsAnInputAfterAnEditAndInALaterRevision) {
+  for (const bool is_edited : {true, false}) {
+    first_.Write("/data/parameters", "1");
+    first_.TakeReport();
+    if (is_edited) files_.WriteFile("/data/parameters", "2");
+    second_.SetRevision(is_edited ? 1 : 2, false);
+    second_.Read("/data/parameters");
+    EXPECT_THAT(ListFiles(second_.TakeReport()), ElementsAre(Pair(Kind::kData, "/data/parameters")));
+  }
+}
+
+TEST_F(FileRulesTest, ReadingAnotherUnitsFileConflictsOnceItsContentsVary) {
+  for (uint64_t unit_id = 2; unit_id < 5; ++unit_id) {
+    first_.SetRunningUnit(unit_id);
+    first_.Write("/data/out", unit_id < 4 ? "equal" : "other");
+    // The last writer shows that the earlier readers were wrong.
+    EXPECT_EQ(first_.TakeReport().conflict.empty(), unit_id < 4);
+    second_.Read("/data/out");
+    EXPECT_EQ(second_.TakeReport().conflict.empty(), unit_id < 4);
+  }
+  second_.LockFile("/data/mutex", LockType::kExclusive);
+  second_.Read("/data/out");
+  ExpectNoConflict();
+}
+
+TEST_F(FileRulesTest, RenameOfAnotherUnitsContentsConflictsIfTheTargetIsRead) {
+  for (const bool is_read : {false, true}) {
+    first_.Write("/data/out", "1");
+    second_.Write("/data/out", "2");
+    first_.RenameFile("/data/out", "/archive/0");
+    files_.files["/archive/0"] = files_.files.extract("/data/out").mapped();
+    if (is_read) first_.Read("/archive/0");
+    EXPECT_EQ(first_.TakeReport().conflict.empty(), !is_read);
+    second_.TakeReport();
+  }
+}
+
+TEST_F(FileRulesTest, LockThatUnitsDoNotShareProtectsNothing) {
+  first_.LockFile("/data/mutex_0", LockType::kExclusive);
+  second_.LockFile("/data/mutex_1", LockType::kExclusive);
+  for (Worker* worker : {&first_, &second_}) worker->Write("/data/in", "1");
+  first_.Read("/data/in");
+  EXPECT_NE(first_.TakeReport().conflict, "");
+}
+
+TEST_F(FileRulesTest, LostDescriptorOfALogIsReadOnlyIfTheAccessTimeChanges) {
+  for (const bool is_read : {false, true}) {
+    files_.access_time = 1s;
+    for (Worker* worker : {&first_, &second_}) {
+      worker->Write("/data/log", "start", kUpdateFlags | O_TRUNC);
+      worker->LoseDescriptor("/data/log");
+    }
+    if (is_read) files_.access_time = 2s;
+    EXPECT_EQ(first_.TakeReport().conflict.empty(), !is_read);
+    second_.TakeReport();
+  }
 }
 
 TEST_F(FileRulesTest, WritesOutsideAUnitHaveNoConsequence) {
@@ -388,7 +462,7 @@ TEST_F(FileRulesTest, SemaphoresAndSegmentsAreNeitherInputsNorSideEffects) {
   files_.WriteFile("/dev/shm/sem.old", "0");
   for (Worker* worker : {&first_, &second_}) {
     worker->OpenFile("/dev/shm/array", O_RDWR);
-    worker->WriteDescriptor("/dev/shm/array", false);
+    worker->MapDescriptor("/dev/shm/array");
     files_.WriteFile("/dev/shm/array", "1");
   }
   first_.Write("/dev/shm/sem.new", "1", O_RDWR | O_CREAT | O_EXCL);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -20,8 +21,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A larger file is identified by its size and modification time, so that no unit waits minutes for a digest.
-constexpr uint64_t kMaxDigestedSize = uint64_t{1} << 30;
 // Reading a smaller file costs no more than looking up its digest.
 constexpr uint64_t kMinSharedDigestSize = 32 << 10;
 constexpr size_t kMaxListedNameCount = 10'000;
@@ -53,10 +52,28 @@ void WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) 
   std::ignore = pwrite(table.get(), &slot, sizeof slot, GetSlotOffset(key));
 }
 
+// The last value has four flags, the revision in 28 bits, and the stamp.
+constexpr uint64_t kRunningFlag = 1, kReaderFlag = 2, kVaryingFlag = 4, kStampFlag = 8;
+
+Values PackMark(const WriterMark& mark) {
+  return {mark.attempt_id, mark.unit_id,
+          (mark.is_running ? kRunningFlag : 0) | (mark.has_reader ? kReaderFlag : 0) |
+              (mark.is_varying ? kVaryingFlag : 0) | (mark.stamp ? kStampFlag : 0) | mark.revision << 4 |
+              uint64_t{mark.stamp.value_or(0)} << 32};
+}
+
 std::optional<WriterMark> ReadMarkSlot(const FileDescriptor& table, uint64_t key) {
   const std::optional<Values> values = ReadSlot(table, key);
   if (!values) return std::nullopt;
-  return WriterMark{(*values)[0], (*values)[1], (*values)[2] != 0};
+  const auto [attempt_id, unit_id, bits] = *values;
+  return WriterMark{
+      attempt_id,
+      unit_id,
+      (bits & kRunningFlag) != 0,
+      static_cast<uint32_t>(bits) >> 4,
+      (bits & kStampFlag) != 0 ? std::optional(static_cast<uint32_t>(bits >> 32)) : std::nullopt,
+      (bits & kReaderFlag) != 0,
+      (bits & kVaryingFlag) != 0};
 }
 
 FileDescriptor OpenTable(const std::string& path) {
@@ -75,6 +92,14 @@ uint64_t ComputeListingDigest(const std::string& path) {
     if (name != "__pycache__") sum += ComputeChecksum(AsBytes(name));
   }
   return sum;
+}
+
+// Returns the write-ahead log of the file, if that is an SQLite database whose log has changes.
+FileState FindDatabaseLog(const std::string& path, uint64_t size) {
+  constexpr uint64_t kMinPageSize = 512;
+  if (size == 0 || size % kMinPageSize != 0) return {};
+  FileState log = ReadFileState(path + "-wal", false);
+  return log.size > 0 ? log : FileState();
 }
 
 }  // namespace
@@ -110,17 +135,22 @@ std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
                         : ResolvePath(fs::path(directory) / target, true);
 }
 
-// A change of a directory's entries sets both of its times, and a rename only the change time.
+// A change of a directory's entries sets both of its times. A rename sets the change time of the entry, but
+// so do chmod and ln, which leave its directory alone.
 Duration HostFiles::ReadPathTime(const std::string& path) {
-  Duration time{};
+  Duration time{}, entry_time{};
   for (std::string prefix = path; !prefix.empty(); prefix.resize(prefix.rfind('/'))) {
-    struct stat status{};
-    if (lstat(prefix.c_str(), &status) != 0) continue;
-    const uint64_t change_time = CountNanoseconds(status.st_ctim);
-    if (!S_ISDIR(status.st_mode) || change_time != CountNanoseconds(status.st_mtim))
-      time = std::max(time, Duration(change_time));
+    const FileState file = ReadFileState(prefix, false);
+    if (file.type == FileState::Type::kMissing) continue;
+    const bool is_directory = file.type == FileState::Type::kDirectory;
+    if (entry_time > time)
+      time =
+          std::max(time, std::min(entry_time, is_directory ? file.modification_time
+                                                           : ReadFileState(prefix, true).modification_time));
+    if (!is_directory) time = std::max(time, std::min(file.change_time, file.modification_time));
+    entry_time = is_directory && file.change_time == file.modification_time ? 0s : file.change_time;
   }
-  return time;
+  return std::max(time, entry_time);
 }
 
 std::string HostFiles::ReadLink(const std::string& path) {
@@ -133,25 +163,53 @@ FileState ReadFileState(const std::string& path, bool follows_link) {
   struct stat status{};
   if (fstatat(AT_FDCWD, path.c_str(), &status, follows_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0) return {path};
   const auto size = static_cast<uint64_t>(status.st_size);
-  return {
-      path,
-      S_ISREG(status.st_mode)   ? Type::kRegular
-      : S_ISDIR(status.st_mode) ? Type::kDirectory
-                                : Type::kOther,
-      size,
-      status.st_ino,
-      HashValues({size, CountNanoseconds(status.st_mtim), CountNanoseconds(status.st_ctim)}, status.st_ino),
-      Duration(CountNanoseconds(status.st_ctim))};
+  const uint64_t log_stamp = S_ISREG(status.st_mode) ? FindDatabaseLog(path, size).stamp : 0;
+  return {path,
+          S_ISREG(status.st_mode)   ? Type::kRegular
+          : S_ISDIR(status.st_mode) ? Type::kDirectory
+                                    : Type::kOther,
+          size,
+          status.st_ino,
+          HashValues({size, CountNanoseconds(status.st_mtim), CountNanoseconds(status.st_ctim)},
+                     status.st_ino + log_stamp),
+          Duration(CountNanoseconds(status.st_ctim)),
+          Duration(CountNanoseconds(status.st_mtim))};
+}
+
+// With `relatime`, the first read after each write sets it. A client of a file server may read from its
+// cache.
+std::optional<Duration> HostFiles::ReadAccessTime(const std::string& path) {
+  struct statvfs file_system{};
+  struct stat status{};
+  if (!IsOnLocalFileSystem(path) || statvfs(path.c_str(), &file_system) != 0 ||
+      (file_system.f_flag & ST_NOATIME) != 0 || stat(path.c_str(), &status) != 0)
+    return std::nullopt;
+  return Duration(CountNanoseconds(status.st_atim));
+}
+
+std::vector<std::string> HostFiles::ListTree(const std::string& directory) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (fs::recursive_directory_iterator
+           entry(directory, fs::directory_options::skip_permission_denied, error),
+       end;
+       entry != end; entry.increment(error)) {
+    if (entry->is_symlink(error) || !entry->is_directory(error))
+      paths.push_back(entry->path().lexically_relative(directory));
+  }
+  return paths;
 }
 
 uint64_t HostFiles::ComputeDigest(const FileState& file) {
   if (file.type == FileState::Type::kDirectory) return ComputeListingDigest(file.path);
-  if (struct stat status{}; file.size > kMaxDigestedSize && stat(file.path.c_str(), &status) == 0)
+  if (struct stat status{}; file.size > kMaxDigestedInputSize && stat(file.path.c_str(), &status) == 0)
     return ComputeChecksum(Serialize(std::pair<uint64_t, int64_t>(file.size, status.st_mtime)));
   const bool is_shared = file.size >= kMinSharedDigestSize;
   if (is_shared && !digests_) digests_ = OpenTable(digests_path_);
   if (const auto values = is_shared ? ReadSlot(digests_, file.stamp) : std::nullopt) return values->front();
-  const std::optional<uint64_t> digest = ComputeFileChecksum(file.path, on_progress_);
+  std::optional<uint64_t> digest = ComputeFileChecksum(file.path, on_progress_);
+  if (const FileState log = FindDatabaseLog(file.path, file.size); digest && log.size > 0)
+    *digest += ComputeDigest(log);
   if (digest && is_shared && ReadState(file.path).stamp == file.stamp)
     WriteSlot(digests_, file.stamp, {*digest});
   return digest.value_or(kMissingFileDigest);
@@ -169,7 +227,7 @@ std::optional<WriterMark> HostFiles::ReadMark(const std::string& resolved_path) 
   return table ? ReadMarkSlot(table, ComputeMarkKey(resolved_path)) : std::nullopt;
 }
 
-std::optional<WriterMark> HostFiles::WriteMark(const std::string& resolved_path, const WriterMark& mark) {
+std::optional<WriterMark> HostFiles::UpdateMark(const std::string& resolved_path, const MarkUpdate& update) {
   const FileDescriptor table = OpenTable(marks_path_);
   const uint64_t key = ComputeMarkKey(resolved_path);
   const TimePoint deadline = GetMonotonicTime() + kMarkLockTimeout;
@@ -180,7 +238,7 @@ std::optional<WriterMark> HostFiles::WriteMark(const std::string& resolved_path,
   // The lock's holder is a frozen writer, which has not left its mark yet.
   const std::optional<WriterMark> previous =
       is_locked ? ReadMarkSlot(table, key) : WriterMark{.is_running = true};
-  WriteSlot(table, key, {mark.attempt_id, mark.unit_id, mark.is_running ? 1U : 0U});
+  if (const std::optional<WriterMark> mark = update(previous)) WriteSlot(table, key, PackMark(*mark));
   return previous;
 }
 

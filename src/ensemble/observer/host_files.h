@@ -22,9 +22,11 @@ class HostFiles : public FileEnvironment {
   FileState ReadState(const std::string& path) override { return ReadFileState(path, false); }
   std::string ReadLink(const std::string& path) override;
   Duration ReadPathTime(const std::string& path) override;
+  std::optional<Duration> ReadAccessTime(const std::string& path) override;
+  std::vector<std::string> ListTree(const std::string& directory) override;
   uint64_t ComputeDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
-  std::optional<WriterMark> WriteMark(const std::string& resolved_path, const WriterMark& mark) override;
+  std::optional<WriterMark> UpdateMark(const std::string& resolved_path, const MarkUpdate& update) override;
 
  private:
   uint64_t ComputeMarkKey(const std::string& resolved_path) const;

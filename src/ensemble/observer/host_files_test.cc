@@ -32,7 +32,7 @@ TEST_F(HostFilesTest, OfTwoConcurrentWritersOneGetsTheOthersMark) {
     for (int round = 0; round < kRoundCount; ++round) {
       const std::string path = root_ / std::to_string(round);
       start.arrive_and_wait();
-      if (files.WriteMark(path, {attempt_id, 0, true})) ++found_count;
+      if (files.UpdateMark(path, [&](const auto&) { return WriterMark{attempt_id, 0, true}; })) ++found_count;
     }
   };
   std::thread other_writer(write_marks, 1);
@@ -44,7 +44,7 @@ TEST_F(HostFilesTest, OfTwoConcurrentWritersOneGetsTheOthersMark) {
 TEST_F(HostFilesTest, FrozenHolderOfTheLockCountsAsARunningWriter) {
   const FileDescriptor table(open((root_ / "file-writers").c_str(), O_RDWR | O_CREAT, 0600));
   ASSERT_EQ(TryLockRange(table.get(), 0, 0), 0);
-  EXPECT_TRUE(files_.WriteMark(root_ / "flow", {1, 0, true}).value().is_running);
+  EXPECT_TRUE(files_.UpdateMark(root_ / "flow", [](const auto& mark) { return mark; }).value().is_running);
 }
 
 TEST_F(HostFilesTest, DanglingLinkResolvesToItsTargetAndALoopEnds) {

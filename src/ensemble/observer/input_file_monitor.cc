@@ -27,6 +27,7 @@ void InputFileMonitor::SetRevision(uint32_t revision) {
   if (std::exchange(revision_, revision) == revision) return;
   previous_sites_ = std::exchange(sites_, {});
   entry_count_ = 0;
+  output_keys_.clear();
   has_side_effects_ = false;
   unobserved_sites_.clear();
 }
@@ -67,7 +68,8 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
       for (const uint64_t missing_key : ListMissingKeys(*site.common_inputs, file))
         site.common_inputs->erase(missing_key);
       site.has_several_units |= file.digest != 0 || record.first_unit != site.first_unit;
-    } else if (entry_count_ < kMaxComparedPathCount || site.entries.contains(key)) {
+    } else if (entry_count_ < kMaxComparedPathCount / (file.is_input() ? 1 : 2) ||
+               site.entries.contains(key)) {
       // Files that many units share come first. Those beyond the limit are compared only by a resume.
       const Entry entry{file.digest, record.unit_count, file.is_input(),
                         record.acceptance_id == options_.acceptance_id};

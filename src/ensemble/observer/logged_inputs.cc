@@ -88,7 +88,9 @@ bool LoggedInputs::IsRemoved(const LoggedObservation& record, const ObservedFile
 bool LoggedInputs::IsChanged(const LoggedObservation& record, const ObservedFile& file) {
   HostFiles& files = files_.value();
   const FileState state = ReadInputState(record, file).value_or(FileState());
-  if (state.type != FileState::Type::kRegular || state.stamp == file.stamp || files.ReadMark(state.path))
+  if (state.type != FileState::Type::kRegular || state.stamp == file.stamp) return false;
+  if (const std::optional<WriterMark> mark = files.ReadMark(state.path);
+      mark && mark->Covers(state, revision_))
     return false;
   // A login node may always have had another version than the compute nodes.
   if (record.host != host_.name && IsOnLocalFileSystem(state.path) && state.change_time + 1s < record.time)

@@ -1,6 +1,7 @@
 #include "ensemble/observer/observer.h"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -16,6 +17,7 @@
 #include "base/system/executable.h"
 #include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
+#include "base/system/process_status.h"
 #include "base/text.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/system_calls.h"
@@ -75,6 +77,17 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
   }
   directories.temporary = fs::weakly_canonical(fs::temp_directory_path(error), error) / "";
   return directories;
+}
+
+// A wrapper script may have opened files for the program, as in `model < settings`.
+void ReopenInheritedInputs() {
+  const std::set<std::string> written_paths = ListFilesOpenForWriting(getpid());
+  std::error_code error;
+  for (const fs::directory_entry& link : fs::directory_iterator("/proc/self/fd", error)) {
+    const fs::path path = fs::read_symlink(link, error);
+    if (fs::is_regular_file(path, error) && !written_paths.contains(path))
+      close(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
 }
 
 // The observer is no child of the rank, whose program may wait for all of its children.
@@ -138,7 +151,9 @@ void Observer::Start(Scope scope) {
   if (std::exchange(is_started_, true)) return;
   try {
     inactive_reason_ = StartTracer(scope);
-    if (scope == Scope::kRank) InstallFilter();
+    if (scope != Scope::kRank) return;
+    InstallFilter();
+    if (is_active()) ReopenInheritedInputs();
   } catch (const std::exception& error) {
     inactive_reason_ = error.what();
     page_ = nullptr;
@@ -216,6 +231,16 @@ void Observer::SetPrivateDirectories(const std::vector<std::string>& directories
 
 void Observer::SetSharedInodes(SharedInodes inodes) {
   if (is_active()) SendRequest(Serialize(ObserverRequest{.shared_inodes = std::move(inodes)}));
+}
+
+void Observer::RedirectPaths(std::map<std::string, std::string> copy_paths) {
+  if (is_active()) SendRequest(Serialize(ObserverRequest{.copy_paths = std::move(copy_paths)}));
+}
+
+void Observer::SetRevision(uint32_t revision, bool allows_changes) {
+  if (!is_active()) return;
+  page_->revision = revision;
+  page_->allows_changes = allows_changes;
 }
 
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {

@@ -35,6 +35,11 @@ class Observer {
   void SetPrivateDirectories(const std::vector<std::string>& directories);
   // See CopyOnWrite.
   void SetSharedInodes(SharedInodes inodes);
+  // Until the next report, processes that read or execute a key of `copy_paths` get its value, where
+  // possible.
+  void RedirectPaths(std::map<std::string, std::string> copy_paths);
+  // See FileRules::SetRevision.
+  void SetRevision(uint32_t revision, bool allows_changes);
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <linux/filter.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "base/system/process_status.h"
+#include "ensemble/observer/registers.h"
 
 namespace metacomm {
 namespace {
@@ -24,18 +26,18 @@ using enum Operation;
 
 // From the kernel's headers, of which a portable build has those of Linux 3.10. Calls from 424 on have the
 // same number on every architecture.
-constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437;
+constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437, kFaccessat2Call = 439;
 #if defined(__x86_64__)
-constexpr long kRenameat2Call = 316, kSeccompCall = 317;
+constexpr long kRenameat2Call = 316, kSeccompCall = 317, kStatxCall = 332;
 #elif defined(__powerpc__)
-constexpr long kRenameat2Call = 357, kSeccompCall = 358;
+constexpr long kRenameat2Call = 357, kSeccompCall = 358, kStatxCall = 383;
 #elif defined(__aarch64__)
-constexpr long kRenameat2Call = 276, kSeccompCall = 277;
+constexpr long kRenameat2Call = 276, kSeccompCall = 277, kStatxCall = 291;
 #else
-constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp;
+constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp, kStatxCall = SYS_statx;
 #endif
 constexpr long kGetSystemCallRequest = 0x420e;
-constexpr long kSetFilterOperation = 1, kQueryActionOperation = 2;
+constexpr long kSetFilterOperation = 1, kQueryActionOperation = 2, kFilterMode = 2;
 // Before Linux 5.16, a filter otherwise turns on a mitigation that slows all computation down.
 constexpr long kAllowSpeculationFlag = 4;
 constexpr uint32_t kTraceAction = 0x7ff00000, kAllowAction = 0x7fff0000;
@@ -46,9 +48,11 @@ constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little 
 constexpr uint32_t kForeignCallData = 0xffff;
 
 #ifdef SYS_fcntl64
-constexpr long kFcntlCall = SYS_fcntl64, kMmapCall = SYS_mmap2, kFtruncateCall = SYS_ftruncate64;
+constexpr long kFcntlCall = SYS_fcntl64, kMmapCall = SYS_mmap2, kFtruncateCall = SYS_ftruncate64,
+               kFstatatCall = SYS_fstatat64;
 #else
-constexpr long kFcntlCall = SYS_fcntl, kMmapCall = SYS_mmap, kFtruncateCall = SYS_ftruncate;
+constexpr long kFcntlCall = SYS_fcntl, kMmapCall = SYS_mmap, kFtruncateCall = SYS_ftruncate,
+               kFstatatCall = SYS_newfstatat;
 #endif
 
 constexpr FilteredCall kFilteredCalls[] = {
@@ -60,6 +64,12 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_unlinkat, kRemove, 1, true},
     {SYS_mkdirat, kCreateDirectory, 1, true},
     {SYS_chdir, kChangeDirectory},
+    // Not with AT_EMPTY_PATH, which is fstat.
+    {kFstatatCall, kReadStatus, 1, true, {{3, 0}}},
+    {kFstatatCall, kReadStatus, 1, true, {{3, AT_SYMLINK_NOFOLLOW}}},
+    {kStatxCall, kReadStatus, 1, true},
+    {SYS_faccessat, kReadStatus, 1, true},
+    {kFaccessat2Call, kReadStatus, 1, true},
     {SYS_symlinkat, kSymbolicLink, 2, true},
     {SYS_linkat, kLink, 1, true},
     {SYS_flock, kLockFile},
@@ -73,6 +83,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_tgkill, kKill, 0, false, {{2, SIGKILL}}},
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
+    {SYS_prlimit64, kLimitProcessorTime, 2, false, {{1, RLIMIT_CPU}}},
     {SYS_ptrace, kTrace},
     {SYS_mount, kChangeMounts},
     {SYS_pivot_root, kChangeMounts},
@@ -84,6 +95,9 @@ constexpr FilteredCall kFilteredCalls[] = {
 #endif
 #ifdef SYS_open
     {SYS_open, kOpen},
+    {SYS_stat, kReadStatus},
+    {SYS_lstat, kReadStatus},
+    {SYS_access, kReadStatus},
     {SYS_creat, kTruncate},
     {SYS_rename, kRename},
     {SYS_unlink, kRemove},
@@ -112,11 +126,19 @@ std::string NormalizePath(std::string path) {
   return path;
 }
 
+// Since Linux 4.14.
+bool HasSeccompCall() {
+  static const bool has_call = syscall(kSeccompCall, kQueryActionOperation, 0, &kTraceAction) == 0;
+  return has_call;
+}
+
 }  // namespace
 
-SystemCallStop ReadSystemCallStop(pid_t thread_id) {
+SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase) {
   SystemCallStop stop;
-  syscall(SYS_ptrace, kGetSystemCallRequest, thread_id, sizeof stop, &stop);
+  if (!HasSeccompCall() ||
+      (syscall(SYS_ptrace, kGetSystemCallRequest, thread_id, sizeof stop, &stop) < 0 && errno == EIO))
+    return ReadStopFromRegisters(thread_id, phase);
   return stop;
 }
 
@@ -126,7 +148,10 @@ const FilteredCall* FindFilteredCall(const SystemCallStop& stop) {
   return std::cmp_equal(call.number, stop.number_or_result) ? &call : nullptr;
 }
 
-bool IsFilterSupported() { return syscall(kSeccompCall, kQueryActionOperation, 0, &kTraceAction) == 0; }
+// A kernel with filters fails to read the missing one.
+bool IsFilterSupported() {
+  return HasSeccompCall() || (prctl(PR_SET_SECCOMP, kFilterMode, nullptr, 0, 0) != 0 && errno == EFAULT);
+}
 
 bool InstallSystemCallFilter(uint32_t architecture) {
   const auto load = [](uint32_t offset) { return sock_filter{BPF_LD | BPF_W | BPF_ABS, 0, 0, offset}; };
@@ -152,7 +177,8 @@ bool InstallSystemCallFilter(uint32_t architecture) {
   filter.push_back(finish(kAllowAction));
   const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
   return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-         syscall(kSeccompCall, kSetFilterOperation, kAllowSpeculationFlag, &program) == 0;
+         (syscall(kSeccompCall, kSetFilterOperation, kAllowSpeculationFlag, &program) == 0 ||
+          prctl(PR_SET_SECCOMP, kFilterMode, &program, 0, 0) == 0);
 }
 
 DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {

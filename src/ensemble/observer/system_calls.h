@@ -20,8 +20,9 @@ struct SystemCallStop {
   std::array<uint64_t, 6> arguments{};
   uint32_t filter_data = 0;
 };
-// The phase is kNone if the kernel is older, or if the tracee is gone.
-SystemCallStop ReadSystemCallStop(pid_t thread_id);
+// The phase is kNone if the kernel cannot tell, or if the tracee is gone. `phase` is kFilter at a stop of the
+// filter, kEntry at either end of a call, and otherwise kNone.
+SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase);
 
 // Those up to kLink have paths.
 enum class Operation : uint8_t {
@@ -33,6 +34,7 @@ enum class Operation : uint8_t {
   kRemove,
   kCreateDirectory,
   kChangeDirectory,
+  kReadStatus,
   kSymbolicLink,  // The target is argument 0.
   kLink,
   kLockFile,
@@ -42,6 +44,7 @@ enum class Operation : uint8_t {
   kClone,
   kKill,
   kSetParentDeathSignal,
+  kLimitProcessorTime,  // The argument is the new limit, or null.
   kTrace,
   kChangeMounts,
   kUseAffinity,  // See ProcessorBinding.

@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -26,6 +27,7 @@
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/mount_table.h"
 #include "ensemble/observer/processor_binding.h"
+#include "ensemble/observer/registers.h"
 #include "ensemble/observer/system_calls.h"
 #include "wire/process_record.h"
 
@@ -33,6 +35,7 @@ namespace metacomm {
 namespace {
 
 using LockType = FileRules::LockType;
+using Phase = SystemCallStop::Phase;
 
 // PTRACE_O_EXITKILL, PTRACE_EVENT_STOP and PTRACE_EVENT_SECCOMP, which glibc 2.17 lacks.
 constexpr int kExitKillOption = 1 << 20, kGroupStopEvent = 128, kSeccompEvent = 7;
@@ -58,6 +61,10 @@ struct FollowedDescriptor {
 struct Tracee {
   bool is_forking = false;
   bool is_killed_by_job = false;
+  std::optional<uint64_t> max_processor_seconds;  // The hard RLIMIT_CPU, if a tracee has set it.
+  InterruptedCall interrupted_call;
+  bool is_step_launcher = false;  // Its exit status tells of a signal to the step, unless it got one itself.
+  PathRedirection redirection;
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
@@ -73,6 +80,16 @@ bool IsPrivilegedProgram(const std::string& path) {
   return (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IXGRP) != 0 &&
           (status.st_mode & S_ISGID) != 0) ||
          (status.st_mode & S_ISUID) != 0 || getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
+}
+
+// SQLite's WAL_WRITE_LOCK in DATABASE-shm. A reader takes it too, to fill that file while its header is
+// empty.
+bool IsDatabaseWriteLock(const std::string& path, const struct flock& lock) {
+  constexpr off_t kWriteLockOffset = 120;
+  if (lock.l_type != F_WRLCK || lock.l_start != kWriteLockOffset || !path.ends_with("-shm")) return false;
+  uint32_t version = 0;
+  std::ifstream(path).read(reinterpret_cast<char*>(&version), sizeof version);
+  return version != 0;
 }
 
 MountTable ReadMounts(pid_t thread_id) {
@@ -105,6 +122,11 @@ class Tracer {
         files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
         rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32) {
     if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
+    rules_.SetOpenFileCallback([this] {
+      std::set<std::string> paths;
+      for (const auto& [id, tracee] : tracees_) paths.merge(ListOpenOrMappedFiles(id));
+      return paths;
+    });
   }
 
   // Returns the reason if that fails.
@@ -115,11 +137,12 @@ class Tracer {
     int status = 0;
     ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
     waitpid(thread_id, &status, __WALL);
-    page_.architecture = ReadSystemCallStop(thread_id).architecture;
+    page_.architecture = ReadSystemCallStop(thread_id, Phase::kNone).architecture;
     if (char byte = 0; page_.architecture == 0 ||
                        !ReadTraceeMemory(thread_id, reinterpret_cast<uintptr_t>(&page_), &byte, 1)) {
       ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr);
-      return "the kernel is older than Linux 5.3, or forbids process_vm_readv";
+      return "the kernel is older than Linux 5.3 on another architecture than x86-64, or forbids "
+             "process_vm_readv";
     }
     HandleWaitStatus(thread_id, status);
     return "";
@@ -127,7 +150,7 @@ class Tracer {
 
   void ServeRank() {
     int status = 0;
-    for (pid_t thread_id = 0; (thread_id = waitpid(-1, &status, __WALL)) > 0;) {
+    for (pid_t thread_id = 0; (thread_id = WaitForTracee(status)) > 0;) {
       HandleWaitStatus(thread_id, status);
       while (!deferred_statuses_.empty()) {
         std::tie(thread_id, status) = deferred_statuses_.front();
@@ -140,6 +163,21 @@ class Tracer {
   }
 
  private:
+  // The kernel sends SIGKILL at the limit of processor time, which it counts in ticks.
+  pid_t WaitForTracee(int& status, int flags = 0) {
+    rusage usage{};
+    const pid_t thread_id = wait4(-1, &status, __WALL | flags, &usage);
+    const auto tracee = thread_id > 0 && WIFSIGNALED(status) ? tracees_.find(thread_id) : tracees_.end();
+    if (tracee == tracees_.end()) return thread_id;
+    const auto get_seconds = [](timeval time) {
+      return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
+    };
+    if (const std::optional<uint64_t> limit = tracee->second.max_processor_seconds)
+      tracee->second.is_killed_by_job |=
+          get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime) >= 0.8 * static_cast<double>(*limit);
+    return thread_id;
+  }
+
   // While the tracee is stopped, since a rebuild may precede the end of the first member.
   void PinCode(const ObservedFile& file) {
     if (pinned_paths_.size() < kMaxPinnedFileCount && IsPinnedCode(file) &&
@@ -151,10 +189,10 @@ class Tracer {
   // that.
   void ContinueExemptCalls() {
     int status = 0;
-    for (pid_t thread_id = 0; (thread_id = waitpid(-1, &status, __WALL | WNOHANG)) > 0;) {
-      const SystemCallStop stop = ReadSystemCallStop(thread_id);
-      const FilteredCall* call =
-          stop.phase == SystemCallStop::Phase::kFilter ? FindFilteredCall(stop) : nullptr;
+    for (pid_t thread_id = 0; (thread_id = WaitForTracee(status, WNOHANG)) > 0;) {
+      const SystemCallStop stop =
+          ReadSystemCallStop(thread_id, status >> 16 == kSeccompEvent ? Phase::kFilter : Phase::kNone);
+      const FilteredCall* call = stop.phase == Phase::kFilter ? FindFilteredCall(stop) : nullptr;
       if (call != nullptr && call->operation <= Operation::kLink && IsRankThread(thread_id) &&
           rules_.IsExempt(
               ReadPathArgument(thread_id, stop, *call, call->operation == Operation::kRename ? 1 : 0))) {
@@ -166,7 +204,8 @@ class Tracer {
   }
 
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
-    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty();
+    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
+                             tracee.interrupted_call.is_writing() || tracee.redirection.is_active();
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -178,7 +217,7 @@ class Tracer {
       // The child inherits the restriction, and so starts on this processor. It stays stopped until later.
       int status = 0;
       pid_t stopped_id = 0;
-      while ((stopped_id = waitpid(-1, &status, __WALL)) > 0 && stopped_id != thread_id)
+      while ((stopped_id = WaitForTracee(status)) > 0 && stopped_id != thread_id)
         deferred_statuses_.emplace_back(stopped_id, status);
       deferred_statuses_.emplace_front(thread_id, status);
       if (const pid_t child_id = status >> 16 == PTRACE_EVENT_VFORK ? ReadChildId(thread_id) : 0) {
@@ -199,8 +238,13 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes] =
+    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths] =
         Deserialize<ObserverRequest>(std::move(request));
+    if (copy_paths) {
+      copy_paths_ = std::move(*copy_paths);
+      page_.has_report = true;
+      return {};
+    }
     if (shared_inodes) {
       copy_on_write_.SetSharedInodes(*shared_inodes);
       return {};
@@ -234,6 +278,9 @@ class Tracer {
   void UpdateRunningUnit() {
     const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
     rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
+    if (page_.is_in_attempt && !attempt_start_time_)
+      attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
+    rules_.SetRevision(page_.revision, page_.allows_changes);
   }
 
   AttemptReport TakeReport() {
@@ -243,6 +290,8 @@ class Tracer {
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     step_count_ = 0;
+    copy_paths_.clear();
+    attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
     page_.has_report = page_.has_fixed_output_path = false;
@@ -262,6 +311,9 @@ class Tracer {
       return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
+    rules_.SetThread(thread_id);
+    if (event == 0 && signal_number != kSystemCallSignal)
+      tracee.interrupted_call.HandleSignal(thread_id, signal_number, !IsRankThread(thread_id));
     // A thread without the filter has only the other stops.
     const bool is_filtered = event == PTRACE_EVENT_EXEC || event == PTRACE_EVENT_VFORK ||
                              signal_number == kSystemCallSignal || binding_.IsFollowedChild(thread_id);
@@ -275,7 +327,8 @@ class Tracer {
     } else if (event == PTRACE_EVENT_EXIT) {
       RecordAbandonedFiles(thread_id);
     } else if (event != 0 && event != kGroupStopEvent) {
-      if (event != PTRACE_EVENT_CLONE) AddChild(thread_id);
+      AddChild(thread_id, tracee);
+      RecordClosedFiles(thread_id);
       tracee.is_forking = false;
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
@@ -284,6 +337,9 @@ class Tracer {
                IsFromOutside(thread_id)) {
       tracee.outside_signal = signal_number;
       if (IsTerminationSignal(signal_number)) page_.outside_signal = signal_number;
+    } else if (event == 0 && IsTerminationSignal(signal_number)) {
+      // Any thread of srun may take the signal.
+      for (auto& [id, other] : tracees_) other.is_step_launcher &= !IsThreadOf(id, thread_id);
     }
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
@@ -296,10 +352,16 @@ class Tracer {
   }
 
   // The parent may send SIGKILL to its child before the child's first stop is reported.
-  void AddChild(pid_t parent_id) {
+  void AddChild(pid_t parent_id, const Tracee& parent) {
     if (const pid_t child_id = ReadChildId(parent_id);
         child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0)
-      tracees_.try_emplace(child_id);
+      tracees_[child_id].max_processor_seconds = parent.max_processor_seconds;
+  }
+
+  // No open(2) of the thread is in progress now.
+  void RecordClosedFiles(pid_t thread_id) {
+    rules_.SetThread(thread_id);
+    rules_.RecordClosedFiles();
   }
 
   // Returns an empty path for a file that only the thread's container has.
@@ -319,8 +381,8 @@ class Tracer {
   }
 
   Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
-    const SystemCallStop stop = ReadSystemCallStop(thread_id);
-    if (stop.phase != SystemCallStop::Phase::kFilter) return Binding::kNone;
+    const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kFilter);
+    if (stop.phase != Phase::kFilter) return Binding::kNone;
     const bool is_foreign = stop.architecture != page_.architecture;
     if (is_foreign) StopObserving(thread_id, "is built for another word size");
     const FilteredCall* call = is_foreign ? nullptr : FindFilteredCall(stop);
@@ -347,12 +409,13 @@ class Tracer {
                                : (arguments[1] & LOCK_SH) != 0 ? LockType::kShared
                                                                : LockType::kUnlocked);
       case Operation::kLockRange: {
-        int16_t type = F_UNLCK;  // The first member of struct flock.
-        ReadTraceeMemory(thread_id, arguments[2], &type, sizeof type);
-        return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
-                               type == F_WRLCK   ? LockType::kExclusive
-                               : type == F_RDLCK ? LockType::kShared
-                                                 : LockType::kUnlocked);
+        struct flock lock{.l_type = F_UNLCK};
+        ReadTraceeMemory(thread_id, arguments[2], &lock, sizeof lock);
+        const std::string path = ReadDescriptorPath(thread_id, arguments[0]);
+        if (IsDatabaseWriteLock(path, lock)) rules_.WriteDatabase(path.substr(0, path.rfind('-')));
+        return rules_.LockFile(path, lock.l_type == F_WRLCK   ? LockType::kExclusive
+                                     : lock.l_type == F_RDLCK ? LockType::kShared
+                                                              : LockType::kUnlocked);
       }
       case Operation::kClone:
         // LeakSanitizer creates its tracer like this.
@@ -367,6 +430,12 @@ class Tracer {
         return RecordKill(static_cast<pid_t>(arguments[call.argument_index]));
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
+      case Operation::kLimitProcessorTime:
+        if (std::array<uint64_t, 2> limits{};
+            arguments[0] == 0 &&
+            ReadTraceeMemory(thread_id, arguments[call.argument_index], &limits, sizeof limits))
+          tracee.max_processor_seconds = limits[1];
+        return;
       case Operation::kChangeMounts:
         own_mounts_.emplace("");
         for (auto& [id, other] : tracees_) other.mounts.reset();
@@ -376,6 +445,24 @@ class Tracer {
       default:
         return;
     }
+  }
+
+  // Returns whether the call will use the pinned copy of `path`, which a container may not have.
+  bool RedirectPath(pid_t thread_id, Tracee& tracee, const FilteredCall& call, const std::string& path) {
+    const auto copy = copy_paths_.find(path);
+    return copy != copy_paths_.end() && !own_mounts_ &&
+           tracee.redirection.Begin(thread_id, call.argument_index, copy->second);
+  }
+
+  // Both executions would otherwise read the lines of both. The kernel skips the call of a killed thread.
+  bool KillSecondAppender(pid_t thread_id, const std::string& path) {
+    if (!attempt_start_time_ || IsRankThread(thread_id) ||
+        !rules_.IsSecondAppender(path, *attempt_start_time_))
+      return false;
+    interruption_ = "another execution of this unit is writing " + path;
+    RecordKill(thread_id);
+    kill(thread_id, SIGKILL);
+    return true;
   }
 
   void CopySharedInode(const std::string& path, int flags) {
@@ -394,6 +481,8 @@ class Tracer {
         if (!ReadTraceeMemory(thread_id, flags, &flags, sizeof flags)) return;
         [[fallthrough]];
       case Operation::kOpen:
+        if ((flags & O_ACCMODE) == O_RDONLY && RedirectPath(thread_id, tracee, call, path)) return;
+        if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
         CopySharedInode(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
         return;
@@ -402,13 +491,16 @@ class Tracer {
         CopySharedInode(path, O_WRONLY);
         return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
       case Operation::kExecute:
-        return rules_.ExecuteFile(path);
+        if (!RedirectPath(thread_id, tracee, call, path)) rules_.ExecuteFile(path);
+        return;
       case Operation::kRemove:
         return rules_.RemoveFile(path);
       case Operation::kCreateDirectory:
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
+      case Operation::kReadStatus:
+        return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
       default:
@@ -420,13 +512,15 @@ class Tracer {
   }
 
   void HandleStep(pid_t thread_id, Tracee& tracee) {
-    const SystemCallStop stop = ReadSystemCallStop(thread_id);
-    if (stop.phase == SystemCallStop::Phase::kEntry) {
+    const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kEntry);
+    if (stop.phase == Phase::kEntry) {
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
                     ? std::next(entry)
                     : tracee.descriptors.erase(entry);
     } else {
+      tracee.interrupted_call.HandleCallExit(thread_id);
+      tracee.redirection.End(thread_id);
       const auto result = static_cast<int>(stop.number_or_result);
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
         interruption_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
@@ -457,7 +551,7 @@ class Tracer {
       case DescriptorUse::kMap:
         // Units that map one array each write their own part of it.
         if ((stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0)
-          rules_.WriteDescriptor(file.path, false);
+          rules_.MapDescriptor(file.path);
         return false;
       case DescriptorUse::kDuplicate:
         rules_.LoseDescriptor(file.path);
@@ -479,6 +573,7 @@ class Tracer {
   void HandleExec(pid_t thread_id, Tracee& tracee) {
     LoseDescriptors(tracee);
     tracee.mounts.reset();
+    tracee.redirection = {};
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
     if (path.empty() ? errno == EACCES
@@ -486,6 +581,10 @@ class Tracer {
       return StopObserving(thread_id, "is a setuid program");
     if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
       rules_.ExecuteFile(host_path);
+    // A daemon starts the processes of these.
+    const std::string name = std::filesystem::path(path).filename();
+    tracee.is_step_launcher = name == "srun";
+    if (name == "srun" || name == "docker") rules_.RecordUnobserved("units call " + name);
   }
 
   void StopObserving(pid_t thread_id, std::string_view cause) {
@@ -530,8 +629,12 @@ class Tracer {
 
   void HandleExit(pid_t thread_id, int status) {
     const auto tracee = tracees_.extract(thread_id);
+    RecordClosedFiles(thread_id);
     exited_ids_.push_back(thread_id);
     if (exited_ids_.size() > kMaxRememberedExitCount) exited_ids_.pop_front();
+    if (tracee && tracee.mapped().is_step_launcher && WIFEXITED(status) &&
+        IsTerminationSignal(WEXITSTATUS(status) - 128))
+      RecordTermination(WEXITSTATUS(status) - 128, false);
     // A process without an entry was killed before its first instruction.
     if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL && tracee && !tracee.mapped().is_killed_by_job)
       page_.outside_signal = SIGKILL;
@@ -563,6 +666,8 @@ class Tracer {
   std::set<FileVersion> abandoned_versions_;
   Duration termination_time_{};  // See AttemptSnapshot.
   std::set<std::string> pinned_paths_;
+  std::map<std::string, std::string> copy_paths_;        // See Observer::RedirectPaths.
+  std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.

@@ -33,7 +33,9 @@ struct ObserverPage {
   std::atomic<bool> has_request;  // The observer clears it.
   std::atomic<bool> is_in_attempt;
   std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
-  std::atomic<bool> records_abandoned_files;        // See AttemptSnapshot. It costs a stop per process.
+  std::atomic<uint32_t> revision;                   // See FileRules::SetRevision for this and the next.
+  std::atomic<bool> allows_changes;
+  std::atomic<bool> records_abandoned_files;  // See AttemptSnapshot. It costs a stop per process.
   // From the observer. The rank clears the last one.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
@@ -66,9 +68,11 @@ struct ObserverRequest {
   bool is_snapshot = false;
   std::vector<std::string>
       paths;  // For a snapshot, files that count as read; otherwise the private directories.
-  std::vector<std::string> program_paths;     // Those of the former that count as executed.
-  std::optional<SharedInodes> shared_inodes;  // If it is set, the other members are not.
-  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes)
+  std::vector<std::string> program_paths;  // Those of the former that count as executed.
+  // If one of these is set, the other members are not.
+  std::optional<SharedInodes> shared_inodes;
+  std::optional<std::map<std::string, std::string>> copy_paths;
+  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

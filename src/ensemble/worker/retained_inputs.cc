@@ -1,11 +1,12 @@
 #include "ensemble/worker/retained_inputs.h"
 
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/system/process_status.h"
 #include "ensemble/observer/host_files.h"
+#include "ensemble/observer/observer.h"
 
 namespace metacomm {
 namespace {
@@ -35,12 +36,13 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   if (!inputs_.empty()) report_time_ = GetMonotonicTime();
 }
 
+// Closing a second descriptor would release the process's locks on the file.
 void RetainedInputs::ReopenEditedFiles() const {
   for (const std::string& path : open_paths_) {
     const Input& input = inputs_.at(path);
     const FileState file = ReadFileState(path, true);
     if (file.stamp != input.stamp && file.inode_number == input.inode_number)
-      close(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+      Observer::GetInstance().TakeSnapshot({path});
   }
 }
 

@@ -11,8 +11,8 @@ class RetainedInputs {
  public:
   // Takes the files of a report, with absolute paths.
   void AddFiles(const std::vector<ObservedFile>& files);
-  // Opens each file that the process has kept open or mapped, and that was edited in place. The observer then
-  // reports its new digest.
+  // Counts as read each file that the process has kept open or mapped, and that was edited in place. The
+  // observer then reports its new digest.
   void ReopenEditedFiles() const;
   // Returns whether any file has changed, and then forgets them all. Call it before a unit.
   bool ForgetChangedFiles();

@@ -248,6 +248,7 @@ class WorkerProcess : private WorkerEnvironment {
     const AdmissionVerdict verdict = *admission_.verdict();
     if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
       revision_ = verdict.revision;
+      Observer::GetInstance().SetRevision(revision_, static_cast<bool>(ensemble_.forget_files));
       lock.unlock();
       code_.PinFiles(verdict.revision);
       lock.lock();

@@ -152,6 +152,7 @@ void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   VisitMetadata(job.definition, [&](const auto& field) { WriteValue(writer, field); });
   WriteValue(writer, job.cell_content_checksums);
   WriteValue(writer, job.has_time_stamps);
+  WriteValue(writer, job.keeps_input_links);
   writer.WriteFixed(ComputeChecksum(writer.bytes()));
   namespace fs = std::filesystem;
   const std::string path = GetTableJobPath(output_directory);
@@ -202,6 +203,7 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   VisitMetadata(job.definition, read);
   read(job.cell_content_checksums);
   read(job.has_time_stamps);
+  read(job.keeps_input_links);
   return job;
 }
 

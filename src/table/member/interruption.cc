@@ -6,6 +6,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/text.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/observer/tracer.h"
 
@@ -47,6 +48,13 @@ std::optional<std::string> FindInterruption(const CommandOutcome& outcome) {
   if (const int number = GetEndingSignal(outcome); IsTerminationSignal(number)) {
     if (number == outcome.code) return fmt::format("killed by signal {} ({})", number, strsignal(number));
     return fmt::format("exit status {}, as after signal {} ({})", outcome.code, number, strsignal(number));
+  }
+  // srun reports a task of its step as in "srun: error: n001: task 0: Killed".
+  if (!Observer::GetInstance().is_active() && outcome.kind == CommandOutcome::Kind::kExited) {
+    for (const std::string_view line : SplitText(AsText(outcome.standard_error), '\n')) {
+      if (line.starts_with("srun: error: ") && (line.ends_with(": Killed") || line.ends_with(": Terminated")))
+        return std::string(line);
+    }
   }
   return FindFailedWrite(AsText(outcome.standard_error));
 }

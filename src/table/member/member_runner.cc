@@ -11,6 +11,7 @@
 #include "table/member/failure_message.h"
 #include "table/member/input_use.h"
 #include "table/member/table_resume.h"
+#include "table/output/file_set.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -51,7 +52,27 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       storage_monitor_(directories_,
                        options_.cache ? options_.cache->directory() + "/storage-fault@" + GetHostName() : ""),
       command_runner_([this] { directories_.RemoveAll(); }),
-      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory) {
+      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory),
+      presumed_inputs_(
+          options_.kept_directory.empty() ? directories_.private_path() : options_.kept_directory.string(),
+          options_.table_directory) {
+  ApplyDirectories();
+  std::vector<std::string> private_directories;
+  for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
+    private_directories.insert(private_directories.end(),
+                               {directory / "", fs::weakly_canonical(directory) / ""});
+  Observer::GetInstance().SetPrivateDirectories(private_directories);
+  command_.timeout = definition_.timeout;
+  command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
+  command_.overflow_path = directories_.private_path() + "/standard_output";
+  command_.should_abort = [this] { return ShouldAbortCommand(); };
+  command_.get_monitor_interval = [this] {
+    return std::min(storage_monitor_.GetSampleInterval(),
+                    checkpoints_ ? checkpoints_->GetPollInterval() : Duration::max());
+  };
+}
+
+void MemberRunner::ApplyDirectories() {
   SpawnRequest& process = command_.process;
   process.working_directory =
       options_.kept_directory.empty() ? directories_.scratch_path() : options_.kept_directory.string();
@@ -64,20 +85,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       process.environment.push_back(fmt::format("{}={}", name, directories_.temporary_path()));
   }
   common_variables_ = process.environment;
-  std::vector<std::string> private_directories;
-  for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
-    private_directories.insert(private_directories.end(),
-                               {directory / "", fs::weakly_canonical(directory) / ""});
-  Observer::GetInstance().SetPrivateDirectories(private_directories);
   scratch_prefix_ = fs::weakly_canonical(process.working_directory) / "";
-  command_.timeout = definition_.timeout;
-  command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
-  command_.overflow_path = directories_.private_path() + "/standard_output";
-  command_.should_abort = [this] { return ShouldAbortCommand(); };
-  command_.get_monitor_interval = [this] {
-    return std::min(storage_monitor_.GetSampleInterval(),
-                    checkpoints_ ? checkpoints_->GetPollInterval() : Duration::max());
-  };
 }
 
 bool MemberRunner::ShouldAbortCommand() {
@@ -122,7 +130,7 @@ void MemberRunner::PrepareHost() {
 
 ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes& output) {
   const size_t initial_size = output.size();
-  const MemberInput member_input = UnpackMemberInput(definition_, input);
+  const LinkedMemberInput member_input = UnpackMemberInput(definition_, input);
   if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
   std::optional<ExecutionOutcome> result;
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
@@ -143,9 +151,14 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
     if (!result && checkpoints_) CheckpointSession::Find()->RestartAttempt();
     checkpoints_.reset();
     if (!result || result->kind != Kind::kSuccess) output.resize(initial_size);
+    const bool was_killed = outcome_.has_killed_descendants || WasKilled(outcome_);
     // On a network file system, a file that is mapped cannot be removed.
     if (options_.kept_directory.empty()) outcome_ = {};
     directories_.ClearAttempt();
+    if (was_killed) {
+      directories_.RenewPaths();
+      ApplyDirectories();
+    }
   }
   if (!result) result = {Kind::kInterruption, "input files were modified during each attempt"};
   result->observation = std::move(report_);
@@ -159,8 +172,9 @@ void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
 }
 
-std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const MemberInput& input,
+std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const LinkedMemberInput& input,
                                                          Bytes& output) {
+  const Duration start_time = std::chrono::system_clock::now().time_since_epoch();
   directories_.PrepareAttempt();
   if (!storage_monitor_.BeginAttempt()) return FindStorageFault();
   memory_kills_.BeginAttempt();
@@ -197,6 +211,11 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   } else if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside())) {
     checkpoints_->SaveFinalCheckpoint(outcome_);
   }
+  // The worker has read the outputs, and is not traced.
+  if (const auto paths =
+          result.kind == Kind::kSuccess ? ListExternalOutputs(output_paths) : std::vector<std::string>();
+      !paths.empty())
+    Observer::GetInstance().TakeSnapshot(paths);
   report_ = Observer::GetInstance().TakeReport();
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
@@ -208,14 +227,32 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     return std::nullopt;
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
-  return CheckCode(std::move(result));
+  std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));
+  if (!WasObserved()) presumed_inputs_.ReportFiles(process, start_time, report_.files);
+  return checked_result;
+}
+
+bool MemberRunner::WasObserved() const {
+  return Observer::GetInstance().is_active() &&
+         std::ranges::count(report_.files, ObservedFile::Kind::kUnobserved, &ObservedFile::kind) == 0;
+}
+
+std::vector<std::string> MemberRunner::ListExternalOutputs(const std::vector<std::string>& patterns) const {
+  std::vector<std::string> paths;
+  for (const std::string& pattern : patterns) {
+    for (const std::string& target : ListMatchingFiles(scratch_prefix_, pattern)) {
+      if (std::error_code error;
+          !fs::canonical(scratch_prefix_ + target, error).native().starts_with(scratch_prefix_))
+        paths.push_back(scratch_prefix_ + target);
+    }
+  }
+  return paths;
 }
 
 void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberStager::CommandLine& line,
                                  ExecutionOutcome& result) {
   // Only an earlier attempt may have read a file.
-  const bool is_observed =
-      Observer::GetInstance().is_active() && !(checkpoints_ && checkpoints_->is_restored());
+  const bool is_observed = WasObserved() && !(checkpoints_ && checkpoints_->is_restored());
   const InputUse use(scratch, scratch_prefix_, report_);
   if (is_observed) {
     // A row may select a run that needs none of the member's own files.
@@ -285,10 +322,12 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
     } else if (!outcome.is_success()) {
       message.SetExitSummary(prefix, outcome, command_.timeout);
     } else if (const auto path = std::ranges::find_if(outcome.unfinished_paths, is_output);
-               path != outcome.unfinished_paths.end()) {
+               path != outcome.unfinished_paths.end() || outcome.is_standard_output_unfinished) {
       message.SetSummary(fmt::format(
           "{}the command ended while a background process was still writing {}; add `wait` to the script",
-          prefix, fs::path(*path).filename().native()));
+          prefix,
+          path != outcome.unfinished_paths.end() ? fs::path(*path).filename().native()
+                                                 : "the standard output"));
     } else {
       return true;
     }

@@ -4,6 +4,7 @@
 #include "table/member/interruption.h"
 #include "table/member/member_stager.h"
 #include "table/member/pinning/installed_code.h"
+#include "table/member/presumed_inputs.h"
 #include "table/member/staging/storage_monitor.h"
 #include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
@@ -45,7 +46,7 @@ class MemberRunner {
 
  private:
   // Returns nullopt if the attempt must be repeated, as after a change of an input file.
-  std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const MemberInput& input, Bytes& output);
+  std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const LinkedMemberInput& input, Bytes& output);
   // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
   std::optional<ExecutionOutcome> CheckCode(ExecutionOutcome result);
   // Checks the targets of a successful attempt's own files, and adds the other files that it has read to the
@@ -60,6 +61,12 @@ class MemberRunner {
   // Call when the member is staged. `scratch` must outlive the command.
   void WatchCheckpoints(const ScratchDirectory& scratch, const MemberStager::CommandLine& line);
   bool ShouldAbortCommand();
+  // Passes the current paths of directories_ to the commands.
+  void ApplyDirectories();
+  // Returns the declared outputs that symbolic links put outside the scratch directory.
+  std::vector<std::string> ListExternalOutputs(const std::vector<std::string>& patterns) const;
+  // Whether the observer has seen all processes of the latest attempt.
+  bool WasObserved() const;
   void SetAttemptVariables(uint64_t unit_id);
 
   const MemberDefinition definition_;
@@ -72,6 +79,7 @@ class MemberRunner {
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
   InstalledCode installed_code_;
+  PresumedInputs presumed_inputs_;
   std::string scratch_prefix_;      // See InputUse.
   bool has_read_own_file_ = false;  // In a successful attempt.
   Command command_;

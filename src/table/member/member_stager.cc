@@ -99,7 +99,8 @@ void MemberStager::StageCellFiles(const std::string& word, ScratchDirectory& scr
 }
 
 MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
-                                                    const MemberInput& input, ScratchDirectory& scratch) {
+                                                    const LinkedMemberInput& input,
+                                                    ScratchDirectory& scratch) {
   PinFiles();
   const CommandFiles& files = command_files();
   // The more specific a file is to the member, the earlier it takes its target.
@@ -108,6 +109,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     scratch.AddContents(file.target, AsBytes(file_templates_[index].Render(unit_id, cells)),
                         file.is_executable);
   }
+  scratch.AddLinks(input.links);
   for (const MemberInput::File& file : input.files) {
     const SharedBytes contents =
         file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);

@@ -41,8 +41,8 @@ class MemberStager {
 
   // Throws kSystem, filesystem_error or ModifiedFileError, and kInvalidArgument for what cannot be staged on
   // any host.
-  CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells, const MemberInput& input,
-                          ScratchDirectory& scratch);
+  CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
+                          const LinkedMemberInput& input, ScratchDirectory& scratch);
   bool HasArgumentPlaceholders() const;
   // Later members get a copy of the file, since one has modified its shared inode.
   void StopSharing(const std::string& target);

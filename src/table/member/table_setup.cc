@@ -56,7 +56,8 @@ std::vector<ParameterUses::Text> ListLiteralOptions(const MemberDefinition& defi
 TableJob BuildTableJob(const TableRequest& request) {
   TableJob job{.table_path = request.table_path,
                .working_directory = fs::current_path(),
-               .definition = request.definition};
+               .definition = request.definition,
+               .keeps_input_links = request.keeps_input_links};
   MemberDefinition& definition = job.definition;
   for (const std::string& text : request.member_inputs)
     definition.member_inputs.push_back(ParseMemberInputOption(text));

@@ -13,6 +13,7 @@ struct TableRequest {
   std::vector<std::string> shared_inputs;  // "SOURCE[:TARGET]"; SOURCE may be a directory.
   std::vector<std::string> member_inputs;  // The same, with placeholders.
   // Without the column names and the input files, which BuildTableJob reads.
+  bool keeps_input_links = true;  // See TableJob.
   MemberDefinition definition;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/system/executable.h"
+#include "ensemble/observer/observer.h"
 #include "ensemble/observer/tracer.h"
 #include "table/input/text.h"
 
@@ -92,11 +93,10 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
            (!fs::exists(pin_.GetCopyPath(entry.first)) || IsDisplacing(entry.first, entry.second));
   });
   std::set<std::pair<std::string, fs::path>> search_directories;
-  bool has_changed_file = false;
+  std::map<std::string, std::string> copy_paths;
   for (const auto& [path, entry] : entries_) {
     if (!entry.is_changed) continue;
-    has_changed_file = true;
-    const std::string copy_path = GetMirrorPath(mirror_directory, path);
+    const std::string& copy_path = copy_paths[path] = GetMirrorPath(mirror_directory, path);
     if (fs::path(process.executable).lexically_normal() == path) process.executable = copy_path;
     std::replace(process.arguments.begin() + 1, process.arguments.end(), path, copy_path);
     const fs::path directory = fs::path(path).parent_path();
@@ -106,7 +106,9 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
         (path.ends_with(".so") && !fs::path(path).filename().native().starts_with("lib")))
       search_directories.emplace("PYTHONPATH", FindImportDirectory(path));
   }
-  if (has_changed_file) BuildMirror(mirror_directory);
+  if (copy_paths.empty()) return;
+  BuildMirror(mirror_directory);
+  Observer::GetInstance().RedirectPaths(std::move(copy_paths));
   for (const auto& [variable, directory] : search_directories)
     SelectMirror(variable, directory, GetMirrorPath(mirror_directory, directory), process);
 }

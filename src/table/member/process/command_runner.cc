@@ -21,6 +21,8 @@ namespace {
 using Kind = CommandOutcome::Kind;
 
 constexpr Duration kMaxPollDuration = 200ms;
+// Most of the time for which descendants may outlive the command.
+constexpr Duration kMinQuietTime = 1500ms;
 constexpr size_t kMaxBufferedSize = 4 << 20, kTailSize = 64 << 10;
 
 // The standard output or standard error of one command, in bounded memory.
@@ -32,6 +34,7 @@ struct OutputCapture {
       const ssize_t size = read(pipe, block.data(), block.size());
       if (size <= 0) return;
       total_size += size;
+      read_time = GetMonotonicTime();
       buffer.insert(buffer.end(), block.begin(), block.begin() + size);
       if (overflow_file) {
         WriteChecked(overflow_file, ByteView(block).first(size), overflow_path);
@@ -56,6 +59,7 @@ struct OutputCapture {
   uint64_t size_limit = 0;  // See Command for this and the next.
   std::string overflow_path;
   uint64_t total_size = 0;
+  TimePoint read_time;
   Bytes buffer;  // Everything, or the tail if overflow_file is open.
   FileDescriptor overflow_file;
 };
@@ -115,7 +119,7 @@ ExitReport CommandRunner::EndCommand(bool should_kill) {
   // The reaper was killed, so the descendants are now those of this process.
   KillChildren();
   socket_ = {};
-  return {.wait_status = SIGKILL};
+  return {.wait_status = SIGKILL, .has_killed_descendants = true};
 }
 
 CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
@@ -151,7 +155,10 @@ CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
           .code = WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status),
           .outside_signal =
               report.outside_signal != 0 ? report.outside_signal : Observer::GetInstance().GetOutsideSignal(),
+          .has_killed_descendants = report.has_killed_descendants,
           .unfinished_paths = std::move(report.unfinished_paths),
+          .is_standard_output_unfinished = report.has_killed_descendants && command.output_size_limit > 0 &&
+                                           GetMonotonicTime() - captures[0].read_time < kMinQuietTime,
           .peak_memory_size = report.peak_memory_size,
           .standard_output = captures[0].TakeContents(),
           .standard_error = captures[1].TakeContents()};

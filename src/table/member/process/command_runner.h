@@ -22,7 +22,9 @@ struct CommandOutcome {
   Kind kind = Kind::kExited;
   int code = 0;            // The exit status, the signal, or the errno value of kNotStarted.
   int outside_signal = 0;  // A termination signal that its processes or the reaper got from outside.
-  std::set<std::string> unfinished_paths;  // See ExitReport.
+  bool has_killed_descendants = false;
+  std::set<std::string> unfinished_paths;      // See ExitReport.
+  bool is_standard_output_unfinished = false;  // It still grew shortly before descendants were killed.
   uint64_t peak_memory_size = 0;
   SharedBytes standard_output;
   SharedBytes standard_error;  // Its last 64 KiB at least.

@@ -9,7 +9,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
+#include <thread>
 
+#include "base/files/file_version.h"
 #include "base/system/descriptor_pairs.h"
 #include "base/system/executable.h"
 #include "base/system/message_socket.h"
@@ -23,10 +26,48 @@ namespace {
 
 // How long descendants may outlive a successful command, as the compressor in `model > >(gzip > out)` does.
 constexpr Duration kDescendantTimeout = 2s;
+constexpr Duration kStepCancellationTimeout = 2s;
 constexpr std::array kWatchedSignals = {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
 
 // The descriptors of the reaper. 0 to 2 are also those of the command.
 constexpr int kSocketDescriptor = 3;
+
+using TreeVersions = std::map<std::string, FileVersion>;  // By path.
+
+TreeVersions ReadTreeVersions(const std::string& directory) {
+  namespace fs = std::filesystem;
+  TreeVersions versions;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(fs::canonical(directory, error), error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->is_regular_file(error)) versions[entry->path()] = ReadFileVersion(entry->path());
+  }
+  return versions;
+}
+
+// The tasks of a Slurm step are children of slurmstepd. They outlive an srun that gets SIGKILL.
+void CancelJobSteps() {
+  const auto is_srun = [](pid_t pid) { return ReadProcessLink(pid, "exe").filename() == "srun"; };
+  std::vector<pid_t> pids = ListDescendants();
+  if (std::ranges::none_of(pids, is_srun)) return;
+  // A script must not go on to its next command.
+  for (const pid_t pid : pids) kill(pid, is_srun(pid) ? SIGTERM : SIGSTOP);
+  const TimePoint deadline = GetMonotonicTime() + kStepCancellationTimeout;
+  while (std::ranges::any_of(pids, is_srun) && GetMonotonicTime() < deadline)
+    std::this_thread::sleep_for(10ms);
+}
+
+// Returns the files that differ from `versions`, which it updates.
+std::set<std::string> ListChangedFiles(const std::string& directory, TreeVersions& versions) {
+  const TreeVersions previous_versions = std::exchange(versions, ReadTreeVersions(directory));
+  std::set<std::string> paths;
+  for (const auto& [path, version] : versions) {
+    if (const auto previous = previous_versions.find(path);
+        previous == previous_versions.end() || previous->second != version)
+      paths.insert(path);
+  }
+  return paths;
+}
 
 // The loop of the reaper process.
 class Reaper {
@@ -56,7 +97,7 @@ class Reaper {
       report_ = {};
       const auto request = Deserialize<SpawnRequest>(std::move(*message));
       const pid_t pid = SpawnCommand(request);
-      if (pid > 0) WaitForDescendants(pid, request.checkpoint_signal);
+      if (pid > 0) WaitForDescendants(pid, request);
       SendMessage(kSocketDescriptor, Serialize(report_));
     }
   }
@@ -105,12 +146,6 @@ class Reaper {
     }
   }
 
-  void RecordUnfinishedPaths() {
-    for (const pid_t pid : ListDescendants()) {
-      report_.unfinished_paths.merge(ListFilesOpenForWriting(pid));
-    }
-  }
-
   // The signal ends a shell that has no trap for it, while its model may be writing a checkpoint.
   bool IsWritingCheckpoint(int checkpoint_signal) const {
     const int status = report_.wait_status;
@@ -118,33 +153,61 @@ class Reaper {
            !ListDescendantsWithHandler(checkpoint_signal).empty();
   }
 
-  void WaitForDescendants(pid_t pid, int checkpoint_signal) {
-    std::optional<TimePoint> deadline;  // Set when the command itself has ended.
-    for (TimePoint now = GetMonotonicTime(); !deadline || now < *deadline; now = GetMonotonicTime()) {
+  void WaitForDescendants(pid_t pid, const SpawnRequest& request) {
+    if (ReapChildren(pid)) return;
+    if (!report_.was_killed && report_.wait_status == 0 && WaitForWriters(request.working_directory)) return;
+    while (IsWritingCheckpoint(request.checkpoint_signal) && !IsKillRequested()) {
+      // The last period is for what the model's parents do after it.
+      if (ReapChildren(0) || (!IsWritingCheckpoint(request.checkpoint_signal) && ReapChildren(0))) return;
+    }
+    report_.has_killed_descendants = true;
+    CancelJobSteps();
+    kill(-pid, SIGKILL);
+    KillChildren();
+  }
+
+  static bool IsKillRequested() {
+    pollfd event{kSocketDescriptor, POLLIN};
+    return poll(&event, 1, 0) > 0;
+  }
+
+  // Returns whether no child is left. A writer may close its file between steps; one that has just finished
+  // leaves it unchanged for a second period.
+  bool WaitForWriters(const std::string& directory) {
+    TreeVersions versions = ReadTreeVersions(directory);
+    if (ReapChildren(0)) return true;
+    if (!ListChangedFiles(directory, versions).empty()) {
+      if (ReapChildren(0)) return true;
+      report_.unfinished_paths = ListChangedFiles(directory, versions);
+    }
+    for (const pid_t pid : ListDescendants()) report_.unfinished_paths.merge(ListFilesOpenForWriting(pid));
+    return false;
+  }
+
+  // Waits until the command `pid` has ended or, if that is 0, for kDescendantTimeout. Returns whether no
+  // child is left.
+  bool ReapChildren(pid_t pid) {
+    const TimePoint deadline = GetMonotonicTime() + kDescendantTimeout;
+    for (TimePoint now = GetMonotonicTime(); pid != 0 || now < deadline; now = GetMonotonicTime()) {
       pollfd events[] = {{signals_.get(), POLLIN}, {kSocketDescriptor, POLLIN}};
       poll(events, std::size(events),
-           deadline
-               ? std::chrono::ceil<std::chrono::milliseconds>(std::min(*deadline - now, kDescendantTimeout))
-                     .count()
-               : -1);
+           pid == 0 ? std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count() : -1);
       if (events[1].revents != 0) break;
       ReadSignals();
       int status = 0;
       pid_t child = 0;
+      bool has_command_ended = false;
       for (rusage usage{}; (child = wait4(-1, &status, WNOHANG, &usage)) > 0;) {
         report_.peak_memory_size =
             std::max(report_.peak_memory_size, static_cast<uint64_t>(usage.ru_maxrss) << 10);
         if (child != pid) continue;
         report_.wait_status = status;
-        deadline = GetMonotonicTime() + (status == 0 ? kDescendantTimeout : 0s);
+        has_command_ended = true;
       }
-      if (child < 0) return;
-      if (IsWritingCheckpoint(checkpoint_signal)) deadline = GetMonotonicTime() + 2 * kDescendantTimeout;
+      if (child < 0 || has_command_ended) return child < 0;
     }
-    report_.was_killed = !deadline;
-    if (deadline && report_.wait_status == 0) RecordUnfinishedPaths();
-    kill(-pid, SIGKILL);
-    KillChildren();
+    report_.was_killed = pid != 0;
+    return false;
   }
 
   const Pipe death_pipe_;

@@ -27,10 +27,12 @@ struct ExitReport {
   bool was_killed = false;  // By an empty message, before the command itself had ended.
   int error_number = 0;     // If not zero, the command did not start.
   int outside_signal = 0;   // One that the reaper got, which a batch system sends to the command too.
-  // What the descendants that outlived a successful command had open for writing when they were killed.
+  bool has_killed_descendants = false;
+  // What the descendants that outlived a successful command had open for writing, or kept changing.
   std::set<std::string> unfinished_paths;
   uint64_t peak_memory_size = 0;  // Resident, of its largest process.
-  METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, unfinished_paths, peak_memory_size)
+  METACOMM_FIELDS(wait_status, was_killed, error_number, outside_signal, has_killed_descendants,
+                  unfinished_paths, peak_memory_size)
 };
 
 // Returns the descendants of this process that catch the signal.

@@ -56,6 +56,7 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_t
     }
     size += status.st_size + target.size();
   }
+  if (!selection.links.empty()) WriteValue(writer, selection.links);
   if (size > kMaxFileSize) {
     RefuseInput(unit_id,
                 fmt::format("its files have {}; the limit is {} MiB. Use --shared-input for files that "
@@ -63,6 +64,12 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_t
                             FormatSize(size), kMaxFileSize >> 20));
   }
   return ComputeChecksum(writer.bytes());
+}
+
+Bytes SerializeInput(const LinkedMemberInput& input) {
+  return input.links.empty()
+             ? Serialize(input)
+             : Serialize(std::pair<const MemberInput&, const InputLinks&>(input, input.links));
 }
 
 }  // namespace
@@ -82,13 +89,18 @@ fs::path GetDefaultTarget(const fs::path& source) {
   return path.empty() || path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
 }
 
-MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
+LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
   const SharedBytes bytes(nullptr, packed);
-  return definition.member_inputs.empty() ? MemberInput{bytes} : Deserialize<MemberInput>(bytes);
+  if (definition.member_inputs.empty()) return {{bytes}};
+  ByteReader reader(bytes);
+  LinkedMemberInput input;
+  ReadValue(reader, bytes, input);
+  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.links);
+  return input;
 }
 
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor) {
-  MemberInput input = UnpackMemberInput(definition, packed);
+  LinkedMemberInput input = UnpackMemberInput(definition, packed);
   std::vector<std::string_view> cells;
   SplitPackedRow(AsText(input.packed_row), cells);
   std::string row;
@@ -98,7 +110,7 @@ Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, doub
     row.append(is_float ? fmt::format("{:.12g}", value * factor) : cell).push_back('\0');
   }
   input.packed_row = SharedBytes::Copy(AsBytes(row));
-  return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : Serialize(input);
+  return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : SerializeInput(input);
 }
 
 uint64_t ComputeInputVersion(const TableJob& job, std::optional<uint64_t> row_count) {
@@ -151,6 +163,7 @@ FileSelection MemberInputReader::SelectFiles(uint64_t unit_id) const {
   for (const Input& input : inputs_) {
     FileSelection tree = SelectSource(input, unit_id, cells);
     selection.directories.merge(tree.directories);
+    if (job_.keeps_input_links) selection.links.merge(tree.links);
     selection.source_paths.merge(tree.source_paths);
     if (!tree.source_paths.empty())
       RefuseInput(unit_id, fmt::format("two files have the target {}", tree.source_paths.begin()->first));
@@ -214,7 +227,7 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
   const ByteView row = AsBytes(job_.members.GetPackedRow(unit_id));
   if (inputs_.empty()) return {row.begin(), row.end()};
   const FileSelection selection = SelectFiles(unit_id);
-  MemberInput input{{nullptr, row}, selection.directories};
+  LinkedMemberInput input{{{nullptr, row}, selection.directories}, selection.links};
   for (const auto& [target, source_path] : selection.source_paths) {
     const auto repeated = job_.definition.repeated_inputs.find(source_path);
     if (repeated != job_.definition.repeated_inputs.end() && unit_id >= repeated->second.first_unit_id) {
@@ -235,11 +248,11 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
     std::vector<std::string_view> cells;
     SplitPackedRow(AsText(row), cells);
     for (const Input& option : inputs_) sources.push_back(option.source.Render(unit_id, cells));
-    input = {.packed_row = input.packed_row,
-             .withholding_reason =
-                 fmt::format("--input {} was modified after the run started", fmt::join(sources, " or "))};
+    input = {{.packed_row = input.packed_row,
+              .withholding_reason =
+                  fmt::format("--input {} was modified after the run started", fmt::join(sources, " or "))}};
   }
-  return Serialize(input);
+  return SerializeInput(input);
 }
 
 }  // namespace metacomm

@@ -12,8 +12,13 @@ MemberInputOption ParseMemberInputOption(const std::string& text);
 // Returns `source` if it lies below the working directory, and otherwise its name.
 std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 
+// The links follow the serialized MemberInput, unless there are none.
+struct LinkedMemberInput : MemberInput {
+  InputLinks links;
+};
+
 // The result refers to `packed`.
-MemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
+LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
 
 // Multiplies the cells that are numbers with a decimal point or an exponent.
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor);

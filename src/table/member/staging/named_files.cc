@@ -11,6 +11,7 @@
 #include "table/input/text_template.h"
 #include "table/member/staging/file_cache.h"
 #include "table/output/output_declaration.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -73,6 +74,13 @@ std::optional<InputLink> DescribeLink(const fs::path& path, const fs::path& targ
   return IsBelow(staged_destination) ? std::optional(InputLink{staged_destination}) : std::nullopt;
 }
 
+// Whether it is the output directory of a run, or a job directory. Those hold a job's secret and key.
+bool IsRunDirectory(const fs::path& directory) {
+  std::error_code error;
+  return HasTableJob(directory) || fs::exists(directory / kLaunchPlanFile, error) ||
+         (fs::exists(directory / kJobFile, error) && fs::exists(directory / kSecretFile, error));
+}
+
 // Whether the link with `target` leads to a directory around itself.
 bool IsCycle(const std::string& target, const InputLink& link) {
   return link.is_internal && (link.destination == "." || target.starts_with(link.destination + '/'));
@@ -99,6 +107,7 @@ void SelectRelativePath(const std::string& word, const fs::path& working_directo
     }
     if (!fs::is_directory(source, error) || SelectSmallDirectory(source, target, limits, selection)) return;
     selection.directories.insert(target);
+    selection.oversized_directories.insert(target);
   }
 }
 
@@ -209,6 +218,21 @@ class NamedFileFinder {
     SelectPythonModules(working_directory_, "", std::move(paths), staged_);
   }
 
+  // A directory that has outgrown the limits keeps the files that members have got from it.
+  void AddEarlierFiles() {
+    for (const InputFile& file : definition_.command_files.staged) {
+      const fs::path source = working_directory_ / file.target;
+      if (staged_.oversized_directories.contains(*fs::path(file.target).begin()) && IsRegularFile(source))
+        staged_.source_paths.emplace(file.target, source);
+    }
+    for (const auto& [target, link] : definition_.command_files.links) {
+      std::error_code error;
+      if (staged_.oversized_directories.contains(*fs::path(target).begin()) &&
+          fs::equivalent(working_directory_ / target, working_directory_ / link.destination, error))
+        staged_.links.emplace(target, link);
+    }
+  }
+
   CommandFiles TakeFiles() {
     InputFileDescriber describer;
     for (const auto& [target, source_path] : staged_.source_paths) {
@@ -312,7 +336,7 @@ bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry
     }
     if (entry.is_regular_file(error)) {
       selection.source_paths.emplace(entry_target, entry.path());
-    } else if (entry.is_directory(error) && !HasTableJob(entry.path())) {
+    } else if (entry.is_directory(error) && !IsRunDirectory(entry.path())) {
       if (entry_target != ".") selection.directories.insert(entry_target);
       unlisted_directories.emplace_back(entry.path(), entry_target);
     }
@@ -357,6 +381,7 @@ CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::s
   for (const std::string_view word : SplitText(definition.check_command, ' ')) {
     if (IsBelow(NormalizePath(word))) finder.AddArgument(std::string(word));
   }
+  finder.AddEarlierFiles();
   CommandFiles files = finder.TakeFiles();
   files.program = GetSiteProgram(definition, site_name);
   return files;

@@ -17,12 +17,14 @@ struct FileSelection {
   std::map<std::string, std::string> source_paths;  // By target.
   std::set<std::string> directories;
   InputLinks links;
+  std::set<std::string> oversized_directories;  // Around a named path. Their other files are left out.
 };
 
 // Returns the words that replace the first word of the command at a site.
 std::vector<std::string> GetSiteProgram(const MemberDefinition& definition, const std::string& site_name);
 
-// Digests what the words without placeholders name, apart from declared inputs and outputs. It leaves out
+// Digests what the words without placeholders name, apart from declared inputs and outputs. It reads the
+// `command_files` of an earlier start from `definition`, and leaves out
 // `directory_identity` and `installed`. Throws kSystem, and kInvalidArgument if that cannot be staged.
 CommandFiles DescribeNamedFiles(const MemberDefinition& definition, const std::string& site_name,
                                 const std::filesystem::path& working_directory);
@@ -36,7 +38,7 @@ std::vector<std::string> ListPathCandidates(const std::string& word);
 void SelectMemberFiles(const std::string& argument, const std::filesystem::path& working_directory,
                        FileSelection& selection);
 
-// Adds the file or the directory tree `source`, without the output directories of runs in it. Returns false,
+// Adds the file or the directory tree `source`, without the output and job directories in it. Returns false,
 // and adds only a part, if the directory has more than `max_entry_count` entries. Throws filesystem_error.
 bool SelectTree(const std::filesystem::path& source, const std::filesystem::path& target,
                 size_t max_entry_count, FileSelection& selection);

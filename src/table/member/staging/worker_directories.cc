@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <random>
+#include <set>
 
 #include "base/error.h"
 #include "base/files/pinned_directory.h"
@@ -20,18 +21,28 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kScratchName = "member";
 
-// A worker's directory is named by this prefix, its process id, "-" and a random suffix. Other hosts and
-// users may share the parent directory.
+// A worker's directory is named by this prefix, its process id, "-" and a suffix. That is GetNamespaceKey,
+// "-" and a random number. Other hosts, containers and users may share the parent directory.
 std::string GetDirectoryPrefix() { return fmt::format("metacomm-{}@{}.", geteuid(), GetHostName()); }
 
+std::string GetNamespaceKey() {
+  struct stat status{};
+  stat("/proc/self/ns/pid", &status);
+  return fmt::format("{:x}", status.st_ino);
+}
+
 void RemoveAbandonedDirectories(const fs::path& root) {
-  const std::string prefix = GetDirectoryPrefix();
+  const std::string prefix = GetDirectoryPrefix(), namespace_key = GetNamespaceKey();
   std::error_code is_missing;
   for (const fs::directory_entry& entry : fs::directory_iterator(root, is_missing)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(prefix)) continue;
-    const auto pid = ParseNumber<pid_t>(SplitText(std::string_view(name).substr(prefix.size()), '-')[0]);
-    if (pid > 0 && kill(*pid, 0) != 0 && errno == ESRCH) RemoveDirectoryTree(entry.path());
+    const std::vector<std::string_view> parts = SplitText(std::string_view(name).substr(prefix.size()), '-');
+    const auto pid = ParseNumber<pid_t>(parts[0]);
+    struct stat status{};
+    if (parts.size() == 3 && parts[1] == namespace_key && pid > 0 && kill(*pid, 0) != 0 && errno == ESRCH &&
+        lstat(entry.path().c_str(), &status) == 0 && status.st_uid == geteuid())
+      RemoveDirectoryTree(entry.path());
   }
 }
 
@@ -61,10 +72,11 @@ WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time
   const fs::path temporary_root = GetTemporaryRoot();
   RemoveAbandonedDirectories(scratch_root);
   RemoveAbandonedDirectories(temporary_root);
-  const std::string name = fmt::format("{}{}-{:x}", GetDirectoryPrefix(), getpid(), std::random_device()());
+  const std::string name =
+      fmt::format("{}{}-{}-{:x}", GetDirectoryPrefix(), getpid(), GetNamespaceKey(), std::random_device()());
   private_path_ = scratch_root / name;
   scratch_path_ = scratch_root / name / kScratchName;
-  temporary_path_ = temporary_root / (name + "t");
+  temporary_path_ = temporary_root_ = temporary_root / (name + "t");
 }
 
 bool WorkerDirectories::IsUnused(const std::string& path) const {
@@ -83,8 +95,8 @@ void WorkerDirectories::PrepareAttempt() {
   RemoveAll();
   // Not in place of an output directory that was removed.
   fs::create_directories(ResolvePinnedPath(fs::path(private_path_).parent_path()));
-  for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) {
-    if (mkdir(path->c_str(), S_IRWXU) != 0) ThrowSystemError("create the directory " + *path);
+  for (const std::string& path : std::set{private_path_, scratch_path_, temporary_root_, temporary_path_}) {
+    if (mkdir(path.c_str(), S_IRWXU) != 0) ThrowSystemError("create the directory " + path);
   }
   for (const std::string* path : {&private_path_, &scratch_path_, &temporary_path_}) MarkUnused(*path);
 }
@@ -104,14 +116,21 @@ void WorkerDirectories::ClearAttempt() {
     return (!has_files && IsUnused(path)) || (ClearDirectory(path, kept_name) && MarkUnused(path));
   };
   const bool has_staged_files = std::exchange(has_staged_files_, false);
-  is_prepared_ = clear(private_path_, kScratchName, false) && clear(scratch_path_, {}, has_staged_files) &&
-                 clear(temporary_path_, {}, false);
+  is_prepared_ = clear(private_path_, fs::path(scratch_path_).filename().native(), false) &&
+                 clear(scratch_path_, {}, has_staged_files) && clear(temporary_path_, {}, false);
   if (!is_prepared_) RemoveAll();
+}
+
+void WorkerDirectories::RenewPaths() {
+  RemoveAll();
+  is_prepared_ = false;
+  scratch_path_ = fmt::format("{}/{}{}", private_path_, kScratchName, ++renewal_count_);
+  temporary_path_ = fmt::format("{}/{}", temporary_root_, renewal_count_);
 }
 
 void WorkerDirectories::RemoveAll() const {
   RemoveDirectoryTree(private_path_);
-  RemoveDirectoryTree(temporary_path_);
+  RemoveDirectoryTree(temporary_root_);
 }
 
 }  // namespace metacomm

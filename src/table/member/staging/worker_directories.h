@@ -24,6 +24,9 @@ class WorkerDirectories {
   std::vector<std::string> ListUsedPaths() const;
   // Removes everything that the attempt has left. Ignores failures, which the next PrepareAttempt reports.
   void ClearAttempt();
+  // Gives the next attempt other paths. A process that is no descendant, such as a task of srun, may outlive
+  // a killed attempt.
+  void RenewPaths();
   void RemoveAll() const;
 
   // The parent of scratch_path(), which no other worker uses.
@@ -38,7 +41,8 @@ class WorkerDirectories {
 
   // The modification time of a directory in which nothing was created.
   const timespec unused_time_;
-  std::string private_path_, scratch_path_, temporary_path_;
+  std::string private_path_, scratch_path_, temporary_root_, temporary_path_;
+  uint64_t renewal_count_ = 0;
   bool is_prepared_ = false;
   bool has_staged_files_ = false;
 };

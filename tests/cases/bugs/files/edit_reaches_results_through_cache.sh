@@ -4,7 +4,6 @@
 # restores the file as the message says, and resumes.
 # Expected: every result has the original forcing, or the resume is refused.
 # CONTROL=1 lets each member read forcing.txt itself.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir cache

@@ -3,7 +3,6 @@
 # archives its output in a file of its own. Nobody changes a file.
 # Expected: status 0, with every member saved.
 # CONTROL=1 makes a symbolic link.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir data archive

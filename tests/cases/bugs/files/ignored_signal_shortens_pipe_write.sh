@@ -3,7 +3,6 @@
 # driver ends. The driver has no signal handler, so without a tracer the write is never interrupted.
 # Expected: the model gets 1,000,000 bytes, as it does alone and with observe = false.
 # CONTROL=1 sets observe = false.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 ([ -z "${CONTROL:-}" ] || echo 'observe = false'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml

@@ -3,7 +3,6 @@
 # a line and closes it, as Fortran's position="append" and R's write(append = TRUE) do.
 # Expected: the members fail, or have all 40 time steps.
 # CONTROL=1 keeps the output open.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 if [ -n "${CONTROL:-}" ]; then

@@ -3,7 +3,6 @@
 # wrapper then moves that file into its scratch directory, where it is the declared output. Two workers run at once.
 # Expected: status 2, or each member's own value.
 # CONTROL=1 uses cp in place of mv, which is refused.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model_output

@@ -3,7 +3,6 @@
 # file, makes the wrapper only read it, and continues with --recompute. Later the user edits the file and appends rows.
 # Expected: status 2, with the name of the file. No unit of this revision has written it.
 # CONTROL=1 omits the first wrapper.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir project

@@ -2,7 +2,6 @@
 # The wrapper gives a fast solver one second with `ulimit -t`, and falls back on a robust solver if that is exceeded.
 # Expected: the member is saved with the robust solver's value, as it is with observe = false.
 # CONTROL=1 sets observe = false.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 ([ -z "${CONTROL:-}" ] || echo 'observe = false'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml

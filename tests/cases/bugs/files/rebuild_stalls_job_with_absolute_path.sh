@@ -2,7 +2,6 @@
 # The wrapper starts the model by its absolute path, and the user rebuilds the model while the job runs.
 # Expected: status 0, and every result from the old build.
 # CONTROL=1 lets the wrapper find the model through PATH.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir build

@@ -3,7 +3,6 @@
 # before any member has ended.
 # Expected: status 2, or the members are repeated and have the sum of the original file.
 # CONTROL=1 does not restore the file.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 yes 1 | head -n 50 | tee forcing.txt > original.txt

@@ -3,7 +3,6 @@
 # while the log is open. An OpenMP loop has the same effect as those lines.
 # Expected: status 0, with every member saved.
 # CONTROL=1 prints 10 progress lines.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 cat > model.f90 <<'FORTRAN'

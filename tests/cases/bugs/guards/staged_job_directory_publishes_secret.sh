@@ -4,7 +4,6 @@
 # 022.
 # Expected: the job directory is not staged, as a table's output directory is not, or the run is refused.
 # CONTROL=1 puts the job directory outside the model's directory.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 job_directory=$([ -n "${CONTROL:-}" ] && echo job || echo model/job)

@@ -3,7 +3,6 @@
 # one path there, and the model reads it back.
 # Expected: every result is that of its own row, or the job has a nonzero status.
 # CONTROL=1 has both workers at one site.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # member is late, and begins to write after 10 s.
 # Expected: status 0, and every sum is right.
 # CONTROL=1 has one worker, so that no copy starts.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir series

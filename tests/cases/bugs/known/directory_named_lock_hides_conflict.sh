@@ -3,7 +3,6 @@
 # parameter to one path, and the model reads it back.
 # Expected: every result is that of its own row, or the job has a nonzero status.
 # CONTROL=1 names the directory "weir_ROW".
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

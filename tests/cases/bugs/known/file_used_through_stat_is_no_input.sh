@@ -2,7 +2,6 @@
 # The model opens a levee if a marker file exists. The user creates it between a cancellation and the resume.
 # Expected: every result is that without the marker, or the resume has a nonzero status.
 # CONTROL=1 does not create the marker.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir data

@@ -3,7 +3,6 @@
 # the resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 keeps the data set in ~/data.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 export HOME=$PWD/home

@@ -3,7 +3,6 @@
 # preserves its modification time.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 has a file of 1 MiB.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir data

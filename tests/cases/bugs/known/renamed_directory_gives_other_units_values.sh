@@ -3,7 +3,6 @@
 # to that name.
 # Expected: every result is that of its own row, or the job has a nonzero status.
 # CONTROL=1 gives each member its own name.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

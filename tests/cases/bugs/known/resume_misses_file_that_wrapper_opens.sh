@@ -3,7 +3,6 @@
 # Every setting has its default. Release 0.2.0 refuses this resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 passes the file's name to the model.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

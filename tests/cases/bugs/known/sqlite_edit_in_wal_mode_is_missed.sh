@@ -2,7 +2,6 @@
 # Workers keep a connection to an SQLite database in WAL mode. The user updates a row during the run.
 # Expected: every result has the first value of the row, or a refusal.
 # CONTROL=1 uses the default journal mode.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 run_sql() { python3 -c 'import sqlite3, sys; sqlite3.connect("basin.db", timeout=20).executescript(sys.argv[1])' "$1"; }

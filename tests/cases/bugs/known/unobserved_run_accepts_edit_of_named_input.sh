@@ -2,7 +2,6 @@
 # On the system calls of Linux 3.10, a data file that the command names is edited during the run.
 # Expected: every result has the first version's value, or the job has a nonzero status.
 # CONTROL=1 has a current kernel.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir data

@@ -3,7 +3,6 @@
 # --pid` or a container with the host's network and /tmp. Each member collects its values in $TMPDIR. With CONTROL=1,
 # the worker is added without a namespace.
 # Expected: every result has ten values.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 container=(unshare --pid --fork --mount-proc --kill-child)

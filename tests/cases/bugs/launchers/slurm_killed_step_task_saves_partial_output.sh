@@ -3,7 +3,6 @@
 # killed from outside while it runs. With CONTROL=1, the script runs the model without srun, and it is killed all the
 # same.
 # Expected: the member runs again, and all three results have ten values.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

@@ -2,7 +2,6 @@
 # Each member of a Slurm site is a script that calls `srun model.sh`, and the model reads a data file by its absolute
 # path. The file is edited while the job runs. With CONTROL=1, the script runs the model without srun.
 # Expected: exit status 2 without a result of the new version.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

@@ -2,7 +2,6 @@
 # Each member of a Slurm site is `srun model.sh {x} {steps}`, which appends its cell to out.txt at each step. The first
 # member exceeds --timeout. With CONTROL=1, the members run the model without srun.
 # Expected: the first member fails, and each other result has only its own cell.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

@@ -2,7 +2,6 @@
 # Promise: a shared input directory may have 100,000 files; Z5, a type may have 64 dimensions.
 # Expected: neither is refused.
 # CONTROL=1 uses 99,999 files and 62 dimensions.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 file_count=$([ -n "${CONTROL:-}" ] && echo 99999 || echo 100000)

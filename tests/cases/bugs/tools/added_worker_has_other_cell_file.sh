@@ -3,7 +3,6 @@
 # file. A second site with such a copy behaves alike.
 # Expected: the workers are turned away, or the run has status 2.
 # CONTROL=1 names the file in the command.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir outdated

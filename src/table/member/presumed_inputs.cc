@@ -1,0 +1,82 @@
+#include "table/member/presumed_inputs.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/files/file_system.h"
+#include "ensemble/identity/argument_files.h"
+#include "ensemble/identity/code_pin.h"
+
+namespace metacomm {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxEntryCount = 50'000;
+constexpr uint64_t kTailSize = 4 << 10, kMaxScriptSize = 1 << 20;
+// A file's times come from a coarser clock.
+constexpr Duration kMaxClockLag = 10ms;
+
+// Of the bytes before the offset `size`.
+uint64_t ComputeTailChecksum(const std::string& path, uint64_t size) {
+  std::string tail(std::min(size, kTailSize), '\0');
+  std::ifstream file(path);
+  file.seekg(static_cast<std::streamoff>(size - tail.size()));
+  file.read(tail.data(), std::ssize(tail));
+  return ComputeChecksum(AsBytes(tail));
+}
+
+bool IsHostPath(const std::string& path) {
+  return IsSystemPath(path) ||
+         std::ranges::any_of(std::array{"/proc/", "/sys/", "/dev/", "/etc/", "/var/log/"},
+                             [&](const char* prefix) { return path.starts_with(prefix); });
+}
+
+std::set<std::string> ListScriptWords(const FileState& file) {
+  if (file.type != FileState::Type::kRegular || file.size > kMaxScriptSize || !IsScript(file.path)) return {};
+  return ListWords({ReadFileIfExists(file.path).value_or("")});
+}
+
+}  // namespace
+
+const PresumedInputs::Entry* PresumedInputs::UpdateEntry(const std::string& path, Duration start_time,
+                                                         std::vector<ObservedFile>& files) {
+  const FileState state = files_.ReadState(files_.ResolvePath(path, true));
+  if (state.type != FileState::Type::kRegular) return nullptr;
+  const auto [position, is_new] = entries_.try_emplace(path);
+  Entry& entry = position->second;
+  if (entry.is_output || entry.state.stamp == state.stamp) return &entry;
+  const bool has_grown = !is_new && state.inode_number == entry.state.inode_number &&
+                         state.size > entry.state.size &&
+                         ComputeTailChecksum(path, entry.state.size) == entry.tail_checksum;
+  // Earlier results have reported it.
+  if (has_grown) files.push_back({ObservedFile::Kind::kOutput, path});
+  if (has_grown || (is_new && state.change_time + kMaxClockLag >= start_time))
+    return &(entry = {.is_output = true});
+  return &(entry = {state, files_.ComputeDigest(state), ComputeTailChecksum(path, state.size),
+                    ListScriptWords(state)});
+}
+
+void PresumedInputs::ReportFiles(const SpawnRequest& process, Duration start_time,
+                                 std::vector<ObservedFile>& files) {
+  if (entries_.size() > kMaxEntryCount) entries_.clear();
+  std::vector<std::string> arguments = process.arguments;
+  arguments.front() = process.executable;
+  std::set<std::string> words = ListWords(arguments), visited_words;
+  while (!words.empty()) {
+    const std::string word = words.extract(words.begin()).value();
+    if (!visited_words.insert(word).second) continue;
+    const std::string path = (fs::path(process.working_directory) / word).lexically_normal();
+    if (path.starts_with(private_directory_)) {
+      words.merge(ListScriptWords(ReadFileState(path, true)));
+    } else if (const Entry* entry = IsHostPath(path) ? nullptr : UpdateEntry(path, start_time, files);
+               entry != nullptr && !entry->is_output) {
+      // The executable is pinned, and is part of the worker's fingerprint.
+      if (word != process.executable)
+        files.push_back({ObservedFile::Kind::kData, path, entry->digest, entry->state.stamp});
+      words.insert(entry->words.begin(), entry->words.end());
+    }
+  }
+}
+
+}  // namespace metacomm
