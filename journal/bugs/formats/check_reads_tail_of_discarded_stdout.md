@@ -19,8 +19,8 @@ keeps only a tail, which MemberRunner::RunCheckCommand passes on. Confirmed by t
 
 ## Fix
 
-Open.
+With a check, the whole standard output is captured, in the overflow file.
 
 ## Cost
 
-Unknown.
+With a check, a discarded standard output needs disk space, and has the limit of 2 GiB.

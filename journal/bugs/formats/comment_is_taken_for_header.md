@@ -20,8 +20,9 @@ lines of equal width below it. The first line wins a tie. Confirmed by the contr
 
 ## Fix
 
-Open.
+A line of words is preferred to a comment with the same names. Two comments that give different columns are refused.
+`seed`, `unit_id` and numbers identify the header only if no other name does.
 
 ## Cost
 
-Unknown.
+A file with two such comments needs `--header-line`, `skip` or a column number.

@@ -20,8 +20,9 @@ rows, and is not called for a whole shape, so only the count is verified. Confir
 
 ## Fix
 
-Open.
+Equal rows must have the shape's last length or a multiple of it. Between spaces, a whole shape may still wrap anywhere,
+unless the file is its exact transposition.
 
 ## Cost
 
-Unknown.
+Other wrapped rows need `ragged=yes`.

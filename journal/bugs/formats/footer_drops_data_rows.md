@@ -19,8 +19,8 @@ by the control.
 
 ## Fix
 
-Open.
+`footer` counts physical lines, after the final empty ones.
 
 ## Cost
 
-Unknown.
+A declaration that relied on uncounted empty lines needs a larger `footer`.

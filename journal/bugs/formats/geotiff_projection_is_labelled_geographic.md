@@ -19,8 +19,8 @@ GTModelTypeGeoKey. In these files that key names only the base of the projection
 
 ## Fix
 
-Open.
+The geographic key is used only for a geographic model. Otherwise `crs` is the projected code, ESRI's WKT, or absent.
 
 ## Cost
 
-Unknown.
+None measured.

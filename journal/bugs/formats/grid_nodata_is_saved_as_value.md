@@ -20,8 +20,9 @@ accepts only the suffix ".0". Only the ESRI reader calls UnifyMissingValues. Con
 
 ## Fix
 
-Open.
+Both grid readers share one marker parser, which converts an exact real to an integer and fails for other text, and one
+comparison, which allows for a float's rounding.
 
 ## Cost
 
-Unknown.
+In a grid of doubles, a cell within a float's rounding of the marker is missing.

@@ -19,8 +19,8 @@ cell. Confirmed by the control.
 
 ## Fix
 
-Open.
+A repeat count needs a number after it, and a quoted cell is never expanded or split.
 
 ## Cost
 
-Unknown.
+None measured.

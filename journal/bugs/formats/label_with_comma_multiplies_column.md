@@ -20,8 +20,9 @@ columns that are not used, the former even from quoted cells of a comma-separate
 
 ## Fix
 
-Open.
+The column's own cells decide. Another column makes a mark a thousands separator only if the delimiter shows the same
+convention.
 
 ## Cost
 
-Unknown.
+Other such files need `decimal` or `--decimal-mark`.

@@ -20,8 +20,9 @@ margin, even in a file of one row. ReadColumn tests for an empty line only after
 
 ## Fix
 
-Open.
+A shape decides whether empty cells at the ends of all rows are values. Without one, a leading empty cell fails, and so
+does a final one if `missing` is declared. An empty line below the header of a single column fails like any other.
 
 ## Cost
 
-Unknown.
+Such files need a `shape`. Without `missing`, a final delimiter is still no cell.

@@ -20,8 +20,9 @@ a double, DescribeOtherFormat knows four budget names, and the fallback is raw. 
 
 ## Fix
 
-Open.
+Cross sections and MT3D's double-precision headers are read. A file with any label at the offset of a record header, or
+with a suffix of MODFLOW, is raw only with `format=raw`.
 
 ## Cost
 
-Unknown.
+None measured.

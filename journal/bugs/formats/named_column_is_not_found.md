@@ -19,8 +19,9 @@ DetectLayout counts comments toward its limit of 100 lines. Confirmed by the con
 
 ## Fix
 
-Open.
+Comments do not count toward the 100 lines. A number with a leading zero, or of four digits and beyond the header's
+width, is looked up as a name.
 
 ## Cost
 
-Unknown.
+None measured.

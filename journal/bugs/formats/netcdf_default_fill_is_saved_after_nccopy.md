@@ -20,8 +20,8 @@ nc_inq_var_fill reports that prefilling is on. Confirmed by the control.
 
 ## Fix
 
-Open.
+The type's default fill value is missing in every fill mode.
 
 ## Cost
 
-Unknown.
+None measured.

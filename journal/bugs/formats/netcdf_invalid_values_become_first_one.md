@@ -19,8 +19,8 @@ the control. Each such marker also adds a result type to the log.
 
 ## Fix
 
-Open.
+The marker is the type's default fill value, unless an element has that value as data.
 
 ## Cost
 
-Unknown.
+None measured.

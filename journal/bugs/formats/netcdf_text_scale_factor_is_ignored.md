@@ -19,8 +19,8 @@ for an absent one. add_offset and the valid range use it too. Confirmed by the c
 
 ## Fix
 
-Open.
+Numeric attributes that are stored as text are parsed. Other text, or a wrong number of values, fails the member.
 
 ## Cost
 
-Unknown.
+None measured.

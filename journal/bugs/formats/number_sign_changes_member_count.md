@@ -20,8 +20,8 @@ a space for a comment only in a line of one cell. Confirmed by the control.
 
 ## Fix
 
-Open.
+A quoted cell beside other cells starts no comment. Rows that start with `#` are refused if only some do.
 
 ## Cost
 
-Unknown.
+Such a table needs quotes or `--text-column`.

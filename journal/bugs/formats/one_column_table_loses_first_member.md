@@ -21,8 +21,9 @@ accepts a line of one cell above it. Confirmed by the control.
 
 ## Fix
 
-Open.
+Without a used name, a one-cell line above a header that is split by spaces, semicolons or bars is a title only if that
+header is words above numbers.
 
 ## Cost
 
-Unknown.
+Other such tables need `--header-line`.

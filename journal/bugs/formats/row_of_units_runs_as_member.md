@@ -20,8 +20,8 @@ compares a row with the header only in the same order. Confirmed by the control.
 
 ## Fix
 
-Open.
+A lone word above the numbers of a used column is refused, and so is the header in any order.
 
 ## Cost
 
-Unknown.
+A first row such as `auto` needs `--text-column`.

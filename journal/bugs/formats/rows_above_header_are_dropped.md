@@ -19,8 +19,8 @@ compare its cells with the kinds of the columns. Confirmed by the control.
 
 ## Fix
 
-Open.
+A line above the header is refused if it has the rows' width, and a number where they have numbers or they have none.
 
 ## Cost
 
-Unknown.
+A title of that form needs `--header-line`.

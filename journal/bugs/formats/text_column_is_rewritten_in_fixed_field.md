@@ -19,8 +19,9 @@ consult MemberTable::IsTextColumn. Confirmed by the control.
 
 ## Fix
 
-Open.
+Text columns are neither rounded nor given a point. A cell that a fixed field would still rewrite is refused before the
+run.
 
 ## Cost
 
-Unknown.
+Such a column needs a placeholder without a width, or `:integer`.

@@ -19,8 +19,9 @@ and ends with a line feed. Confirmed by the control.
 
 ## Fix
 
-Open.
+Printable UTF-8 that ends with a line of numbers is text too. Printable bytes alone do not suffice, because a few floats
+have them by chance.
 
 ## Cost
 
-Unknown.
+None measured.

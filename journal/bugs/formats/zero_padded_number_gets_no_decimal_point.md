@@ -18,8 +18,8 @@ numeric column and a field for reals. Confirmed by the control.
 
 ## Fix
 
-Open.
+A zero-padded integer in a column of numbers is refused if its field is a real one.
 
 ## Cost
 
-Unknown.
+Zero-padded identifiers in a PEST field need `--text-column` or `:integer`.

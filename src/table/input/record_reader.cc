@@ -1,9 +1,11 @@
 #include "table/input/record_reader.h"
 
 #include <algorithm>
-#include <set>
+#include <map>
+#include <span>
 #include <tuple>
 
+#include "table/input/number_text.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -43,6 +45,79 @@ void RemoveCommentMarker(std::vector<std::string>& names, char delimiter, const 
   }
 }
 
+// A record that may be the header.
+struct HeaderCandidate {
+  TableLayout layout;
+  std::map<std::string, size_t> matched_indices;  // By expected name in lower case.
+  bool has_number = false;
+  size_t row_index = 0;                          // The number of sampled rows up to this record.
+  std::tuple<size_t, bool, size_t> score;
+};
+
+HeaderCandidate DescribeCandidate(const RecordReader& reader, char delimiter, const NameIndex& expected_names) {
+  HeaderCandidate candidate{{delimiter, reader.line_number(), ExtractColumnNames(reader)}};
+  std::vector<std::string>& names = candidate.layout.column_names;
+  RemoveCommentMarker(names, delimiter, expected_names);
+  std::string buffer;
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (!expected_names.ListMatches(names[index]).empty())
+      candidate.matched_indices.emplace(ToLowerCase(names[index]), index);
+    candidate.has_number |= NormalizeNumber(names[index], '.', buffer) || NormalizeNumber(names[index], ',', buffer);
+  }
+  candidate.layout.has_expected_name = !candidate.matched_indices.empty();
+  return candidate;
+}
+
+std::vector<HeaderCandidate> ListCandidates(std::string_view text, char delimiter, const NameIndex& expected_names,
+                                            std::optional<size_t> header_line) {
+  std::vector<HeaderCandidate> candidates;
+  std::vector<std::pair<size_t, size_t>> width_ranges;  // Trailing empty cells may or may not count.
+  size_t sample_size = 0, long_sample_count = 0;
+  for (RecordReader reader(text, delimiter); width_ranges.size() < kSampleRecordCount &&
+                                             long_sample_count < kLongSampleRecordCount && reader.ReadRecord();) {
+    if (reader.line_number() < header_line.value_or(0) || reader.filled_count() == 0) continue;
+    sample_size += reader.line().size();
+    long_sample_count += sample_size > kSampleSize ? 1 : 0;
+    const std::string_view first_cell = reader.cells()[0];
+    const bool is_comment = reader.StartsWithNumberSign() && (first_cell == "#" ? delimiter == kWhitespaceDelimiter
+                                                              : width_ranges.empty() || first_cell.starts_with("# "));
+    if (!is_comment) width_ranges.emplace_back(reader.filled_count(), reader.cells().size());
+    if (header_line ? reader.line_number() != *header_line : width_ranges.size() > kMaxTitleRecordCount) continue;
+    HeaderCandidate candidate = DescribeCandidate(reader, delimiter, expected_names);
+    candidate.layout.is_comment = is_comment;
+    candidate.row_index = width_ranges.size();
+    if (!candidate.layout.column_names.empty()) candidates.push_back(std::move(candidate));
+  }
+  for (HeaderCandidate& candidate : candidates) {
+    const size_t width = candidate.layout.column_names.size();
+    const size_t fitting_count =
+        std::ranges::count_if(std::span(width_ranges).subspan(candidate.row_index),
+                              [&](auto range) { return range.first <= width && width <= range.second; });
+    candidate.score = {candidate.matched_indices.size(), width > 1 && fitting_count > 0, fitting_count};
+  }
+  return candidates;
+}
+
+// Returns the header, given that `comment` is the best of `candidates`, which have its delimiter.
+TableLayout ResolveCommentedHeader(const HeaderCandidate& comment, std::span<const HeaderCandidate> candidates) {
+  TableLayout layout = comment.layout;
+  const auto is_row_of_numbers = [](const HeaderCandidate& other) { return !other.layout.is_comment && other.has_number; };
+  for (const HeaderCandidate& other : candidates) {
+    if (&other == &comment || other.row_index != comment.row_index + (other.layout.is_comment ? 0 : 1) ||
+        other.matched_indices.size() != comment.matched_indices.size() ||
+        other.layout.column_names.size() != layout.column_names.size())
+      continue;
+    if (!other.layout.is_comment && !other.has_number &&
+        (layout.has_expected_name || std::ranges::any_of(candidates, is_row_of_numbers)))
+      return other.layout;
+    if (layout.has_expected_name ? other.matched_indices != comment.matched_indices
+                                 : other.layout.is_comment && layout.column_names.size() > 1 && !other.has_number &&
+                                       other.layout.column_names != layout.column_names)
+      layout.alternative_line = other.layout.header_line;
+  }
+  return layout;
+}
+
 }  // namespace
 
 std::string_view TakeLine(std::string_view& text) {
@@ -62,6 +137,10 @@ bool RecordReader::ReadRecord() {
     if (filled_count_ > 0 || cells_.size() > 1 || !TrimWhitespace(line_).empty()) return true;
   }
   return false;
+}
+
+bool RecordReader::StartsWithNumberSign() const {
+  return cells_[0].starts_with('#') && TrimWhitespace(line_).starts_with('#');
 }
 
 void RecordReader::SkipBlanks() {
@@ -128,38 +207,12 @@ std::optional<TableLayout> DetectLayout(std::string_view text, const std::vector
   std::optional<TableLayout> best_layout;
   std::tuple<size_t, bool, size_t> best_score;
   const NameIndex expected_index(expected_names);
-  for (const char candidate : delimiter ? std::string(1, *delimiter) : std::string("\t;,| ")) {
-    RecordReader reader(text, candidate);
-    std::vector<TableLayout> headers;
-    std::vector<std::pair<size_t, size_t>> width_ranges;  // Trailing empty cells may or may not count.
-    size_t sample_size = 0, long_sample_count = 0;
-    while (width_ranges.size() < kSampleRecordCount && long_sample_count < kLongSampleRecordCount &&
-           reader.ReadRecord()) {
-      if (reader.line_number() < header_line.value_or(0) || reader.filled_count() == 0) continue;
-      sample_size += reader.line().size();
-      long_sample_count += sample_size > kSampleSize ? 1 : 0;
-      width_ranges.emplace_back(reader.filled_count(), reader.cells().size());
-      if (header_line ? reader.line_number() == *header_line : headers.size() < kMaxTitleRecordCount) {
-        headers.push_back({candidate, reader.line_number(), ExtractColumnNames(reader)});
-        RemoveCommentMarker(headers.back().column_names, candidate, expected_index);
-      }
-    }
-    for (size_t index = 0; index < headers.size(); ++index) {
-      const std::vector<std::string>& names = headers[index].column_names;
-      std::set<std::string> matches;
-      for (const std::string& name : names) {
-        if (!expected_index.ListMatches(name).empty()) matches.insert(ToLowerCase(name));
-      }
-      const size_t match_count = matches.size();
-      const size_t fitting_count = std::count_if(
-          width_ranges.begin() + index + 1, width_ranges.end(),
-          [&](auto range) { return range.first <= names.size() && names.size() <= range.second; });
-      const std::tuple score(match_count, names.size() > 1 && fitting_count > 0, fitting_count);
-      if (names.empty() || (best_layout && score <= best_score)) continue;
-      best_layout = headers[index];
-      best_layout->has_expected_name = match_count > 0;
-      best_score = score;
-    }
+  for (const char separator : delimiter ? std::string(1, *delimiter) : std::string("\t;,| ")) {
+    const std::vector<HeaderCandidate> candidates = ListCandidates(text, separator, expected_index, header_line);
+    const auto best = std::ranges::max_element(candidates, {}, &HeaderCandidate::score);
+    if (best == candidates.end() || (best_layout && best->score <= best_score)) continue;
+    best_layout = best->layout.is_comment ? ResolveCommentedHeader(*best, candidates) : best->layout;
+    best_score = best->score;
   }
   return best_layout;
 }

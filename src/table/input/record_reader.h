@@ -26,6 +26,8 @@ class RecordReader {
   std::string_view line() const { return line_; }
   // Whether a blank line precedes it.
   bool follows_blank_line() const { return follows_blank_line_; }
+  // Whether the record starts with a "#" outside quotes.
+  bool StartsWithNumberSign() const;
   // The number of cells up to the last one that is not empty.
   size_t filled_count() const { return filled_count_; }
   size_t line_number() const { return line_number_; }  // Where it starts; the first line is 1.
@@ -58,11 +60,14 @@ struct TableLayout {
   size_t header_line = 0;
   std::vector<std::string> column_names;  // Trimmed, without a leading comment marker; may be empty strings.
   bool has_expected_name = false;
+  bool is_comment = false;
+  // Another line that may be the header, and gives other columns.
+  std::optional<size_t> alternative_line;
 };
 
 // Chooses the delimiter and the header that give, in order of priority, the most `expected_names`, more than
 // one column, and the most following records of the header's width. `delimiter` and `header_line` restrict
-// the choice. Returns nullopt if there is no such record.
+// the choice. A line of words is preferred to a comment. Returns nullopt if there is no such record.
 std::optional<TableLayout> DetectLayout(std::string_view text, const std::vector<std::string>& expected_names,
                                         std::optional<char> delimiter = {},
                                         std::optional<size_t> header_line = {});

@@ -30,6 +30,16 @@ constexpr DescribedFormat kDescribedFormats[] = {
     {ArrayFormat::kEsriAscii, "an ESRI ASCII grid", IsEsriAsciiGrid, ReadEsriAsciiGrid},
     {ArrayFormat::kModflow, "a binary array file of MODFLOW", IsModflowFile, ReadModflowArray}};
 
+// Printable bytes alone do not show text: a few floats have them by chance.
+bool IsText(std::string_view contents) {
+  const std::string_view trimmed = TrimWhitespace(contents);
+  const std::string_view last_line = trimmed.substr(trimmed.find_last_of("\r\n") + 1);
+  const bool ends_with_numbers = last_line.find_first_not_of("0123456789+-.,;:eEdD \t") == std::string_view::npos &&
+                                 last_line.size() >= std::min<size_t>(trimmed.size(), 4);
+  return (contents.ends_with('\n') ? contents.size() >= 16 || ends_with_numbers : contents.size() >= 8 && ends_with_numbers) &&
+         std::ranges::all_of(SplitText(contents, '\f'), IsPrintableText);
+}
+
 // Describes a file that is certainly not an array of raw numbers, although no reader supports it.
 const char* DescribeOtherFormat(const OutputDeclaration& declaration, std::string_view contents) {
   using namespace std::string_view_literals;
@@ -51,17 +61,9 @@ const char* DescribeOtherFormat(const OutputDeclaration& declaration, std::strin
   for (const auto& [signature, description] : kSignatures) {
     if (contents.starts_with(signature)) return description;
   }
-  // Two integers precede the name of the first flow.
-  for (const std::string_view name : {"FLOW-JA-FACE", "STO-SS", "STORAGE", "CONSTANT HEAD"}) {
-    if (contents.size() > 24 && TrimWhitespace(contents.substr(8, 16)) == name)
-      return "a budget file of MODFLOW";
-  }
-  const bool is_text =
-      contents.size() >= 16 && contents.ends_with('\n') && std::ranges::all_of(contents, [](char byte) {
-        return (byte >= ' ' && byte <= '~') || (byte >= '\t' && byte <= '\r');
-      });
-  return is_text && GetScalarFormat(declaration.c_type, {}).size > 1 ? "text, which --output-column reads"
-                                                                     : nullptr;
+  if (GetScalarFormat(declaration.c_type, {}).size == 1) return nullptr;
+  if (IsText(contents)) return "text, which --output-column reads";
+  return HasModflowLabel(contents) ? "a budget file of MODFLOW, or another file with its record headers" : nullptr;
 }
 
 // Appends the elements of `data` without the padding that an x87 value has in memory and in files.
@@ -161,7 +163,7 @@ TypedArray ReadFortranArray(const OutputDeclaration& declaration, const FortranF
 
 // Refuses the remains of a file of another format, which are no bare numbers.
 void CheckRawFile(const OutputDeclaration& declaration, std::string_view contents, const GetAbi& get_abi) {
-  for (const std::string_view extension : {".nc", ".nc4", ".npy", ".tif", ".tiff", ".asc"}) {
+  for (const std::string_view extension : {".nc", ".nc4", ".npy", ".tif", ".tiff", ".asc", ".hds", ".ddn", ".ucn", ".cbc"}) {
     if (ToLowerCase(declaration.file).ends_with(extension))
       throw InvalidOutput(
           fmt::format("lacks the header of a {} file; for bare numbers, declare format=raw", extension));

@@ -59,7 +59,8 @@ TypePtr MakeResultType(const MemberDefinition& definition) {
 OutputCollector::OutputCollector(const MemberDefinition& definition, const std::string& site_name)
     : declarations_(ParseOutputDeclarations(definition.outputs)),
       requires_finite_values_(definition.requires_finite_values),
-      saves_standard_output_(!definition.discards_standard_output) {
+      saves_standard_output_(!definition.discards_standard_output),
+      has_check_(!definition.check_command.empty()) {
   if (const auto abi = definition.output_abis.find(site_name); abi != definition.output_abis.end())
     producer_abi_ = ParseAbi(abi->second);
   const NameIndex columns(definition.column_names);
@@ -69,7 +70,7 @@ OutputCollector::OutputCollector(const MemberDefinition& definition, const std::
 }
 
 bool OutputCollector::NeedsStandardOutput() const {
-  return saves_standard_output_ || std::ranges::count(declarations_, OutputDeclaration::kStandardOutputFile,
+  return saves_standard_output_ || has_check_ || std::ranges::count(declarations_, OutputDeclaration::kStandardOutputFile,
                                                       &OutputDeclaration::file) > 0;
 }
 

@@ -56,6 +56,7 @@ class OutputCollector {
   std::optional<Abi> producer_abi_;  // Declared, or found at its first use.
   bool requires_finite_values_;
   bool saves_standard_output_;
+  bool has_check_;
 };
 
 }  // namespace metacomm

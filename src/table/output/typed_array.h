@@ -48,6 +48,11 @@ struct TypedArray {
   // Makes `marker` the missing value. It replaces the elements that have the previous one, unless that is
   // NaN.
   void AddMissingValue(const Bytes& marker);
+  // Makes the number `text` of a grid's header the missing value, unless the type has no such value.
+  // Other text is an error without a `declared_value`.
+  void SetNoDataValue(std::string_view text, std::string_view declared_value);
+  // Gives the missing value to the elements that differ from it only by a float's or a header's rounding.
+  void UnifyMissingValues();
   // Replaces the values outside these bounds by the missing value, which it chooses if there is none.
   void MarkInvalidValues(double minimum, double maximum);
   // Unless that is the identity, replaces each value by value * scale + offset, computed in `unpacked_type`.
@@ -60,6 +65,9 @@ TypedArray MakeEmptyArray(CType c_type, ByteOrder byte_order = kNativeByteOrder)
 // Returns one element of `format`: the integer that `text` denotes, or the nearest float. Returns nullopt if
 // `text` is no number in the range of `format`.
 std::optional<Bytes> ParseElement(ScalarFormat format, std::string_view text);
+
+// NetCDF's default fill value for an integer or IEEE `format` of up to 8 bytes.
+Bytes GetDefaultFillValue(ScalarFormat format);
 
 // The product of `shape`. Throws InvalidOutput if so many elements exceed the size of any result.
 uint64_t CountElements(std::span<const uint64_t> shape, size_t element_size = 1);

@@ -50,12 +50,13 @@ std::vector<TextTemplate> ParseTemplates(const ParameterUses& uses, const NameIn
 // Rewrites cells so that the table has the values that the model gets: an integer among reals gets a decimal
 // point if its column has a fixed field that would not add one, and with `rounds`, a number is rounded to the
 // narrowest field of its column.
-void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, MemberTable& members) {
+void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, const MemberTable* stored, MemberTable& members) {
   const size_t column_count = members.column_names().size();
   std::vector<std::optional<FixedField>> narrowest_fields(column_count);
   std::vector<bool> has_plain_field(column_count), has_real_cell(column_count);
   for (const TextTemplate& text_template : templates) {
     for (const FixedField& field : text_template.ListFixedFields()) {
+      if (members.IsTextColumn(field.column_index)) continue;
       std::optional<FixedField>& narrowest = narrowest_fields[field.column_index];
       if (!narrowest || field.width < narrowest->width) narrowest = field;
       if (!field.is_real && !field.is_integer) has_plain_field[field.column_index] = true;
@@ -73,11 +74,14 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, M
   MemberTable fitted(members.column_names());
   for (const uint64_t column : members.text_columns()) fitted.DeclareTextColumn(column);
   std::vector<std::string> buffers(column_count);
+  std::vector<std::string_view> stored_cells;
   for (uint64_t row = 0; row < members.row_count(); ++row) {
     SplitPackedRow(members.GetPackedRow(row), cells);
+    SplitPackedRow(stored != nullptr && row < stored->row_count() ? stored->GetPackedRow(row) : "", stored_cells);
     for (size_t column = 0; column < column_count; ++column) {
       std::string_view& cell = cells[column];
-      if (has_real_cell[column] && ClassifyCell(cell) == CellKind::kInteger)
+      const bool is_stored = column < stored_cells.size() && stored_cells[column] == cell;
+      if (has_real_cell[column] && !is_stored && ClassifyCell(cell) == CellKind::kInteger)
         cell = buffers[column].assign(cell).append(".0");
       const std::optional<FixedField>& field = narrowest_fields[column];
       if (!rounds || !field || cell.size() < field->width || field->FormatCell(cell)) continue;
@@ -86,6 +90,51 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, M
     fitted.AppendRow(cells);
   }
   members = std::move(fitted);
+}
+
+bool IsZeroPadded(std::string_view cell) {
+  return ClassifyCell(cell) == CellKind::kText && ParseNumber<double>(cell) && cell.find_first_not_of("+-0123456789") == std::string_view::npos;
+}
+
+// A field tells numbers from identifiers by the cell alone. Refuses a cell that its column shows to be the other.
+void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& table) {
+  const MemberTable& members = table.members;
+  struct FieldProfile {
+    std::optional<uint64_t> padded_row;
+    bool has_real = false, has_text = false;
+  };
+  std::vector<FieldProfile> profiles(fields.size());
+  std::vector<std::string_view> cells;
+  for (uint64_t row = 0; row < members.row_count() && !fields.empty(); ++row) {
+    SplitPackedRow(members.GetPackedRow(row), cells);
+    for (size_t index = 0; index < fields.size(); ++index) {
+      const FixedField& field = fields[index];
+      const std::string_view cell = cells[field.column_index];
+      FieldProfile& profile = profiles[index];
+      if (members.IsTextColumn(field.column_index)) {
+        const std::optional<std::string> text = field.FormatCell(cell);
+        if (text == cell) continue;
+        table.RefuseCell(row, field.column_index,
+                         fmt::format("{} is in a --text-column, but {}", QuoteText(cell),
+                                     text ? "its field would write it as " + *text + "; use a placeholder without a width, or a PEST field with :integer"
+                                          : "does not fit its field; widen the field"));
+      }
+      const CellKind kind = ClassifyCell(cell);
+      profile.has_real |= field.is_real || (kind == CellKind::kReal && !field.is_integer);
+      if (kind != CellKind::kText) continue;
+      profile.has_text |= !IsZeroPadded(cell);
+      profile.padded_row = profile.padded_row.value_or(row);
+    }
+  }
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const auto& [row, has_real, has_text] = profiles[index];
+    const size_t column = fields[index].column_index;
+    if (!row || !has_real || has_text) continue;
+    table.RefuseCell(*row, column,
+                     fmt::format("{} has a leading zero, so it may be a number, which needs a decimal point in its field, or an "
+                                 "identifier; remove the zero, or give --text-column {}",
+                                 QuoteText(members.GetCell(*row, column)), QuoteText(members.column_names()[column])));
+  }
 }
 
 void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& table) {
@@ -102,10 +151,11 @@ void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& ta
 }  // namespace
 
 ParsedTable ReadParameterTable(std::string_view contents, const std::string& file_name,
-                               const TableFormat& format, const ParameterUses& uses) {
+                               const TableFormat& format, const ParameterUses& uses, const MemberTable* stored) {
   ParsedTable table = ParseTable(contents, file_name, format, ListUsedNames(uses));
   const std::vector<TextTemplate> templates = ParseTemplates(uses, NameIndex(table.members.column_names()));
-  FitCellsToFields(templates, format.rounds_to_field, table.members);
+  FitCellsToFields(templates, format.rounds_to_field, stored, table.members);
+  for (const TextTemplate& text_template : templates) CheckFieldKinds(text_template.ListFixedFields(), table);
   CheckRows(templates, table);
   return table;
 }

@@ -40,6 +40,15 @@ TEST(ParameterTableTest, IntegerAmongRealsGetsAPointForAFixedField) {
   EXPECT_EQ(ReadToText("k,n,j\n25,3,4\n3.75,4,0.5\n", "{k:15}{n:5}{j}"), "25.0|3|4|3.75|4|0.5|");
 }
 
+TEST(ParameterTableTest, FieldKeepsIdentifiersAndScalesNoNumber) {
+  EXPECT_EQ(ReadToText("k\n7\n2.5\n", "{k:8}", {.text_columns = {"k"}}), "7|2.5|");
+  EXPECT_THAT(ReadToText("k\n7\n", "ptf ~\n~k  ~", {.text_columns = {"k"}}), HasSubstr(":integer"));
+  EXPECT_THAT(ReadToText("k\n05\n2.5\n", "{k:8}"), HasSubstr("leading zero"));
+  EXPECT_THAT(ReadToText("k\n05\n07\n", "ptf ~\n~k  ~"), HasSubstr("leading zero"));
+  EXPECT_EQ(ReadToText("k\n05\n07\n", "ptf ~\n~k  ~", {.text_columns = {"k"}}), "05|07|");
+  EXPECT_EQ(ReadToText("k\n05\n10\n", "{k:8}"), "05|10|");
+}
+
 TEST(ParameterTableTest, RefusesPlaceholdersWithoutEffect) {
   EXPECT_THAT(ReadToText("k\n1\n", "<k>"), HasSubstr("has no placeholder"));
   EXPECT_THAT(ReadToText("k\n1\n", "ptf ~\nk\n"), HasSubstr("has no placeholder"));

@@ -67,17 +67,22 @@ class TableParser {
   }
 
   ParsedTable ParseText(std::string_view text) {
-    std::optional<TableLayout> layout =
-        DetectLayout(text, used_names_, format_.delimiter, format_.header_line);
+    std::optional<TableLayout> layout = LocateHeader(text);
     if (!layout)
       ThrowInvalidArgument(format_.header_line.value_or(1), "expected a header with the column names");
     layout_ = std::move(*layout);
+    if (layout_.alternative_line) RefuseAmbiguousHeader(*layout_.alternative_line);
     ReadHeader();
     ReadRows(text);
+    for (RecordReader reader(text, layout_.delimiter); reader.ReadRecord() && reader.line_number() < layout_.header_line;)
+      CheckTitle(reader);
     CheckUnitsRow();
     CheckUsedColumns();
     const char decimal_mark = ChooseDecimalMark();
-    if (!format_.decimal_mark) CheckLists(decimal_mark);
+    if (!format_.decimal_mark) {
+      CheckLists(decimal_mark);
+      CheckGroupSeparators(decimal_mark);
+    }
     NormalizeCells(decimal_mark);
     CheckSummaryRows(table_, format_.text_columns);
     return std::move(table_);
@@ -94,6 +99,25 @@ class TableParser {
 
   bool IsNumber(std::string_view text) {
     return NormalizeNumber(text, '.', buffer_) || NormalizeNumber(text, ',', buffer_);
+  }
+
+  [[noreturn]] void RefuseAmbiguousHeader(size_t line_number) const {
+    ThrowInvalidArgument(line_number, fmt::format("the header may be this line or line {}; select one with --header-line",
+                                                  layout_.header_line));
+  }
+
+  // {seed}, {unit_id} and {0} need no column, so a comment or a row that has them need not be the header.
+  std::optional<TableLayout> LocateHeader(std::string_view text) {
+    std::vector<std::string> required_names = used_names_;
+    std::erase_if(required_names, [&](const std::string& name) { return name == "seed" || name == "unit_id" || IsNumber(name); });
+    auto layout = DetectLayout(text, required_names, format_.delimiter, format_.header_line);
+    if (!layout || layout->has_expected_name || required_names == used_names_) return layout;
+    auto other = DetectLayout(text, used_names_, format_.delimiter, format_.header_line).value();
+    const bool is_row = other.column_names.size() == layout->column_names.size() &&
+                        std::ranges::any_of(other.column_names, [&](const std::string& name) { return IsNumber(name); });
+    const bool is_remark = other.is_comment && !layout->is_comment && !std::ranges::any_of(layout->column_names, [&](const std::string& name) { return IsNumber(name); });
+    if (other.header_line != layout->header_line && (is_remark || is_row)) return layout;
+    return other;
   }
 
   void ReadHeader() {
@@ -137,28 +161,30 @@ class TableParser {
     }
   }
 
+  // A spreadsheet puts quotes around a comment that has a delimiter.
+  bool IsComment(const RecordReader& reader) const {
+    const std::string_view cell = reader.cells()[0];
+    if (reader.StartsWithNumberSign() && (cell.starts_with("# ") || (cell == "#" && layout_.delimiter == kWhitespaceDelimiter)))
+      return true;
+    return cell.starts_with('#') && reader.filled_count() == 1 && profiles_.size() > 1 && !IsMissingValueMarker(cell);
+  }
+
   void ReadRows(std::string_view text) {
     const size_t column_count = profiles_.size();
+    std::vector<uint64_t> marked_rows;  // They start with "#", but have the cells of a row.
     RecordReader reader(text, layout_.delimiter);
     while (reader.ReadRecord()) {
       const std::vector<std::string_view>& cells = reader.cells();
-      const bool is_comment = cells[0].starts_with("# ") ||
-                              (cells[0] == "#" && layout_.delimiter == kWhitespaceDelimiter) ||
-                              (cells[0].starts_with('#') && reader.filled_count() == 1 && column_count > 1 &&
-                               !IsMissingValueMarker(cells[0]));
-      if (is_comment || reader.line_number() == layout_.header_line) continue;
+      if (reader.line_number() <= layout_.header_line || IsComment(reader)) continue;
       // In a table of one column, "" is a member with an empty cell.
-      if (reader.filled_count() == 0 && (column_count > 1 || reader.line_number() < layout_.header_line))
-        continue;
-      if (reader.line_number() < layout_.header_line) {
-        CheckTitle(reader);
-        continue;
-      }
+      if (reader.filled_count() == 0 && column_count > 1) continue;
       const uint64_t row = table_.line_numbers.size();
-      if (column_count == 1 && row > 0 && reader.follows_blank_line() && table_.warnings.empty()) {
-        table_.warnings.push_back(
-            fmt::format("{}:{}: a blank line is no member", table_.file_name, reader.line_number() - 1));
+      if (column_count == 1 && row > 0 && reader.follows_blank_line()) {
+        ThrowInvalidArgument(reader.line_number() - 1,
+                             "a blank line in a table of one column may be an empty cell; remove it or fill it in");
       }
+      if (reader.StartsWithNumberSign() && !IsMissingValueMarker(cells[0]) && !profiles_[0].is_declared_text)
+        marked_rows.push_back(row);
       table_.line_numbers.push_back(reader.line_number());
       if (const auto column = reader.malformed_cell_index()) {
         table_.RefuseCell(row, *column, "the closing quote is missing or is followed by more text");
@@ -170,7 +196,8 @@ class TableParser {
                                       layout_.header_line, column_count));
       }
       const auto row_cells = std::span(cells).first(column_count);
-      if (std::ranges::equal(row_cells, layout_.column_names)) {
+      if (std::ranges::equal(row_cells, layout_.column_names) ||
+          (!IsNumber(cells[0]) && std::ranges::is_permutation(row_cells, layout_.column_names))) {
         table_.RefuseCell(row, 0, "the row repeats the header; remove it");
       }
       table_.members.AppendRow(row_cells);
@@ -178,15 +205,18 @@ class TableParser {
     }
     if (table_.line_numbers.empty())
       ThrowInvalidArgument(layout_.header_line, "the table has no rows below its header");
+    if (!marked_rows.empty() && marked_rows.size() < table_.line_numbers.size()) {
+      RefuseValue(marked_rows[0], 0,
+                  "may start a comment or a row; put a space after the # of a comment, or keep the row with --text-column " +
+                      QuoteText(table_.members.column_names()[0]));
+    }
   }
 
   // A record above the detected header may be a row, as in a sorted file. Without a known column name, it may
   // also be the real header.
   void CheckTitle(const RecordReader& reader) {
-    if (format_.header_line) return;
-    const size_t number_count =
-        std::ranges::count_if(reader.cells(), [&](std::string_view cell) { return IsNumber(cell); });
-    if (reader.filled_count() == profiles_.size() && 2 * number_count > profiles_.size()) {
+    if (format_.header_line || reader.filled_count() == 0 || IsComment(reader)) return;
+    if (MayBeRow(reader)) {
       ThrowInvalidArgument(
           reader.line_number(),
           fmt::format(
@@ -194,10 +224,27 @@ class TableParser {
               layout_.header_line));
     }
     if (layout_.has_expected_name) return;
-    if (reader.filled_count() == 1 && profiles_.size() > 1) return;
-    ThrowInvalidArgument(reader.line_number(),
-                         fmt::format("the header may be this line or line {}; select one with --header-line",
-                                     layout_.header_line));
+    if (reader.StartsWithNumberSign()) return;
+    if (reader.filled_count() > 1 || profiles_.size() == 1) RefuseAmbiguousHeader(reader.line_number());
+    // In a CSV file of one column, cells have the other delimiters without quotes.
+    if (reader.cells().size() > 1 || layout_.delimiter == ',' || layout_.delimiter == '\t' || format_.delimiter) return;
+    const auto has_digit_first = [](const std::string& name) { return name.find_first_of("0123456789") == 0; };
+    if (std::ranges::any_of(layout_.column_names, has_digit_first) || std::ranges::none_of(profiles_, &ColumnProfile::is_numeric))
+      RefuseAmbiguousHeader(reader.line_number());
+  }
+
+  // Whether a record has the width of the rows and, if they have numbers, a number where they do.
+  bool MayBeRow(const RecordReader& reader) {
+    const std::vector<std::string_view>& cells = reader.cells();
+    if (cells.size() < profiles_.size() || reader.filled_count() > profiles_.size() || reader.StartsWithNumberSign()) return false;
+    bool has_numeric_column = false;
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      if (profiles_[column].number_count == 0) continue;
+      if (IsNumber(cells[column])) return true;
+      has_numeric_column = true;
+    }
+    return !has_numeric_column && reader.filled_count() == profiles_.size() &&
+           (profiles_.size() > 1 || cells[0].find(' ') == std::string_view::npos);
   }
 
   void ProfileCell(uint64_t row, size_t column, std::string_view cell) {
@@ -263,10 +310,12 @@ class TableParser {
         return;
       }
     }
-    if (columns.size() > 1 ||
-        (columns.size() == 1 && table_.members.GetCell(0, columns[0]).find_first_of("([") == 0)) {
+    if (columns.empty()) return;
+    const std::string_view cell = table_.members.GetCell(0, columns[0]);
+    const bool is_only_cell = table_.members.GetPackedRow(0).size() == cell.size() + profiles_.size();
+    if (columns.size() > 1 || is_used_[columns[0]] || is_only_cell || cell.find_first_of("([") == 0) {
       RefuseValue(0, columns[0],
-                  "is text above numbers; remove a row of units, or select the header with --header-line");
+                  "is text above numbers; remove a row of units, select the header with --header-line, or keep the row with --text-column");
     }
   }
 
@@ -330,6 +379,19 @@ class TableParser {
           "is ambiguous; select --decimal-mark comma or --decimal-mark point, or --text-column for a list");
     }
     return '.';
+  }
+
+  // Another column, which may have labels or lists, does not make "1.250" the number 1250, unless the delimiter
+  // shows that convention too.
+  void CheckGroupSeparators(char decimal_mark) const {
+    const bool is_comma = decimal_mark == ',';
+    if (is_comma == (layout_.delimiter == ';')) return;
+    for (size_t column = 0; column < profiles_.size(); ++column) {
+      const ColumnProfile& profile = profiles_[column];
+      const std::optional<uint64_t> row = is_comma ? profile.ambiguous_point_row : profile.ambiguous_comma_row;
+      if (profile.is_numeric() && row && !(is_comma ? profile.comma_row : profile.point_row))
+        RefuseValue(*row, column, "is ambiguous; select --decimal-mark point or --decimal-mark comma");
+    }
   }
 
   // A column that no placeholder uses stays as written.

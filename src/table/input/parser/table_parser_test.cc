@@ -57,6 +57,25 @@ TEST(TableParserTest, UsedNamesTellTheHeaderFromATitle) {
   EXPECT_EQ(ParseToText("x,y\na,b\n1,2\n", {}, {.header_line = 2}), "a|b|\n1|2|");
 }
 
+TEST(TableParserTest, CommentDoesNotReplaceTheHeader) {
+  for (const char* contents : {"# n k\nk n\n1 2\n", "#n,k\nk,n\n1,2\n", "# seed k\nk n\n1 2\n", "# seed 42\nk,n\n1,2\n",
+                               "k n\n# n k\n1 2\n", "# three more words\n# k n\n1 2\n", "k,n\n\"# a, b\",\n1,2\n"}) {
+    for (const std::vector<std::string>& names : {std::vector<std::string>{"k", "n"}, {"k", "seed"}, {"seed"}, {"1", "2"}, {}})
+      EXPECT_EQ(ParseToText(contents, names), "k|n|\n1|2|") << contents << names.size();
+  }
+  for (const char* contents : {"# n k\n# k n\n1 2\n", "# k varies\n# n k\n1 2\n"})
+    EXPECT_THAT(ParseToText(contents, {"k"}), HasSubstr("--header-line"));
+  EXPECT_EQ(ParseToText("# k n\n# m s\n1 2\n", {"k"}), "k|n|\n1|2|");
+}
+
+TEST(TableParserTest, RefusesRowsWithTwoReadings) {
+  for (const char* contents : {"dry,a.nc\nk,n\nwet,b.nc\n", "dry\nk\nwet\n", "a,1,\nk,n,note\nb,2,\n", "k,n\n1,2\n#3,4\n",
+                               "k\nmm\n1\n2\n", "k\tn\n1.250\t1,5\n", "k;n\n1,050;1.5\n"})
+    EXPECT_THAT(ParseToText(contents, {"k"}), HasSubstr(" --")) << contents;
+  EXPECT_EQ(ParseToText("k,n\na,2\n#3,4\n", {"k"}, {.text_columns = {"k"}}), "k|n|\na|2|\n#3|4|");
+  EXPECT_EQ(ParseToText("Title\nk n\n1 2\n", {}), "k|n|\n1|2|");
+}
+
 TEST(TableParserTest, TextStaysAsWritten) {
   EXPECT_EQ(
       ParseToText("id,gauge,note\n1D2,07152000,\" a \"\"b\"\",\r\nc\"\n3d4,07163000,\n", {"id", "gauge"}),
@@ -126,8 +145,7 @@ TEST(TableParserTest, NeverJoinsAList) {
 TEST(TableParserTest, EmptyCellNeverDropsAMember) {
   EXPECT_THAT(ParseToText("x\n1\n\"\"\n3\n", {"x"}),
               HasSubstr("t.csv:3: row 2, column 1 (x): the cell is empty"));
-  EXPECT_THAT(ParseTable("x\n1\n\n3\n", "t.csv", {}, {"x"}).warnings,
-              testing::ElementsAre(HasSubstr("t.csv:3: a blank line")));
+  EXPECT_THAT(ParseToText("x\n1\n\n3\n", {"x"}), HasSubstr("t.csv:3: a blank line"));
   EXPECT_EQ(ParseToText("\nx\r\r\n1\r\r\n3\r\r\n\n", {"x"}), "x|\n1|\n3|");
 }
 

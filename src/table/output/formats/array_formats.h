@@ -15,6 +15,8 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
 
 // Heads, drawdowns and concentrations of MODFLOW, without record markers.
 bool IsModflowFile(std::string_view contents);
+// Whether `contents` starts with the time step and the label of any record of MODFLOW or MT3D, such as a budget's.
+bool HasModflowLabel(std::string_view contents);
 TypedArray ReadModflowArray(const OutputDeclaration& declaration, std::string_view contents);
 
 // These two readers load their libraries on first use, and throw kNotFound if the host lacks them.

@@ -4,7 +4,6 @@
 #include <cctype>
 #include <cmath>
 
-#include "datatype/scalar.h"
 #include "table/input/number_text.h"
 #include "table/input/record_reader.h"
 #include "table/input/text.h"
@@ -69,19 +68,6 @@ void AddAxis(const GridHeader& header, const std::string& axis, uint64_t length,
   grid.AddCoordinate(axis, positions);
 }
 
-// GIS programs mark cells with the lowest float, and print it with other digits in the header than in the
-// cells.
-void UnifyMissingValues(TypedArray& grid) {
-  constexpr double kMinMagnitude = 1e30, kTolerance = 1e-5;
-  if (grid.missing_value.empty()) return;
-  const double marker = ReadDouble(grid.format, grid.missing_value.data()).value_or(0);
-  if (std::abs(marker) < kMinMagnitude) return;
-  for (size_t offset = 0; offset < grid.elements.size(); offset += grid.format.size) {
-    if (std::abs(ReadDouble(grid.format, &grid.elements[offset]).value_or(0) / marker - 1) < kTolerance)
-      std::ranges::copy(grid.missing_value, &grid.elements[offset]);
-  }
-}
-
 }  // namespace
 
 bool IsEsriAsciiGrid(std::string_view contents) {
@@ -107,7 +93,7 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
         "is an ESRI ASCII grid, whose type must be float, double, long_double, int32 or int64");
   body.header_size = header.line_count;
   body.delimiter = kWhitespaceDelimiter;
-  body.has_variable_length = false;
+  body.has_variable_length = body.has_declared_shape = false;
   body.shape = {header.GetLength("nrows"), header.GetLength("ncols")};
   TypedArray grid = ReadTextArray(body, contents);
   if (grid.GetElementCount() != CountElements(body.shape)) {
@@ -125,8 +111,8 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
   grid.has_variable_length = false;
   grid.dimension_names = {"y", "x"};
   if (const auto marker = header.values.find("nodata_value"); marker != header.values.end())
-    grid.missing_value = ParseElement(grid.format, marker->second).value_or(Bytes());
-  UnifyMissingValues(grid);
+    grid.SetNoDataValue(marker->second, declaration.missing_value);
+  grid.UnifyMissingValues();
   AddAxis(header, "y", grid.shape[0], grid);
   AddAxis(header, "x", grid.shape[1], grid);
   return grid;

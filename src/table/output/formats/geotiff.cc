@@ -17,10 +17,10 @@ namespace metacomm {
 namespace {
 
 constexpr uint32_t kPixelScaleTag = 33550, kTiePointTag = 33922, kTransformationTag = 34264,
-                   kGeoKeyTag = 34735;
+                   kGeoKeyTag = 34735, kGeoTextTag = 34737;
 constexpr uint32_t kGdalMetadataTag = 42112, kGdalNoDataTag = 42113;
-constexpr uint16_t kRasterTypeKey = 1025, kGeographicSystemKey = 2048, kProjectedSystemKey = 3072;
-constexpr uint16_t kPixelIsPoint = 2, kUserDefinedCode = 32767;
+constexpr uint16_t kModelTypeKey = 1024, kRasterTypeKey = 1025, kGeographicSystemKey = 2048, kProjectedSystemKey = 3072;
+constexpr uint16_t kGeographicModel = 2, kPixelIsPoint = 2, kUserDefinedCode = 32767;
 
 thread_local std::array<char, 256> latest_error;
 
@@ -69,17 +69,20 @@ class GeotiffReader {
     if (!file_) RefuseDamagedFile();
   }
 
-  TypedArray ReadImage() {
+  TypedArray ReadImage(const OutputDeclaration& declaration) {
     TypedArray image = MakeEmptyArray(GetElementType());
     image.shape = {GetTag<uint16_t>(TIFFTAG_SAMPLESPERPIXEL), GetTag<uint32_t>(TIFFTAG_IMAGELENGTH),
                    GetTag<uint32_t>(TIFFTAG_IMAGEWIDTH)};
     image.dimension_names = {"band", "y", "x"};
-    image.missing_value =
-        ParseElement(image.format, TrimWhitespace(GetText(kGdalNoDataTag))).value_or(Bytes());
+    if (const std::string_view marker = TrimWhitespace(GetText(kGdalNoDataTag)); !marker.empty())
+      image.SetNoDataValue(marker, declaration.missing_value);
     ReadPixels(image);
+    image.UnifyMissingValues();
     AddGeoreference(image);
     const auto get_number = [&](std::string_view role, double default_value) {
-      return ParseNumber<double>(GetBandItem(role, image.shape[0])).value_or(default_value);
+      const std::string text = GetBandItem(role, image.shape[0]);
+      if (const auto number = text.empty() ? default_value : ParseNumber<double>(TrimWhitespace(text))) return *number;
+      throw InvalidOutput(fmt::format("has the {} {}, which is no number; save it with --output-file", role, QuoteText(text)));
     };
     image.UnpackValues(get_number("scale", 1), get_number("offset", 0), CType::kDouble);
     image.units = GetBandItem("unittype", image.shape[0]);
@@ -235,10 +238,22 @@ class GeotiffReader {
     return 0;
   }
 
+  // Returns an EPSG code, ESRI's WKT, or an empty string. In a projected file, the geographic system is only the
+  // projection's base.
+  std::string DescribeReferenceSystem() const {
+    const uint16_t model = GetGeoKey(kModelTypeKey), projected_code = GetGeoKey(kProjectedSystemKey);
+    const bool is_geographic = model == kGeographicModel || (model == 0 && projected_code == 0);
+    const uint16_t code = is_geographic ? GetGeoKey(kGeographicSystemKey) : projected_code;
+    if (code != 0 && code != kUserDefinedCode) return fmt::format("EPSG:{}", code);
+    constexpr std::string_view kPrefix = "ESRI PE String = ";
+    for (const std::string_view citation : SplitText(GetText(kGeoTextTag), '|')) {
+      if (citation.starts_with(kPrefix)) return std::string(citation.substr(kPrefix.size()));
+    }
+    return "";
+  }
+
   void AddGeoreference(TypedArray& image) const {
-    const uint16_t code = GetGeoKey(kProjectedSystemKey) != 0 ? GetGeoKey(kProjectedSystemKey)
-                                                              : GetGeoKey(kGeographicSystemKey);
-    if (code != 0 && code != kUserDefinedCode) image.attributes["crs"] = fmt::format("EPSG:{}", code);
+    if (std::string system = DescribeReferenceSystem(); !system.empty()) image.attributes["crs"] = std::move(system);
     const auto scale = GetArray<double>(kPixelScaleTag, TIFF_DOUBLE),
                point = GetArray<double>(kTiePointTag, TIFF_DOUBLE);
     const auto matrix = GetArray<double>(kTransformationTag, TIFF_DOUBLE);
@@ -281,10 +296,10 @@ bool IsTiffFile(std::string_view contents) {
          0;
 }
 
-TypedArray ReadGeotiffImage(const OutputDeclaration& /*declaration*/, std::string_view contents) {
+TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_view contents) {
   TIFF_FUNCTION(TIFFSetErrorHandler)(RecordError);
   TIFF_FUNCTION(TIFFSetWarningHandler)(nullptr);
-  return ReadInChildProcess("TIFF", contents.size(), [&] { return GeotiffReader(contents).ReadImage(); });
+  return ReadInChildProcess("TIFF", contents.size(), [&] { return GeotiffReader(contents).ReadImage(declaration); });
 }
 
 }  // namespace metacomm

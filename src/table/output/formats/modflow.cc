@@ -1,6 +1,6 @@
 // A file has a record for each layer at each saved time: KSTP, KPER, PERTIM, TOTIM, 16 characters of TEXT,
 // NCOL, NROW and ILAY, then NROW * NCOL reals. MODFLOW 6 has reals of 8 bytes, and earlier versions mostly
-// of 4.
+// of 4. MT3D has NTRANS, KSTP, KPER and TIME before TEXT. ILAY is -1 in a cross section.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,18 +21,25 @@ struct RecordHeader {
   uint64_t column_count = 0, row_count = 0, layer = 0;
 };
 
-size_t GetHeaderSize(ScalarFormat real) { return 8 + size_t{2} * real.size + kTextSize + 12; }
+struct RecordFormat {
+  CType c_type;
+  size_t text_offset;
+  ByteOrder byte_order;
+
+  size_t GetHeaderSize() const { return text_offset + kTextSize + 12; }
+};
 
 // Returns nullopt unless `contents` starts with a plausible header.
-std::optional<RecordHeader> ReadRecordHeader(std::string_view contents, ScalarFormat real) {
-  if (contents.size() < GetHeaderSize(real)) return std::nullopt;
+std::optional<RecordHeader> ReadRecordHeader(std::string_view contents, const RecordFormat& format) {
+  if (contents.size() < format.GetHeaderSize()) return std::nullopt;
+  const ScalarFormat real = MakeEmptyArray(format.c_type, format.byte_order).format;
   const uint8_t* bytes = AsBytes(contents).data();
   const auto read_integer = [&](size_t offset) {
     return ReadUint64({Encoding::kUnsigned, 4, real.byte_order}, bytes + offset).value();
   };
-  const size_t text_offset = 8 + size_t{2} * real.size, grid_offset = text_offset + kTextSize;
+  const size_t text_offset = format.text_offset, grid_offset = text_offset + kTextSize;
   const RecordHeader header{contents.substr(0, text_offset),
-                            ReadDouble(real, bytes + 8 + real.size).value_or(0),
+                            ReadDouble(real, bytes + text_offset - real.size).value_or(0),
                             TrimWhitespace(contents.substr(text_offset, kTextSize)),
                             read_integer(grid_offset),
                             read_integer(grid_offset + 4),
@@ -41,18 +48,17 @@ std::optional<RecordHeader> ReadRecordHeader(std::string_view contents, ScalarFo
       header.text.size() >= 3 &&
       header.text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ -_") == std::string_view::npos;
   const bool has_counts =
-      std::ranges::all_of(std::array{read_integer(0), read_integer(4), header.row_count, header.layer},
+      std::ranges::all_of(std::array{read_integer(0), read_integer(4), header.row_count, header.layer == UINT32_MAX ? 1 : header.layer},
                           [](uint64_t count) { return count > 0 && count < 1 << 24; });
   if (!has_text || !has_counts || header.column_count == 0 || header.column_count > INT32_MAX)
     return std::nullopt;
   return header;
 }
 
-std::optional<TypedArray> DetectRealType(std::string_view contents) {
-  for (const ByteOrder byte_order : {ByteOrder::kLittle, ByteOrder::kBig}) {
-    for (const CType c_type : {CType::kDouble, CType::kFloat}) {
-      TypedArray array = MakeEmptyArray(c_type, byte_order);
-      if (ReadRecordHeader(contents, array.format)) return array;
+std::optional<RecordFormat> DetectRecordFormat(std::string_view contents) {
+  for (const ByteOrder order : {ByteOrder::kLittle, ByteOrder::kBig}) {
+    for (const RecordFormat& format : {RecordFormat{CType::kDouble, 24, order}, {CType::kFloat, 16, order}, {CType::kDouble, 20, order}}) {
+      if (ReadRecordHeader(contents, format)) return format;
     }
   }
   return std::nullopt;
@@ -60,19 +66,30 @@ std::optional<TypedArray> DetectRealType(std::string_view contents) {
 
 }  // namespace
 
-bool IsModflowFile(std::string_view contents) { return DetectRealType(contents).has_value(); }
+bool IsModflowFile(std::string_view contents) { return DetectRecordFormat(contents).has_value(); }
+
+bool HasModflowLabel(std::string_view contents) {
+  // The first integer is below 2^24 in one byte order.
+  if (contents.size() < 8 + kTextSize || (contents[0] != 0 && contents[3] != 0)) return false;
+  return std::ranges::any_of(std::array<size_t, 4>{8, 16, 20, 24}, [&](size_t offset) {
+    const std::string_view text = contents.substr(offset, kTextSize);
+    return text.size() == kTextSize && text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 -_.") == std::string_view::npos &&
+           std::ranges::count_if(text, [](char byte) { return byte >= 'A'; }) >= 2;
+  });
+}
 
 TypedArray ReadModflowArray(const OutputDeclaration& /*declaration*/, std::string_view contents) {
-  TypedArray array = DetectRealType(contents).value();
-  const RecordHeader first = ReadRecordHeader(contents, array.format).value();
-  const size_t header_size = GetHeaderSize(array.format);
+  const RecordFormat format = DetectRecordFormat(contents).value();
+  TypedArray array = MakeEmptyArray(format.c_type, format.byte_order);
+  const RecordHeader first = ReadRecordHeader(contents, format).value();
+  const size_t header_size = format.GetHeaderSize();
   const uint64_t data_size =
       CountElements(std::array{first.row_count, first.column_count}) * array.format.size;
   std::vector<RecordHeader> headers;
   for (; !contents.empty(); contents.remove_prefix(header_size + data_size)) {
     if (contents.size() < header_size + data_size)
       throw InvalidOutput(fmt::format("ends within MODFLOW record {}", headers.size() + 1));
-    const auto header = ReadRecordHeader(contents, array.format);
+    const auto header = ReadRecordHeader(contents, format);
     if (!header || header->text != first.text || header->row_count != first.row_count ||
         header->column_count != first.column_count) {
       throw InvalidOutput(

@@ -87,9 +87,36 @@ struct Variable {
     return text.size() > kMaxAttributeSize ? "" : text.substr(0, text.find('\0'));
   }
 
+  // Some writers store numbers as text, with CDL's suffix for a float.
+  std::vector<double> ParseDoubles(const char* name) const {
+    std::string text = ReadText(name);
+    std::ranges::replace(text, ',', ' ');
+    std::vector<double> values;
+    for (std::string_view word : SplitText(text, ' ')) {
+      if (word.empty()) continue;
+      std::optional<double> value = ParseNumber<double>(word);
+      if (!value && word.ends_with('f')) value = ParseNumber<double>(word.substr(0, word.size() - 1));
+      if (!value) RefuseAttribute(name);
+      values.push_back(*value);
+    }
+    return values;
+  }
+
+  [[noreturn]] void RefuseAttribute(const char* name) const {
+    throw InvalidOutput(fmt::format("has a NetCDF attribute {} that is not {}; correct it, or save the file with --output-file", name,
+                                    name == std::string_view("valid_range") ? "two numbers" : "one number"));
+  }
+
+  // Returns `count` numbers, or none if the attribute is absent.
+  std::vector<double> ReadNumbers(const char* name, size_t count) const {
+    std::vector<double> values = ReadDoubles(name);
+    if (!values.empty() && values.size() != count) RefuseAttribute(name);
+    return values;
+  }
+
   std::vector<double> ReadDoubles(const char* name) const {
     const auto [type, length] = DescribeAttribute(name);
-    if (FindElementType(type, false).value_or(CType::kChar) == CType::kChar) return {};
+    if (FindElementType(type, false).value_or(CType::kChar) == CType::kChar) return ParseDoubles(name);
     std::vector<double> values(length);
     CheckStatus(NETCDF_FUNCTION(nc_get_att_double)(group_id, id, name, values.data()));
     return values;
@@ -106,7 +133,11 @@ struct Variable {
         markers.emplace_back(&values[offset], &values[offset] + format.size);
       return markers;
     }
-    std::vector<std::string> texts = {ReadText(name)};
+    const std::string own_text = ReadText(name);
+    if (auto marker = ParseElement(format, TrimWhitespace(own_text))) return {std::move(*marker)};
+    // A word such as "none" marks no number.
+    if (!own_text.empty() && own_text.find_first_of("0123456789") == std::string::npos) return {};
+    std::vector<std::string> texts;
     for (const double value : ReadDoubles(name)) texts.push_back(fmt::format("{}", value));
     for (const std::string& text : texts) {
       if (auto marker = ParseElement(format, TrimWhitespace(text))) markers.push_back(std::move(*marker));
@@ -230,7 +261,8 @@ class NetcdfReader {
     for (std::string& text : strings) array.AppendElements(text.append(size - text.size(), '\0'));
   }
 
-  TypedArray ReadArray(const Variable& variable) {
+  // CF allows no missing value in the coordinate of a dimension.
+  TypedArray ReadArray(const Variable& variable, bool is_dimension_coordinate = false) {
     const nc_type type = variable.GetType();
     TypedArray array =
         MakeEmptyArray(FindElementType(type, ToLowerCase(variable.ReadText("_Unsigned")) == "true").value());
@@ -261,12 +293,12 @@ class NetcdfReader {
     }
     array.has_variable_length = !dimensions.empty() && IsUnlimited(variable.group_id, dimensions[0]);
     DeclareMissingValues(variable, array);
-    const std::vector<double> scale = variable.ReadDoubles("scale_factor"),
-                              offset = variable.ReadDoubles("add_offset");
+    const std::vector<double> scale = variable.ReadNumbers("scale_factor", 1),
+                              offset = variable.ReadNumbers("add_offset", 1);
     const bool is_single =
         variable.DescribeAttribute(scale.empty() ? "add_offset" : "scale_factor").first == NC_FLOAT &&
         array.format.size < 4;
-    const ValidRange range = ReadValidRange(variable, array.format);
+    const ValidRange range = is_dimension_coordinate ? ValidRange{} : ReadValidRange(variable, array.format);
     // Bounds are packed like the values, unless they are floats that bound packed integers.
     const bool is_unpacked =
         range.is_float && !array.format.is_float() && (!scale.empty() || !offset.empty());
@@ -284,10 +316,10 @@ class NetcdfReader {
 
   static ValidRange ReadValidRange(const Variable& variable, ScalarFormat format) {
     ValidRange range;
-    const auto read_bounds = [&](const char* name) {
+    const auto read_bounds = [&](const char* name, size_t count) {
       const nc_type type = variable.DescribeAttribute(name).first;
-      range.is_float |= type == NC_FLOAT || type == NC_DOUBLE;
-      std::vector<double> bounds = variable.ReadDoubles(name);
+      range.is_float |= type == NC_FLOAT || type == NC_DOUBLE || variable.ReadText(name).find('.') != std::string::npos;
+      std::vector<double> bounds = variable.ReadNumbers(name, count);
       for (double& bound : bounds) {
         // With _Unsigned, an attribute of the variable's type is unsigned too.
         if (bound < 0 && type == variable.GetType() && format.encoding == Encoding::kUnsigned)
@@ -295,9 +327,9 @@ class NetcdfReader {
       }
       return bounds;
     };
-    if (const auto bounds = read_bounds("valid_min"); !bounds.empty()) range.minimum = bounds[0];
-    if (const auto bounds = read_bounds("valid_max"); !bounds.empty()) range.maximum = bounds[0];
-    if (const auto bounds = read_bounds("valid_range"); bounds.size() == 2)
+    if (const auto bounds = read_bounds("valid_min", 1); !bounds.empty()) range.minimum = bounds[0];
+    if (const auto bounds = read_bounds("valid_max", 1); !bounds.empty()) range.maximum = bounds[0];
+    if (const auto bounds = read_bounds("valid_range", 2); bounds.size() == 2)
       std::tie(range.minimum, range.maximum) = std::pair(bounds[0], bounds[1]);
     return range;
   }
@@ -308,13 +340,10 @@ class NetcdfReader {
     for (Bytes& marker : variable.ReadMarkers("missing_value", array.format))
       markers.push_back(std::move(marker));
     // Elements that were never written have the default fill value, which bytes do not reserve.
-    Bytes default_marker(array.format.size);
-    int is_unfilled = 1;
-    if (!has_fill_value && array.format.size > 1 &&
-        variable.DescribeAttribute("_FillValue").first == NC_NAT && variable.ReadText("_Unsigned").empty())
-      CheckStatus(NETCDF_FUNCTION(nc_inq_var_fill)(variable.group_id, variable.id, &is_unfilled,
-                                                   default_marker.data()));
-    if (is_unfilled == 0 && array.ContainsElement(default_marker)) markers.push_back(default_marker);
+    const Bytes default_marker = GetDefaultFillValue(array.format);
+    if (!has_fill_value && array.format.size > 1 && variable.DescribeAttribute("_FillValue").first == NC_NAT &&
+        variable.ReadText("_Unsigned").empty() && array.ContainsElement(default_marker))
+      markers.push_back(default_marker);
     for (const Bytes& marker : markers) array.AddMissingValue(marker);
   }
 
@@ -327,7 +356,7 @@ class NetcdfReader {
       if (!source || !FindElementType(source->GetType(), false) ||
           std::ranges::count(array.coordinates, name, &TypedArray::name) > 0)
         continue;
-      TypedArray coordinate = ReadArray(*source);
+      TypedArray coordinate = ReadArray(*source, std::ranges::count(array.dimension_names, name) > 0);
       coordinate.name = name;
       const bool has_same_dimensions =
           std::ranges::all_of(coordinate.dimension_names, [&](const std::string& dimension) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "table/input/number_text.h"
+#include "table/input/parser/summary_rows.h"
 #include "table/input/text.h"
 #include "table/output/typed_array.h"
 #include "wire/result_batch.h"
@@ -20,7 +21,41 @@ bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
 // "#DIV/0!" is a cell.
 bool IsComment(const RecordReader& reader) {
-  return reader.cells()[0].starts_with('#') && !IsMissingValueMarker(reader.cells()[0]);
+  return reader.cells()[0].starts_with('#') && !IsMissingValueMarker(reader.cells()[0]) &&
+         (reader.StartsWithNumberSign() || reader.filled_count() == 1);
+}
+
+// Whether `text` can follow the "*" of a repeat count.
+bool IsRepeatedValue(std::string_view text) {
+  return IsMissingValueMarker(text) || (text.find_first_of("0123456789+-.") == 0 && text.find_first_not_of("0123456789+-.,eEdD") == kNotFound);
+}
+
+// The first cells that show each convention, with their lines.
+struct DecimalEvidence {
+  std::string point_example, comma_example;  // A number with only that decimal mark.
+  std::string ambiguous_point_example;       // Such as "1.234".
+  bool has_ambiguous_comma = false;
+
+  void AddCell(std::string_view cell, size_t line_number, std::string& buffer) {
+    const bool fits_point = NormalizeNumber(cell, '.', buffer);
+    const bool is_decisive = fits_point != NormalizeNumber(cell, ',', buffer);
+    has_ambiguous_comma |= !is_decisive && fits_point && cell.find(',') != kNotFound;
+    if (!is_decisive && (!fits_point || cell.find('.') == kNotFound)) return;
+    std::string& example = !is_decisive ? ambiguous_point_example : fits_point ? point_example : comma_example;
+    if (example.empty()) example = fmt::format("{} on line {}", QuoteText(cell), line_number);
+  }
+};
+
+// A gauge's number or a year may name a column. A short number is an index, since a row may have it too.
+bool IsNumberInHeader(const OutputDeclaration& declaration, std::string_view text) {
+  constexpr size_t kMinDigitCount = 4;
+  const std::string& name = declaration.column;
+  if (name.size() < kMinDigitCount && !name.starts_with('0')) return false;
+  const std::optional<TableLayout> layout = DetectLayout(text, {name}, declaration.delimiter);
+  if (!layout || !layout->has_expected_name) return false;
+  const std::vector<std::string>& names = layout->column_names;
+  return (name.starts_with('0') || ParseNumber<size_t>(name) > names.size()) &&
+         (names[0].empty() || ClassifyLabel(names[0]) == LabelKind::kWord);
 }
 
 // The first byte of `delimiters` that the first row has.
@@ -72,6 +107,12 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
   const std::optional<TableLayout> layout = DetectLayout(text, {declaration.column}, declaration.delimiter);
   if (!layout || !layout->has_expected_name)
     throw InvalidOutput("has no column " + QuoteText(declaration.column));
+  if (layout->alternative_line) {
+    const auto [first_line, last_line] = std::minmax(layout->header_line, *layout->alternative_line);
+    throw InvalidOutput(fmt::format("has {} on lines {} and {}, so its header is ambiguous; select the column by number, or omit the first with skip={}",
+                                    QuoteText(declaration.column), declaration.header_size + first_line,
+                                    declaration.header_size + last_line, declaration.header_size + first_line));
+  }
   const std::vector<size_t> matches = NameIndex(layout->column_names).ListMatches(declaration.column);
   if (matches.size() != 1) {
     throw InvalidOutput(
@@ -88,7 +129,7 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
 
 std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, std::string_view text) {
   const auto column_number = ParseNumber<size_t>(declaration.column);
-  if (!column_number && !declaration.column.empty()) return {LocateNamedColumn(declaration, text)};
+  if (column_number ? IsNumberInHeader(declaration, text) : !declaration.column.empty()) return {LocateNamedColumn(declaration, text)};
   TextLayout layout;
   if (column_number) layout.column_index = *column_number - 1;
   if (declaration.delimiter || !declaration.field_widths.empty()) {
@@ -107,18 +148,19 @@ std::optional<char> FindDecimalMark(const OutputDeclaration& declaration, const 
                                     std::string_view text) {
   if (declaration.decimal_mark) return declaration.decimal_mark;
   if (text.find(layout.delimiter == ',' ? '"' : ',') == kNotFound) return '.';
-  std::string point_example, comma_example, buffer;
-  bool has_ambiguous_comma = false;
+  DecimalEvidence all_cells, saved_cells;
+  std::string buffer;
   for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
-    for (const std::string_view cell : reader.cells()) {
-      const bool fits_point = NormalizeNumber(cell, '.', buffer);
-      if (fits_point == NormalizeNumber(cell, ',', buffer)) {
-        has_ambiguous_comma |= fits_point && cell.find(',') != kNotFound;
-      } else if (std::string& example = fits_point ? point_example : comma_example; example.empty()) {
-        example = fmt::format("{} on line {}", QuoteText(cell), reader.line_number());
-      }
+    for (size_t index = 0; index < reader.cells().size(); ++index) {
+      all_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
+      if (index == layout.column_index) saved_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
     }
   }
+  // Other columns may have labels or lists. They make a mark a thousands separator only if the delimiter agrees.
+  const bool is_settled = !saved_cells.point_example.empty() || !saved_cells.comma_example.empty();
+  auto [point_example, comma_example, ambiguous_example, has_ambiguous_comma] = is_settled ? saved_cells : all_cells;
+  if (!is_settled && layout.delimiter != ';' && point_example.empty()) point_example = saved_cells.ambiguous_point_example;
+  if (!is_settled && layout.delimiter == ';' && saved_cells.has_ambiguous_comma && comma_example.empty()) return std::nullopt;
   if (comma_example.empty())
     return has_ambiguous_comma && point_example.empty() ? std::nullopt : std::optional('.');
   // Under a header of one name, "1,5" may as well be a row's label and its value.
@@ -163,13 +205,18 @@ void CellReader::AppendCell(std::string_view cell) {
          ((cell[offset] != '-' && cell[offset] != '+') || cell[offset - 1] > '9'))
     ++offset;
   if (offset >= cell.size()) return cells_.push_back(cell);
+  // A cell outside the line has been unescaped.
+  const std::string_view line = records_.line();
+  if (std::less()(cell.data(), line.data()) || !std::less()(cell.data(), line.data() + line.size()) ||
+      line.substr(0, cell.data() - line.data()).ends_with('"'))
+    return cells_.push_back(cell);
   if (cell[offset] != '*') {
     if (layout_.delimiter != kWhitespaceDelimiter || !AppendTouchingNumbers(cell)) cells_.push_back(cell);
     return;
   }
   const std::string_view value = cell.substr(offset + 1);
   const uint64_t count = ParseNumber<uint32_t>(cell.substr(0, offset)).value_or(0);
-  if (count == 0 || value.empty() || value.starts_with('*')) return cells_.push_back(cell);
+  if (count == 0 || !IsRepeatedValue(value)) return cells_.push_back(cell);
   repeated_count_ += count;
   if (repeated_count_ > kMaxRepeatedCount) {
     throw InvalidOutput(fmt::format("has {} on line {}; repeat counts may give {} values in all",
@@ -209,7 +256,7 @@ bool CellReader::IsBareExponent(std::string_view cell, std::string_view mantissa
     return false;
   }
   // A header or a shape verifies the number of cells.
-  if (suffix[0] == '+' || layout_.header_cell_count > 0 || !declaration_.has_variable_length) return true;
+  if (suffix[0] == '+' || layout_.header_cell_count > 0 || (!declaration_.has_variable_length && !layout_.column_index)) return true;
   const size_t digit_count = mantissa.size() - point - 1;
   const auto [entry, is_new] = has_exponent_by_digit_count_.try_emplace(digit_count, false);
   for (size_t offset = 0; is_new && !entry->second && (offset = text_.find('.', offset)) != kNotFound;) {

@@ -88,6 +88,19 @@ class RowLengthCheck {
     if (!problem_.empty()) throw InvalidOutput(problem_ + "; declare the whole shape, widths or ragged=yes");
   }
 
+  // Refuses equal rows that are not those of the declared shape. Between spaces, a whole shape may wrap anywhere.
+  void CheckWidth(const OutputDeclaration& declaration, char delimiter) const {
+    if (wrapped_row_size_ || row_count_ < 2 || full_count_ < 2 || !declaration.has_declared_shape ||
+        declaration.shape.size() + (declaration.has_variable_length ? 1 : 0) < 2)
+      return;
+    const uint64_t width = declaration.shape.back();
+    const bool may_wrap = delimiter == kWhitespaceDelimiter && !declaration.has_variable_length;
+    const bool is_transposed = row_count_ == width && full_count_ != width;
+    if (!is_transposed && (may_wrap || full_count_ % width == 0 || (delimiter == kWhitespaceDelimiter && width % full_count_ == 0))) return;
+    throw InvalidOutput(fmt::format("has {} rows of {} cells, but the rows of its shape have {}; correct the shape, or declare ragged=yes if the rows wrap",
+                                    row_count_, full_count_, width));
+  }
+
  private:
   void RecordProblem(const std::string& problem) {
     if (problem_.empty()) problem_ = problem;
@@ -138,7 +151,7 @@ class TextReading {
             fmt::format("has {} cells on line {}, but {} in its header; select the column by number",
                         cells.size(), reader_.line_number(), header_count));
       }
-      if (first_cell_count == 1 && reader_.follows_blank_line() && declaration_.has_variable_length &&
+      if (first_cell_count.value_or(header_count) == 1 && reader_.follows_blank_line() && declaration_.has_variable_length &&
           !declaration_.allows_ragged_rows) {
         throw InvalidOutput(
             fmt::format("has an empty line above line {}, which may be a missing value; declare the whole "
@@ -200,7 +213,7 @@ class TextReading {
   // delimiter.
   std::pair<size_t, size_t> CountMarginCells() const {
     if (layout_.delimiter == kWhitespaceDelimiter) return {0, 0};
-    size_t leading_count = SIZE_MAX, trailing_count = SIZE_MAX;
+    size_t leading_count = SIZE_MAX, trailing_count = SIZE_MAX, cell_count = 0;
     for (CellReader reader(declaration_, layout_, text_);
          (leading_count > 0 || trailing_count > 0) && reader.ReadRow();) {
       const std::span<const std::string_view> cells = reader.cells();
@@ -211,9 +224,19 @@ class TextReading {
            declaration_.shape.size() + (declaration_.has_variable_length ? 1 : 0) > 1)) {
         return {0, 0};
       }
+      cell_count += cells.size();
       leading_count = std::min(leading_count, empty_count);
       trailing_count = std::min<size_t>(
           trailing_count, std::find_if(cells.rbegin(), cells.rend(), is_filled) - cells.rbegin());
+    }
+    if (cell_count == 0 || (!declaration_.has_variable_length && cell_count == CountElements(declaration_.shape))) return {0, 0};
+    // Bars frame a row, and Fortran or C programs write a tab before each value.
+    const bool has_borders = leading_count == 1 && trailing_count <= 1 &&
+                             (layout_.delimiter == '|' || (layout_.delimiter == '\t' && declaration_.missing_value.empty()));
+    if (declaration_.has_variable_length && declaration_.shape.empty() && !has_borders &&
+        (leading_count > 0 || (trailing_count > 0 && !declaration_.missing_value.empty()))) {
+      throw InvalidOutput(fmt::format("has an empty cell at the {} of every row, which may be a missing value; declare a shape such as 3 or Nx3",
+                                      leading_count > 0 ? "start" : "end"));
     }
     return {leading_count, trailing_count};
   }
@@ -228,8 +251,9 @@ class TextReading {
       lengths.AddRow(reader_, leading_count + trailing_count);
     }
     // A whole shape verifies the count. List-directed output, which has repeat counts, wraps anywhere.
-    if (declaration_.has_variable_length && !declaration_.allows_ragged_rows && !reader_.has_repeat_counts())
-      lengths.Finish(CountElements(declaration_.shape));
+    if (declaration_.allows_ragged_rows || reader_.has_repeat_counts()) return;
+    if (declaration_.has_variable_length) lengths.Finish(CountElements(declaration_.shape));
+    lengths.CheckWidth(declaration_, layout_.delimiter);
   }
 
   [[noreturn]] void RefuseCell(std::string_view cell, std::string_view problem) const {
@@ -329,6 +353,16 @@ bool StartsWithColumnNumbers(std::string_view text) {
   return std::ranges::all_of(SplitText(line, ','), is_next) && text.find('.') != kNotFound;
 }
 
+// Empty lines count, except for those at the end of `text`.
+std::string_view RemoveFooter(std::string_view text, uint64_t line_count) {
+  if (line_count == 0) return text;
+  std::vector<size_t> line_offsets;
+  const std::string_view trimmed = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
+  for (std::string_view remaining = trimmed; !remaining.empty(); TakeLine(remaining))
+    line_offsets.push_back(trimmed.size() - remaining.size());
+  return text.substr(0, line_count < line_offsets.size() ? line_offsets[line_offsets.size() - line_count] : 0);
+}
+
 // Tabs may be delimiters, or whitespace that aligns columns.
 TypedArray ReadTabbedText(const OutputDeclaration& declaration, const TextLayout& tab_layout,
                           const TextLayout& whitespace_layout, std::string_view text) {
@@ -360,10 +394,7 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
   }
   text = RemoveFileMarks(text);
   for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) TakeLine(text);
-  for (uint64_t count = declaration.trailer_size; count > 0 && !text.empty(); --count) {
-    text = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-    text = text.substr(0, text.find_last_of("\r\n") + 1);
-  }
+  text = RemoveFooter(text, declaration.trailer_size);
   if (!declaration.allows_ragged_rows && EndsWithinNumber(text))
     throw InvalidOutput(
         "is incomplete: it has no final line end, and its last number has fewer digits than those above");

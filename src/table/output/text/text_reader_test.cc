@@ -72,6 +72,32 @@ TEST(TextReaderTest, NeverReadsAnotherColumn) {
        {",column=2", "1\t\t7\n2\t\t8\n", "empty cell"}});
 }
 
+TEST(TextReaderTest, LabelsAndCommentsDoNotChangeValues) {
+  ExpectValues({{",column=Q", "#Q,x\nt,Q\n1,2\n", "2"},
+                {",column=Q", "# t Q\n# s m3/s\n1 2\n# Q peaks\n3 4\n", "2 4"},
+                {",column=Q", "g,Q\n\"#1\",2\n", "2"},
+                {",column=Q", "g,Q\n\"12,7\",2.5\n", "2.5"},
+                {",column=2", "\"2*3\",5,6\n", "5"},
+                {",column=2", "2*4km 5 6\n", "5"},
+                {",column=2020", "gauge,2019,2020\nElk,5,6\n", "6"},
+                {",footer=2", "1\r\n2\r\n\r\nend\r\n", "1 2"}});
+  ExpectProblems({{",column=Q", "# t h Q\n# Q in m3/s\n1 2 3\n", "header is ambiguous"},
+                  {",column=Q", "g;Q\n1.5;1,050\n", "comma is ambiguous"},
+                  {",column=1,shape=2", "2.5-100\n2.5-100\n", "ambiguous"}});
+}
+
+TEST(TextReaderTest, RowsMustFitTheShape) {
+  ExpectValues({{",shape=2x3", "1,2,3,4,5,6\n", "1 2 3 4 5 6"},
+                {",shape=2x4", "1\n2\n3\n4\n5\n6\n7\n8\n", "1 2 3 4 5 6 7 8"},
+                {",shape=2x3,ragged=yes", "1 2\n3 4\n5 6\n", "1 2 3 4 5 6"},
+                {",shape=Nx2,missing=-1", "1,2,\n3,4,\n", "1 2 3 4"},
+                {"", "|1|2|\n", "1 2"}});
+  ExpectProblems({{",shape=2x3", "1 2\n3 4\n5 6\n", "3 rows of 2 cells"},
+                  {",shape=Nx2", "1 2 3\n4 5 6\n7 8 9\n1 2 3\n", "4 rows of 3 cells"},
+                  {"", ",1,2\n", "empty cell at the start"},
+                  {",missing=-1", "1,2,\n", "empty cell at the end"}});
+}
+
 TEST(TextReaderTest, NeitherAddsNorDropsARow) {
   ExpectValues({{",column=q,footer=2", "t,q\n1,2\n\nTotal,2\nend\n\n", "2"},
                 {",column=q,ragged=yes", "t,q\n1,2\nTotal,2\n", "2 2"}});

@@ -2,7 +2,6 @@
 # Promise: an attempt fails if --check fails, and the check reads the member's standard output.
 # Expected: with --discard-stdout, the check still reads the whole standard output, or the options are refused.
 # CONTROL=1 omits --discard-stdout.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 options=(--workers 1 $(select_variant --discard-stdout "") --output-column v=result.txt)

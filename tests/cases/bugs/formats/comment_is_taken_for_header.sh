@@ -2,7 +2,6 @@
 # Promise: comments and titles are skipped, and ambiguous text is refused.
 # Expected: a comment that mentions a column's name does not change which column is read.
 # CONTROL=1 has comments of the same length that mention no column.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 rows='0 1.2 5.5\n1 1.3 6.5\n2 1.4 7.5\n'

@@ -3,7 +3,6 @@
 # Expected: a CSV file with four cells in every row fails shape=Nx3, and one of 3 rows and 2 columns fails shape=2x3, as
 #   a .npy file does.
 # CONTROL=1 declares the files' own shapes.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 cause_pattern='shape|cells|expected'

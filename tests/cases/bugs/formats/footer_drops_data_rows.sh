@@ -2,7 +2,6 @@
 # Promise: docs/table-outputs.md, `skip` and `footer` are the numbers of lines to ignore at the start and end.
 # Expected: footer=2 ignores an empty line and the message after it, as skip=2 does at the start, or the member fails.
 # CONTROL=1 has dashes in place of the empty lines.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 line=$(select_variant '' '-----')

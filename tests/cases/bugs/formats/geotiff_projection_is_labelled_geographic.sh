@@ -2,7 +2,6 @@
 # Promise: a GeoTIFF keeps its coordinates, and `crs` has its EPSG code.
 # Expected: a grid in metres is exported with its own reference system, or with none.
 # CONTROL=1 writes the standard keys of EPSG:3857.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncdump gdal_translate
 

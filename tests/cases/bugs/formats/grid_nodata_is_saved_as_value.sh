@@ -2,7 +2,6 @@
 # Promise: GeoTIFF and ESRI ASCII grids keep their missing value.
 # Expected: a cell that GDAL takes for missing is not counted by `summarize`, or the member fails.
 # CONTROL=1 prints each marker as GDAL does.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncdump gdalinfo
 

@@ -2,7 +2,6 @@
 # Promise: a column of a text output is read correctly, or the member fails with the key to add.
 # Expected: a label such as 2*CO2 is one cell of a CSV file, quoted or not.
 # CONTROL=1 has the label 2xCO2.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 label=$(select_variant '2*CO2' 2xCO2)

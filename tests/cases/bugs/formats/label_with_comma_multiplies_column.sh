@@ -2,7 +2,6 @@
 # Promise: ambiguous text is refused; I2, other cells reach the model as written.
 # Expected: a column with three decimals, such as 1.234, keeps its values whatever an unused column has, or is refused.
 # CONTROL=1 has labels with a slash.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 mark=$(select_variant , /)

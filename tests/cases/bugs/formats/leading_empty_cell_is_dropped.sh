@@ -2,7 +2,6 @@
 # Promise: an empty cell fails the member, unless `missing` gives the value to save for it.
 # Expected: an empty first cell is saved as the missing value, or the member fails.
 # CONTROL=1 has NA in place of the empty cells.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 cell=$(select_variant '' NA)

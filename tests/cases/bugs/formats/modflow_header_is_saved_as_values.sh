@@ -2,7 +2,6 @@
 # Promise: heads and concentrations of MODFLOW are read as time, layer, row and column.
 # Expected: these files give their values, or the member fails with a message that names MODFLOW.
 # CONTROL=1 writes the layer 1, single-precision concentrations, and a budget that starts with STORAGE.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 "$python" - "$(select_variant 0 1)" <<'PYTHON'

@@ -2,7 +2,6 @@
 # Promise: docs/table-outputs.md, `column` is a name in the header, and lines that start with # are ignored.
 # Expected: the column is read, or the message names the cause and the key to add.
 # CONTROL=1 has a letter in the gauge's name, and 20 comment lines.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 gauge=$(select_variant '' g)07152000

@@ -3,7 +3,6 @@
 # Expected: an element with NetCDF's default fill value is missing, as ncdump and netCDF4-python show it, however the
 #   file is stored.
 # CONTROL=1 saves the file as the model wrote it.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen nccopy ncdump
 

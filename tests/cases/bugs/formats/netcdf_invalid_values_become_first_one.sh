@@ -2,7 +2,6 @@
 # Promise: values outside the valid range are missing; E1, exports have exact values.
 # Expected: the CSV export shows such a value as it was, or as a marker that cannot be taken for a result.
 # CONTROL=1 declares a _FillValue.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen
 

@@ -2,7 +2,6 @@
 # Promise: a NetCDF variable is read with its scale and offset applied.
 # Expected: with scale_factor = "0.005", stored as text, the values are unpacked or the member fails.
 # CONTROL=1 stores the attribute as a number.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen
 

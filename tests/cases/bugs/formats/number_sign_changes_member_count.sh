@@ -3,7 +3,6 @@
 # Expected: a row whose quoted first cell is "# 3 gauge" is a member, and a row that is commented out as #0.6,3 is none.
 #   A refusal is right too.
 # CONTROL=1 has no space in the quoted cell, and a space in the comments.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 cause_pattern='comment|ambiguous|#'

@@ -2,7 +2,6 @@
 # Promise: each row is one unit, numbered from 0; I3, an ambiguous table is refused.
 # Expected: a table with the header "storm" and three labels that contain a space has three members, or is refused.
 # CONTROL=1 has labels without spaces.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 separator=$(select_variant ' ' _)

@@ -2,7 +2,6 @@
 # Promise: a table with a row of units or a repeated header is refused before anything starts.
 # Expected: these tables are refused with exit status 2.
 # CONTROL=1 has the unit in brackets, and equal column orders.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 printf 'rain,multiplier\n%s,\n10.5,1\n20.5,2\n' "$(select_variant mm '[mm]')" > table.csv

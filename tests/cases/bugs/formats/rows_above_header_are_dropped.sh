@@ -2,7 +2,6 @@
 # Promise: each row is one unit; I3, a malformed table is refused.
 # Expected: if `sort` or `shuf` has moved the header below some rows, the table is refused, as one of numbers is.
 # CONTROL=1 has the header in the first line.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 printf 'scenario,roughness\ndry,0.03\nflood,0.04\nwet,0.05\n' | LC_ALL=C $(select_variant sort cat) > table.csv

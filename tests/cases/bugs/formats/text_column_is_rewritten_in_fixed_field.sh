@@ -2,7 +2,6 @@
 # Promise: --text-column passes a column on as written.
 # Expected: the codes 7, 1E2 and 2.5 of a declared text column reach the model and the export unchanged.
 # CONTROL=1 uses placeholders without a width.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 # check_cells LABEL EXPECTED_CELLS compares the members' outputs as text.

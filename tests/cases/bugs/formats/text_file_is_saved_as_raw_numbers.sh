@@ -2,7 +2,6 @@
 # Promise: docs/internals/tables.md, a file that is evidently text is read as raw numbers only with format=raw.
 # Expected: a text file that is declared with --output-array and type=float fails its member, or gives its numbers.
 # CONTROL=1 has ASCII files with a final line end.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 printf "10.25 11.75 12.50 13.25 14.0$(select_variant '' '000\n')" > series.txt

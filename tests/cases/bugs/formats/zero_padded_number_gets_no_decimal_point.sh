@@ -2,7 +2,6 @@
 # Promise: a number in a PEST field gets a decimal point, because Fortran would scale it otherwise.
 # Expected: in a column with 05, 10 and 15, the model reads 5, 10 and 15, or the table is refused.
 # CONTROL=1 writes 5 without the zero.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands gfortran
 
