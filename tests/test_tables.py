@@ -117,10 +117,10 @@ def test_invalid_outputs_are_not_saved_and_failures_are_grouped(workspace):
     workspace.write_file("nan.bin", struct.pack("2f", 1, float("nan")))
     script = f"""#!/bin/sh
         case $1 in
-          good) printf 12345678 > out.bin ;;
-          short) printf 1234 > out.bin ;;
+          good) head -c 8 /dev/zero > out.bin ;;
+          short) head -c 4 /dev/zero > out.bin ;;
           nan) cp {workspace.directory}/nan.bin out.bin ;;
-          rejected) printf 12345678 > out.bin; echo unstable ;;
+          rejected) head -c 8 /dev/zero > out.bin; echo unstable ;;
           crash) kill -SEGV $$ ;;
           error) printf 'ERROR 235: invalid value 0.%s\\nend\\n' $METACOMM_UNIT_ID > report; exit 200 ;;
         esac"""
@@ -183,10 +183,11 @@ def test_resume_append_and_refusals(workspace):
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
     settings = {"configuration": configuration}
     run_table(workspace, "x\n1\n2\n", *command, **settings)
-    run_table(workspace, "\ufeffx\r\n1\r\n\r\n2", *command, **settings)
+    run_table(workspace, "\ufeffx\r\n\r\n1\r\n2", *command, **settings)
     for table, arguments, expected_text in [
         ("x\n1\n3\n", command, "rows of its table differ"),
         ("x\n1\n", command, "has 2 rows"),
+        ("x\n1\n\n2\n", command, "may be an empty cell"),
         ("x\n1\n2\n3\n", command, "--append"),
         ("x\n1\n2\n", ["echo", "{x}"], "command"),
     ]:

@@ -150,6 +150,7 @@ ResultLayout::Node ResultLayout::BuildNode(const Type& type, ResultVariable vari
     if (variable.is_ragged || !variable.shape.empty()) {
       ResultVariable counts = variable;
       AppendFieldName(counts, "count");
+      variable.count_names.push_back(counts.name);
       counts.units.clear();
       counts.precision = 0;
       counts.missing_value.clear();

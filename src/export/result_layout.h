@@ -31,6 +31,8 @@ struct ResultVariable {
   double precision = 0;
   Bytes missing_value;
   std::map<std::string, std::string> attributes;
+  // The variables with the lengths of the inner arrays that the ragged dimension joins.
+  std::vector<std::string> count_names;
 
   std::string GetAttribute(const std::string& key) const;  // Empty if it is absent.
   // True for a coordinate of another variable, from a file that describes itself.

@@ -83,7 +83,9 @@ RunResults::RunResults(const std::string& output_directory)
   const bool is_table_run = AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
-    if (is_table_run || HaveSameStructure(type, job_type)) layouts_.emplace(type_id, type);
+    // A later revision of a program may declare other units.
+    if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
+      layouts_.emplace(type_id, type);
   }
   const bool is_self_describing = is_table_run || job.attributes == python::kJobAttributes;
   if (is_self_describing) UniteLayouts();
@@ -106,6 +108,31 @@ RunResults::RunResults(const std::string& output_directory)
   }
 }
 
+std::vector<uint64_t> RunResults::RemoveUnusedLayouts(const RangeSet& saved_units) {
+  std::set<uint64_t> type_ids;
+  std::vector<uint64_t> ordered_ids;
+  reader_->ScanResults(saved_units, [&](uint64_t, const StoredResult& result) {
+    if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
+      ordered_ids.push_back(result.type_id);
+  });
+  std::erase_if(layouts_, [&](const auto& entry) { return !type_ids.contains(entry.first); });
+  return ordered_ids;
+}
+
+void RunResults::RestrictLayouts(const RangeSet& units) {
+  const auto get_annotations = [](const ResultVariable& variable) {
+    return std::tie(variable.units, variable.attributes);
+  };
+  const auto has_job_annotations = [&](const auto& entry) {
+    return std::ranges::equal(entry.second.variables(), job_layout_->variables(), {}, get_annotations,
+                              get_annotations);
+  };
+  const RangeSet saved_units = units.Intersect(state().saved_units);
+  if (saved_units.empty() || std::ranges::all_of(layouts_, has_job_annotations)) return;
+  job_layout_ = &GetLayout(reader_->ReadResult(saved_units.front()).type_id);
+  RemoveUnusedLayouts(saved_units);
+}
+
 void RunResults::UniteLayouts() {
   const auto get_dimensions = [](const ResultVariable& variable) {
     return variable.GetAttribute(kDimensionsAttribute);
@@ -118,13 +145,7 @@ void RunResults::UniteLayouts() {
   };
   if (std::ranges::all_of(layouts_, is_like_first)) return;
   // The type of a result that was discarded must not shape the export.
-  std::set<uint64_t> type_ids;
-  std::vector<uint64_t> ordered_ids;  // By their first results.
-  reader_->ScanResults(state().saved_units, [&](uint64_t, const StoredResult& result) {
-    if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
-      ordered_ids.push_back(result.type_id);
-  });
-  std::erase_if(layouts_, [&](const auto& entry) { return !type_ids.contains(entry.first); });
+  const std::vector<uint64_t> ordered_ids = RemoveUnusedLayouts(state().saved_units);
   // The fields of a Python run have one meaning, although release 0.2.0 stored no units or dimension names.
   if (state().job->attributes == python::kJobAttributes && !layouts_.empty()) {
     TypePtr annotated_type = layouts_.begin()->second.type();

@@ -39,12 +39,17 @@ class RunResults {
   // By type id; includes job_layout().
   const std::map<uint64_t, ResultLayout>& layouts() const { return layouts_; }
   const ResultLayout& GetLayout(uint64_t type_id) const;
+  // Removes the layouts that no result of `units` has, if their annotations could otherwise describe those
+  // results. Other results cannot be read afterwards, and references to layouts become invalid.
+  void RestrictLayouts(const RangeSet& units);
   const std::vector<std::string>& site_names() const { return site_names_; }
   // Returns the index as text if the job description is not readable.
   std::string GetSiteName(SiteIndex site) const;
 
  private:
   void UniteLayouts();
+  // Returns the ids of the remaining layouts, in the order of their first results.
+  std::vector<uint64_t> RemoveUnusedLayouts(const RangeSet& saved_units);
 
   std::string output_directory_;
   std::unique_ptr<ResultReader> reader_;

@@ -25,8 +25,8 @@ std::optional<long double> ParseIntegerOrDouble(std::string_view text) {
 }
 
 // Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`, or
-// a missing value.
-void ScanField(RunResults& results, const RangeSet& units, const std::string& path,
+// a missing value unless `keeps_markers`.
+void ScanField(RunResults& results, const RangeSet& units, const std::string& path, bool keeps_markers,
                const std::function<void(uint64_t unit_id, long double value)>& visit_value) {
   const bool is_record = results.job_layout().type()->kind() == Type::Kind::kRecord;
   const std::string type_path = !is_record && path.starts_with("value") ? path.substr(5) : path;
@@ -43,11 +43,12 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
     }
     is_found = true;
     if (field.type->kind() != Type::Kind::kScalar || field.type->component_count() != 1) {
-      RefuseOption(
-          fmt::format("field '{}' has the type {}; expected one number", path, DescribeType(*field.type)));
+      RefuseOption(fmt::format("field '{0}' has the type {1}; expected one number, such as {0}[0]", path,
+                               DescribeType(*field.type)));
     }
     for (const ResultVariable& variable : results.GetLayout(result.type_id).variables()) {
-      if (!variable.missing_value.empty() && variable.name == path.substr(0, path.find('[')) &&
+      if (!keeps_markers && !variable.missing_value.empty() &&
+          variable.name == path.substr(0, path.find('[')) &&
           std::ranges::equal(variable.missing_value, field.bytes))
         return visit_value(unit_id, NAN);
     }
@@ -125,7 +126,9 @@ class Condition {
     if (column_index) return FilterByColumn(*results.GetMembers(), *column_index, units);
     const long double number =
         precision > 0 ? MatchRoundedValue(static_cast<double>(*number_), precision) : *number_;
-    ScanField(results, units, path, [&](uint64_t unit_id, long double value) {
+    // A missing value has no order, but equals the marker that the CSV export shows.
+    const bool is_equality = operator_.find_first_of("<>") != 0;
+    ScanField(results, units, path, is_equality, [&](uint64_t unit_id, long double value) {
       if (Accepts(value <=> number)) matches.Insert(unit_id);
     });
     return matches;
@@ -186,7 +189,7 @@ RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter&
       rank_value(unit_id, value.value_or(NAN));
     });
   } else {
-    ScanField(results, units, operand.path, rank_value);
+    ScanField(results, units, operand.path, false, rank_value);
   }
   RangeSet selected;
   for (const auto& [value, unit_id] : heap) selected.Insert(unit_id);

@@ -111,7 +111,9 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
 }
 
 std::string NameAllocator::AllocateName(std::string name, const std::string& prefix) {
-  while (!names_.insert(name).second) name.insert(0, prefix);
+  if (names_.insert(name).second) return name;
+  const std::string stem = name.insert(0, prefix);
+  while (!names_.insert(name).second) name = stem + '_' + std::to_string(++collision_counts_[stem] + 1);
   return name;
 }
 

@@ -1,6 +1,7 @@
 // The pipeline of an export: read blocks of units in order, convert them in parallel, write them in order.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "export/run_results.h"
@@ -44,6 +45,7 @@ class NameAllocator {
 
  private:
   std::set<std::string> names_;
+  std::map<std::string, uint64_t> collision_counts_;
 };
 
 // Returns `bytes` if it is printable text, otherwise "base64:" and its encoding. Reversible.

@@ -44,7 +44,9 @@ std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& 
 
 }  // namespace
 
-RunReader::RunReader(const std::string& output_directory) : results_(FindResultDirectory(output_directory)) {}
+RunReader::RunReader(const std::string& output_directory) : results_(FindResultDirectory(output_directory)) {
+  results_.RestrictLayouts(results_.state().saved_units);
+}
 
 void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "datatype/field_attributes.h"
+#include "ensemble/master/requested_steering.h"
 #include "summary/field_summary.h"
 
 namespace metacomm {
@@ -102,14 +103,31 @@ Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
           {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
 }
 
+// Returns the least and the greatest finite value of a scalar, or zeros if it has none.
+std::pair<double, double> FindFiniteRange(RunResults& results, const RangeSet& units,
+                                          const FieldSummary& summary, StatisticsOptions options) {
+  const ElementStatistics& statistics = summary.statistics;
+  std::vector<double> values = {statistics.minimum[0], statistics.maximum[0]};
+  const uint64_t count = statistics.count[0];
+  if (count > 2 && (std::isinf(values[0]) || std::isinf(values[1]))) {
+    // These quantiles are the sorted values, apart from the rounding of their ranks.
+    options.probabilities.clear();
+    for (uint64_t rank = 0; rank < count; ++rank) {
+      const double probability = static_cast<double>(rank) / static_cast<double>(count - 1);
+      options.probabilities.insert(
+          options.probabilities.end(),
+          {std::nextafter(probability, 0.0), probability, std::nextafter(probability, 1.0)});
+    }
+    values = SummarizeField(results, units, summary.variable_index, options).statistics.quantiles;
+  }
+  std::erase_if(values, [](double value) { return !std::isfinite(value); });
+  if (values.empty()) return {0, 0};
+  return {std::ranges::min(values), std::ranges::max(values)};
+}
+
 // Bin i has the values above edge i, up to edge i + 1.
-std::vector<double> ChooseBinEdges(const ElementStatistics& statistics, const PlotWindow& window) {
-  const auto choose_finite = [&](double extreme, size_t quantile_index) {
-    const double value = std::isfinite(extreme) ? extreme : statistics.quantiles[quantile_index];
-    return std::isfinite(value) ? value : 0;
-  };
-  const double low = window.begin.value_or(choose_finite(statistics.minimum[0], 0));
-  const double high = window.end.value_or(choose_finite(statistics.maximum[0], 4));
+std::vector<double> ChooseBinEdges(std::pair<double, double> range, const PlotWindow& window) {
+  const double low = window.begin.value_or(range.first), high = window.end.value_or(range.second);
   const double width = high > low ? (high - low) / (kBinCount - 1) : std::fmax(std::abs(low), 1) / 1000;
   std::vector<double> edges(kBinCount + 1);
   for (size_t index = 0; index < edges.size(); ++index)
@@ -152,7 +170,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   RunResults& results = *opened;
   const LogState& state = results.state();
   const std::vector<std::string> names = ListPlottableFields(results);
-  if (names.empty() || state.saved_units.empty()) return {{"fields", Json::array()}};
+  const RangeSet saved_units = state.saved_units.Subtract(SelectPendingRetryUnits(output_directory, state));
+  if (names.empty() || saved_units.empty()) return {{"fields", Json::array()}};
   const std::string& name = request.field_name.empty() ? names.front() : request.field_name;
   const size_t variable_index = FindNumericVariable(results, name);
   const ResultVariable& variable = results.job_layout().variables()[variable_index];
@@ -165,7 +184,7 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   if (!is_grid) options.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
-  const RangeSet sample = SampleUnits(state.saved_units, sample_count);
+  const RangeSet sample = SampleUnits(saved_units, sample_count);
   const FieldSummary summary = SummarizeField(results, sample, variable_index, options);
   if (summary.statistics.count.empty()) return {{"fields", names}};
 
@@ -173,11 +192,12 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
                {"units", summary.units},
                {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
                {"member_count", summary.member_count},
-               {"saved_count", state.saved_units.size()},
+               {"saved_count", saved_units.size()},
+               {"failed_count", state.failed_units.size()},
                {"unit_count", results.unit_count()},
                {"layer_count", 1}};
-  if (IsScalar(variable)) {
-    options.thresholds = ChooseBinEdges(summary.statistics, request.columns);
+  if (!is_grid && summary.statistics.count.size() == 1) {
+    options.thresholds = ChooseBinEdges(FindFiniteRange(results, sample, summary, options), request.columns);
     const FieldSummary bins = SummarizeField(results, sample, variable_index, options);
     plot.update(PlotHistogram(summary.statistics, options.thresholds, bins.statistics.exceedance_counts));
   } else {

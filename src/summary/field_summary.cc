@@ -128,7 +128,16 @@ size_t FindNumericVariable(const RunResults& results, const std::string& name) {
 FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t variable_index,
                             StatisticsOptions options) {
   const RangeSet saved_units = units.Intersect(results.state().saved_units);
-  const ResultVariable& source = results.job_layout().variables()[variable_index];
+  // The annotations of other results do not apply.
+  const ResultLayout& layout =
+      saved_units.empty() ? results.job_layout()
+                          : results.GetLayout(results.reader().ReadResult(saved_units.front()).type_id);
+  const ResultVariable& source = layout.variables()[variable_index];
+  if (const auto difference = FindShapeDifference(results, saved_units, variable_index)) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("cannot summarize {}, even with --by-position: {}. Select members that agree",
+                            source.name, *difference));
+  }
   if (const auto misalignment =
           options.is_by_position ? std::nullopt : FindMisalignment(results, saved_units, variable_index)) {
     throw Error(ErrorCode::kInvalidArgument,

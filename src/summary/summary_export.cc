@@ -64,6 +64,15 @@ void ExportSummaries(RunResults& results, const RangeSet& units, const std::vect
                                          kIsCount ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
       file.SetText(id, "long_name", fmt::format("{} of {} over the members", name, field_name));
       if (!units_text.empty()) file.SetText(id, "units", units_text);
+      for (const char* key : {"crs", "GeoTransform"}) {
+        const std::string text = results.job_layout().variables()[plan.variable_index].GetAttribute(key);
+        // With --by-position, the members may differ in it.
+        const auto agrees = [&](const auto& entry) {
+          return entry.second.variables()[plan.variable_index].GetAttribute(key) == text;
+        };
+        if (!text.empty() && std::ranges::all_of(results.layouts(), agrees))
+          file.SetText(id, key, EscapeUnprintable(text));
+      }
       if (!coordinate_names.empty()) file.SetText(id, "coordinates", coordinate_names);
       const double fill_value = NAN;
       if (!kIsCount) file.SetAttribute(id, "_FillValue", NC_DOUBLE, 1, &fill_value);

@@ -22,8 +22,9 @@ which compares units. GetLayout then throws for the earlier results.
 
 ## Fix
 
-Open.
+Readers accept a result type that differs from the job's only in its annotations. The NetCDF export has the units of
+each member, and `summarize` refuses a mixture.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,8 @@ lengths in NAME.count. FindMisalignment (export/netcdf/result_survey.cc) does no
 
 ## Fix
 
-Open.
+`summarize` refuses members whose inner arrays differ in length, also with `--by-position`.
 
 ## Cost
 
-Unknown.
+One more pass over the results of a field with nested arrays.

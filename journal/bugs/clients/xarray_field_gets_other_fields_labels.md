@@ -22,8 +22,8 @@ coordinate of a dimension to all of its variables.
 
 ## Fix
 
-Open.
+Two fields share a dimension only if their auxiliary coordinates of the same name agree.
 
 ## Cost
 
-Unknown.
+The dimension of the second field gets the name of that field as a prefix.

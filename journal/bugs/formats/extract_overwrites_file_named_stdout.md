@@ -18,8 +18,8 @@ fields with one path. Confirmed by the control.
 
 ## Fix
 
-Open.
+`extract` refuses two different files of one name in a unit, and names `--fields`.
 
 ## Cost
 
-Unknown.
+Such fields need two commands.

@@ -19,8 +19,8 @@ one dimension, also from auxiliary ones, which CF allows to have missing values.
 
 ## Fix
 
-Open.
+Only the coordinate of a dimension, for which CF allows none, omits `_FillValue`.
 
 ## Cost
 
-Unknown.
+None.

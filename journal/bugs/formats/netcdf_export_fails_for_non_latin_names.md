@@ -19,8 +19,8 @@ src/export/unit_blocks.cc prepends its prefix once more for each collision. Conf
 
 ## Fix
 
-Open.
+A name that collides again gets a number, not another prefix.
 
 ## Cost
 
-Unknown.
+The third and later colliding names change.

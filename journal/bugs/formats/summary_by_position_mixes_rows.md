@@ -20,8 +20,8 @@ SummarizeField takes the flat index for the position. Confirmed by the control.
 
 ## Fix
 
-Open.
+Members whose rows differ in shape are refused, also with `--by-position`, and by `export --time-series`.
 
 ## Cost
 
-Unknown.
+One more pass over the results if their shapes differ.

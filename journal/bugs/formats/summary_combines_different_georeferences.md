@@ -19,8 +19,8 @@ attributes GeoTransform and crs. Confirmed by the control.
 
 ## Fix
 
-Open.
+`crs` and `GeoTransform` are part of what the members must agree on, and the summary has them.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,9 @@ pair of units is wrong in the summary.
 
 ## Fix
 
-Open.
+Exports, summaries and the Python reader use only the result types of the selected results
+(`RunResults::RestrictLayouts`).
 
 ## Cost
 
-Unknown.
+One more pass over the selected results if the types in the log differ in their annotations.

@@ -19,8 +19,8 @@ GetThreadCount in cli/results/rerun.cc uses the throwing std::filesystem::exists
 
 ## Fix
 
-Open.
+`rerun` uses the job description only if it is readable, as the other readers do.
 
 ## Cost
 
-Unknown.
+Another user reruns a member with one thread and no site name.

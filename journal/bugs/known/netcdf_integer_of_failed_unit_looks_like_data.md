@@ -18,8 +18,8 @@ exceeds 2^53, and the variable keeps its type.
 
 ## Fix
 
-Open.
+If an integer variable needs a fill value and has NetCDF's default one as data, it is stored in the next wider type.
 
 ## Cost
 
-Unknown.
+One more pass over the results for each integer field of an export with failed units or padding.

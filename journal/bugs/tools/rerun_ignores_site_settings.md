@@ -20,8 +20,9 @@ only for a site with a `program`.
 
 ## Fix
 
-Open.
+`rerun` gives the member the name and the thread count of the site that saved it. `--site` accepts every site of the
+run.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,8 @@ ScanField in export/selection.cc turns the marker into NaN, and Condition::Accep
 
 ## Fix
 
-Open.
+`=` and `!=` compare a missing value by its marker. It still has no order.
 
 ## Cost
 
-Unknown.
+None.

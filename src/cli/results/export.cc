@@ -46,6 +46,8 @@ int RunExport(ExportOptions options) {
   }
   const ExportContents contents{SelectUnits(results, options.filter),
                                 SelectVariables(results, options.field_names)};
+  const Completeness completeness = AssessSelection(results, options.filter);
+  results.RestrictLayouts(contents.units);
   if (uses_standard_output) {
     ExportCsv(results, contents, options.csv, std::cout);
   } else {
@@ -57,7 +59,6 @@ int RunExport(ExportOptions options) {
       if (!file) ThrowSystemError("close " + options.output_path);
     });
   }
-  const Completeness completeness = AssessSelection(results, options.filter);
   const uint64_t pending_count = completeness.missing_units.size();
   fmt::print(stderr, "Exported {} of {} units ({} failed){}.\n", contents.units.size(), results.unit_count(),
              contents.units.Intersect(completeness.failed_units).size(),

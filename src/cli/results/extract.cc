@@ -55,7 +55,15 @@ int ExtractFiles(const ExtractOptions& options) {
   RemoveEarlierExtraction(directory);
   std::ofstream manifest(directory / kManifestFile);
   results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    std::map<std::string, ByteView> written_files;
     const auto write_file = [&](const std::string& file, ByteView contents) {
+      if (!std::ranges::equal(written_files.try_emplace(file, contents).first->second, contents)) {
+        throw Error(
+            ErrorCode::kInvalidArgument,
+            fmt::format(
+                "two fields of unit {} have different files named {}; extract them separately with --fields",
+                unit_id, file));
+      }
       const fs::path path = fs::path(std::to_string(unit_id)) / file;
       if (!(manifest << path.native() << '\0' << std::flush))
         ThrowSystemError("write " + (directory / kManifestFile).string());

@@ -37,18 +37,18 @@ void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& typ
              differences.empty() ? "identical" : "differences in " + differences);
 }
 
-// The order of a parallel sum depends on it, so it is that of the site that saved the member.
-uint32_t GetThreadCount(RunResults& results, const RerunOptions& options) {
-  const Path job_directory = Path(options.output_directory) / kJobDirectory;
-  if (!std::filesystem::exists(job_directory / kJobFile)) return 1;
-  const JobDescription job = ReadJobDescription(job_directory);
+// The order of a parallel sum depends on the thread count, and a wrapper may read the site's name. So both
+// are those of the site that saved the member. Returns nullopt if the job description is not readable.
+std::optional<SiteDescription> FindSite(RunResults& results, const RerunOptions& options) {
+  if (results.site_names().empty()) return std::nullopt;
+  const JobDescription job = ReadJobDescription(Path(options.output_directory) / kJobDirectory);
   SiteIndex site = job.master_site;
   if (!options.site_name.empty()) {
     site = job.GetSiteIndex(options.site_name);
   } else if (results.state().saved_units.Contains(options.unit_id)) {
     site = results.reader().ReadResult(options.unit_id).site;
   }
-  return site < job.sites.size() ? job.sites[site].cores_per_worker : 1;
+  return site < job.sites.size() ? std::optional(job.sites[site]) : std::nullopt;
 }
 
 int RerunMember(const RerunOptions& options) {
@@ -58,10 +58,12 @@ int RerunMember(const RerunOptions& options) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("unit {} does not exist; the ids are 0 to {}",
                                                          options.unit_id, results.unit_count() - 1));
   }
-  if (!options.site_name.empty() && !job.definition.site_programs.contains(options.site_name)) {
+  if (!options.site_name.empty() && !job.definition.site_programs.contains(options.site_name) &&
+      std::ranges::count(results.site_names(), options.site_name) == 0) {
     throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("--site: no site {} has its own program", options.site_name));
+                fmt::format("--site: the run has no site {}", options.site_name));
   }
+  const std::optional<SiteDescription> site = FindSite(results, options);
   const std::string scratch_path =
       options.scratch_path.empty() ? fmt::format("unit-{}", options.unit_id) : options.scratch_path;
   if (std::filesystem::exists(scratch_path)) {
@@ -77,12 +79,17 @@ int RerunMember(const RerunOptions& options) {
   if (!job.input_stamps.empty())
     current_job.input_stamps[options.unit_id] = reader.ComputeStamp(options.unit_id);
   UseStoredInputFiles(current_job.definition, options.output_directory);
+  // Without --site, the command is this host's.
+  if (options.site_name.empty()) {
+    current_job.definition.site_programs.clear();
+    current_job.definition.output_abis.clear();
+  }
   MemberRunner runner(current_job.definition,
-                      {.site_name = options.site_name,
+                      {.site_name = site ? site->name : options.site_name,
                        .working_directory = current_job.working_directory,
                        .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
                        .kept_directory = std::filesystem::absolute(scratch_path),
-                       .variables = ListThreadVariables(GetThreadCount(results, options))});
+                       .variables = ListThreadVariables(site ? site->cores_per_worker : 1)});
   Bytes result;
   const ExecutionOutcome outcome =
       runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);
@@ -107,7 +114,8 @@ CommandAction DefineRerun(CLI::App& command) {
   command.add_option("UNIT", options->unit_id, "The unit id: the row's index, from 0")->required();
   command.add_option("--directory", options->scratch_path, "The new directory to run in; default: unit-UNIT")
       ->type_name("DIR");
-  command.add_option("--site", options->site_name, "Use the program of this site")->type_name("NAME");
+  command.add_option("--site", options->site_name, "Use the name and the program of this site")
+      ->type_name("NAME");
   return [options] { return RerunMember(*options); };
 }
 

@@ -32,6 +32,8 @@ int RunSummarize(SummarizeOptions options) {
     throw Error(ErrorCode::kNotFound, state.saved_units.empty() ? "no unit has a saved result"
                                                                 : "no saved unit passes the filters");
   }
+  const Completeness completeness = AssessSelection(results, options.filter);
+  results.RestrictLayouts(units);
   std::vector<size_t> variable_indices;
   variable_indices.reserve(options.field_names.size());
   for (const std::string& name : options.field_names)
@@ -40,7 +42,7 @@ int RunSummarize(SummarizeOptions options) {
     ExportSummaries(results, units, variable_indices, statistics, path);
   });
   fmt::print(stderr, "Summarized {} of {} units.\n", units.size(), results.unit_count());
-  PrintWarnings(AssessSelection(results, options.filter).ListWarnings());
+  PrintWarnings(completeness.ListWarnings());
   return 0;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ensemble/master/generations/retry_request.h"
 #include "status/json_fields.h"
 #include "wire/directory_layout.h"
 
@@ -72,6 +73,14 @@ std::vector<RetryRequest> ListPendingRetries(const std::string& output_directory
   std::erase_if(steering.pending_retries,
                 [&](const RetryRequest& retry) { return state.generations.HasAppliedRequest(retry.id); });
   return steering.pending_retries;
+}
+
+RangeSet SelectPendingRetryUnits(const std::string& output_directory, const LogState& state) {
+  RangeSet units;
+  if (!state.job) return units;
+  for (const RetryRequest& retry : ListPendingRetries(output_directory, state))
+    units.Insert(PlanRetry(state, retry).generation.discarded_units);
+  return units;
 }
 
 }  // namespace metacomm

@@ -19,5 +19,7 @@ SteeringState ReadRequestedSteering(const std::string& output_directory);
 
 // Returns the committed and the queued retries that `state`, which is that of the directory's log, lacks.
 std::vector<RetryRequest> ListPendingRetries(const std::string& output_directory, const LogState& state);
+// Returns the units whose outcomes those retries will discard.
+RangeSet SelectPendingRetryUnits(const std::string& output_directory, const LogState& state);
 
 }  // namespace metacomm

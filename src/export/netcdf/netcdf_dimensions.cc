@@ -85,17 +85,32 @@ DimensionPlanner::Dimension DimensionPlanner::FindSharedDimension(size_t variabl
                                                                   const std::string& name, uint64_t length) {
   std::optional<uint64_t> checksum;
   std::string dimension_name = MakeCfName(name.substr(0, kMaxNameSize));
+  std::map<std::string, std::optional<uint64_t>> label_checksums;
   for (const size_t index : layout_.ListCoordinates(variable_index)) {
-    if (variables_[index].GetLocalName() != name) continue;
+    if (variables_[index].GetLocalName() != name) {
+      const std::string dimension_names = variables_[index].GetAttribute(kDimensionsAttribute);
+      if (std::ranges::count(SplitText(dimension_names, '/'), name) > 0)
+        label_checksums[variables_[index].GetLocalName()] = surveys_.at(index).constant_checksum;
+      continue;
+    }
     checksum = surveys_.at(index).constant_checksum;
     // Such labels are an auxiliary coordinate, which keeps the name.
     if (checksum && !surveys_.at(index).is_monotonic) dimension_name += "_index";
   }
-  const auto [entry, is_new] = shared_dimensions_.try_emplace({name, length, checksum});
-  if (is_new)
-    entry->second = DefineDimension(
-        dimension_name, MakeCfName(variables_[variable_index].name.substr(0, kMaxNameSize)) + '_', length);
-  return entry->second;
+  // Readers give a variable all the coordinates of its dimensions, so other labels need another dimension.
+  for (auto [entry, end] = shared_dimensions_.equal_range({name, length, checksum}); entry != end; ++entry) {
+    auto& known_checksums = entry->second.label_checksums;
+    const auto differs = [&](const auto& label) {
+      return known_checksums.contains(label.first) && known_checksums.at(label.first) != label.second;
+    };
+    if (std::ranges::any_of(label_checksums, differs)) continue;
+    known_checksums.merge(label_checksums);
+    return entry->second.dimension;
+  }
+  Dimension dimension = DefineDimension(
+      dimension_name, MakeCfName(variables_[variable_index].name.substr(0, kMaxNameSize)) + '_', length);
+  shared_dimensions_.insert({{name, length, checksum}, {dimension, std::move(label_checksums)}});
+  return dimension;
 }
 
 std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
@@ -158,6 +173,7 @@ std::optional<VariablePlan> DimensionPlanner::PlanCoordinate(size_t index, const
 
   const bool is_constant = plan.rows == VariablePlan::Rows::kConstant;
   const bool is_dimension_coordinate = is_constant && plan.survey.is_monotonic && names == std::vector{name};
+  plan.is_dimension_coordinate = is_dimension_coordinate;
   bool is_new = true;
   if (is_constant) {
     std::string& known_name = constant_names_[{name, plan.dimension_ids, *plan.survey.constant_checksum}];

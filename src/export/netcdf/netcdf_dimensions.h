@@ -24,6 +24,7 @@ struct VariablePlan {
   std::string sample_dimension;  // kContiguous: the name of the first dimension.
   std::string coordinate_names;  // The value of CF's attribute `coordinates`.
   VariableSurvey survey;
+  bool is_dimension_coordinate = false;
 };
 
 // Replaces what CF does not allow in a name.
@@ -44,6 +45,10 @@ class DimensionPlanner {
     int id = 0;
     std::string name;
   };
+  struct SharedDimension {
+    Dimension dimension;
+    std::map<std::string, std::optional<uint64_t>> label_checksums;  // Of its auxiliary coordinates, by name.
+  };
   // By the name in the member's file and the length.
   using DimensionMap = std::map<std::pair<std::string, uint64_t>, Dimension>;
 
@@ -62,7 +67,8 @@ class DimensionPlanner {
   NameAllocator& names_;
   std::map<size_t, VariableSurvey> surveys_;
   // The third element is the checksum of the dimension's constant coordinate.
-  std::map<std::tuple<std::string, uint64_t, std::optional<uint64_t>>, Dimension> shared_dimensions_;
+  std::multimap<std::tuple<std::string, uint64_t, std::optional<uint64_t>>, SharedDimension>
+      shared_dimensions_;
   std::map<std::tuple<std::string, std::vector<int>, uint64_t>, std::string> constant_names_;
 };
 

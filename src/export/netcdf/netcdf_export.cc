@@ -148,6 +148,13 @@ class NetcdfExporter {
         throw Error(ErrorCode::kInvalidArgument,
                     "--time-series: field " + variable.name + " is not an array");
       }
+      const auto is_flattened = [index](const auto& entry) {
+        return entry.second.variables()[index].attributes.contains(kOwnShapeAttribute);
+      };
+      if (std::ranges::any_of(results_.layouts(), is_flattened)) {
+        throw Error(ErrorCode::kInvalidArgument, "--time-series: the members differ in the shape of " +
+                                                     variable.name + "; select members that agree");
+      }
       const uint64_t variable_length = variable.is_ragged ? NC_UNLIMITED : variable.shape[0];
       if (length.value_or(variable_length) != variable_length) {
         throw Error(ErrorCode::kInvalidArgument, "--time-series: the length of " + variable.name +
@@ -231,7 +238,8 @@ class NetcdfExporter {
     const int id = file_.DefineVariable(name, variable.type, dimension_ids, chunk_shape);
     for (const auto& [key, text] : variable.attributes)
       file_.SetText(id, key.c_str(), EscapeUnprintable(text));
-    if (!variable.fill_value.empty() && (plan.rows != Rows::kConstant || dimension_ids.size() > 1))
+    // CF allows no missing value in the coordinate of a dimension.
+    if (!variable.fill_value.empty() && !plan.is_dimension_coordinate)
       file_.SetAttribute(id, "_FillValue", variable.type, 1, variable.fill_value.data());
     if (variable.precision > 0) file_.SetAttribute(id, "precision", NC_DOUBLE, 1, &variable.precision);
     variables_.push_back({std::move(variable), plan.rows, id, plan.survey.maximum_length});
@@ -253,9 +261,19 @@ class NetcdfExporter {
     for (NetcdfVariable& variable : parameters.columns) DefineVariable(std::move(variable), {});
   }
 
+  // Whether an integer variable needs a fill value, and has NetCDF's default one as data.
+  bool NeedsWiderType(const VariablePlan& plan) const {
+    const ResultVariable& variable = results_.job_layout().variables()[plan.variable_index];
+    const bool has_padding = plan.survey.total_length < plan.survey.maximum_length * contents_.units.size();
+    return plan.rows == Rows::kPerUnit && !variable.is_text && variable.c_type != CType::kByte &&
+           (has_padding || !contents_.units.Intersect(results_.state().failed_units).empty()) &&
+           HasDefaultFillValue(results_, contents_.units, plan.variable_index);
+  }
+
   void DefineResultVariables(VariablePlan plan) {
     const bool is_coordinate = !plan.name.empty();
-    for (NetcdfVariable& variable : DescribeResultVariables(results_, plan.variable_index)) {
+    for (NetcdfVariable& variable :
+         DescribeResultVariables(results_, plan.variable_index, NeedsWiderType(plan))) {
       if (variable.result_variable_index) {
         if (!plan.coordinate_names.empty())
           variable.attributes.emplace_back("coordinates", plan.coordinate_names);

@@ -23,7 +23,7 @@ Bytes GetBytes(Number value) {
 }
 
 // The native format that holds every value of the variable from every ABI in the log. Not for wide floats.
-ScalarFormat ChooseStoredFormat(const RunResults& results, size_t variable_index) {
+ScalarFormat ChooseStoredFormat(const RunResults& results, size_t variable_index, bool widens_integers) {
   ScalarFormat stored = results.job_layout().variables()[variable_index].format;
   for (const auto& [type_id, layout] : results.layouts()) {
     const ScalarFormat format = layout.variables()[variable_index].format;
@@ -31,6 +31,7 @@ ScalarFormat ChooseStoredFormat(const RunResults& results, size_t variable_index
     if (format.encoding != stored.encoding)
       stored = {format.is_float() || stored.is_float() ? Encoding::kBinary64 : Encoding::kSigned, 8};
   }
+  if (widens_integers && stored.is_integer() && stored.size < 8) stored.size *= 2;
   stored.byte_order = stored.size > 1 ? GetNativeAbi().byte_order : ByteOrder::kBig;
   return stored;
 }
@@ -356,7 +357,8 @@ std::vector<NetcdfVariable> DescribeCostVariables() {
   return variables;
 }
 
-std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index) {
+std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index,
+                                                    bool widens_integers) {
   const ResultVariable& source = results.job_layout().variables()[variable_index];
   std::vector<NetcdfVariable> variables(1);
   std::map<std::string, std::string> attributes = UniteAttributes(results, variable_index, variables);
@@ -388,7 +390,7 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
     const bool has_bounded_size = (source.is_nul_padded && !source.IsCoordinate()) || is_wide_float;
     if (has_bounded_size && !source.is_ragged && source.shape.empty()) StoreAsCharacters(variable);
   } else {
-    const ScalarFormat stored_format = ChooseStoredFormat(results, variable_index);
+    const ScalarFormat stored_format = ChooseStoredFormat(results, variable_index, widens_integers);
     variable.type = GetNetcdfType(stored_format);
     variable.build_slab = VisitNumberType(variable.type, [&]<typename Number>(Number default_fill_value) {
       const auto convert = [=](ScalarFormat format, ByteView part, Number* output) {

@@ -102,7 +102,9 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures);
 std::vector<NetcdfVariable> DescribeCostVariables();
 // The values, in a type that holds those of every ABI in the log. A float wider than double gives its exact
 // decimal text and "<name>_rounded". A ragged variable also gives "<name>_length". An attribute
-// that differs between units gives "<name>_<attribute>".
-std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index);
+// that differs between units gives "<name>_<attribute>". `widens_integers` doubles the size of an integer
+// type.
+std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index,
+                                                    bool widens_integers = false);
 
 }  // namespace metacomm

@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
+#include "table/output/typed_array.h"
 
 namespace metacomm {
 namespace {
@@ -41,9 +42,19 @@ bool HasMonotonicNumbers(const ResultVariable& variable, const std::vector<ByteV
   return IsStrictlyMonotonic(values);
 }
 
+// Keeps the longest sequence so far, with its unit's id. Returns that id unless one sequence starts the
+// other.
+std::optional<uint64_t> ExtendSequence(uint64_t unit_id, Bytes sequence,
+                                       std::pair<uint64_t, Bytes>& longest) {
+  const auto [own_end, other_end] = std::ranges::mismatch(sequence, longest.second);
+  if (own_end != sequence.end() && other_end != longest.second.end()) return longest.first;
+  if (sequence.size() > longest.second.size()) longest = {unit_id, std::move(sequence)};
+  return std::nullopt;
+}
+
 std::string DescribeElements(const ResultVariable& variable) {
   std::string description = fmt::format("the units \"{}\"", variable.units);
-  for (const char* key : {kOwnShapeAttribute, kOwnDimensionsAttribute}) {
+  for (const char* key : {kOwnDimensionsAttribute, "crs", "GeoTransform"}) {
     if (variable.attributes.contains(key))
       description += fmt::format(", {} {}", key, variable.GetAttribute(key));
   }
@@ -84,6 +95,66 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
   return surveys;
 }
 
+bool HasDefaultFillValue(RunResults& results, const RangeSet& units, size_t variable_index) {
+  const auto is_excluded = [&](const auto& entry) {
+    const ResultVariable& variable = entry.second.variables()[variable_index];
+    return !variable.format.is_integer() || variable.format.size > 4 || !variable.missing_value.empty();
+  };
+  if (std::ranges::any_of(results.layouts(), is_excluded)) return false;
+  bool is_found = false;
+  VariableParts parts;
+  results.reader().ScanResults(units, [&](uint64_t, const StoredResult& result) {
+    const ResultLayout& layout = results.GetLayout(result.type_id);
+    layout.SplitResult(result.bytes, parts);
+    const Bytes fill_value = GetDefaultFillValue(layout.variables()[variable_index].format);
+    for (const ByteView part : parts[variable_index]) {
+      for (size_t offset = 0; offset < part.size() && !is_found; offset += fill_value.size())
+        is_found = std::ranges::equal(part.subspan(offset, fill_value.size()), fill_value);
+    }
+  });
+  return is_found;
+}
+
+std::optional<std::string> FindShapeDifference(RunResults& results, const RangeSet& units,
+                                               size_t variable_index) {
+  const std::vector<ResultVariable>& variables = results.job_layout().variables();
+  const auto get_own_shape = [&](const ResultLayout& layout) {
+    return layout.variables()[variable_index].GetAttribute(kOwnShapeAttribute);
+  };
+  std::vector<size_t> count_indices;
+  for (const std::string& name : variables[variable_index].count_names)
+    count_indices.push_back(std::ranges::find(variables, name, &ResultVariable::name) - variables.begin());
+  if (count_indices.empty() && std::ranges::all_of(results.layouts(), [&](const auto& entry) {
+        return get_own_shape(entry.second).empty();
+      }))
+    return std::nullopt;
+
+  std::optional<std::string> difference;
+  std::optional<std::pair<uint64_t, std::string>> first_member;  // With its shape after the first length.
+  std::map<size_t, std::pair<uint64_t, Bytes>> longest_counts;
+  VariableParts parts;
+  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+    if (difference) return;
+    const ResultLayout& layout = results.GetLayout(result.type_id);
+    layout.SplitResult(result.bytes, parts);
+    if (parts[variable_index].empty()) return;
+    std::string row_shape = get_own_shape(layout);
+    row_shape.erase(0, row_shape.find('x'));
+    if (!first_member) first_member = {unit_id, row_shape};
+    if (row_shape != first_member->second) {
+      difference = fmt::format("unit {} has the shape N{}, but unit {} has N{}", unit_id, row_shape,
+                               first_member->first, first_member->second);
+    }
+    for (const size_t index : count_indices) {
+      if (const auto other_id = ExtendSequence(
+              unit_id, EncodeCoordinate(layout.variables()[index], parts[index]), longest_counts[index]))
+        difference = fmt::format("units {} and {} differ in the lengths {}", *other_id, unit_id,
+                                 variables[index].name);
+    }
+  });
+  return difference;
+}
+
 std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
                                             size_t variable_index) {
   const std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
@@ -114,14 +185,11 @@ std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet&
     }
     for (const size_t index : coordinate_indices) {
       if (parts[index].empty()) continue;
-      auto& [other_unit_id, longest] = longest_coordinates[index];
-      Bytes encoded = EncodeCoordinate(layout.variables()[index], parts[index]);
-      const auto [own_end, other_end] = std::ranges::mismatch(encoded, longest);
-      if (own_end != encoded.end() && other_end != longest.end()) {
-        misalignment = fmt::format("units {} and {} differ in the coordinate {}", other_unit_id, unit_id,
+      if (const auto other_id =
+              ExtendSequence(unit_id, EncodeCoordinate(layout.variables()[index], parts[index]),
+                             longest_coordinates[index])) {
+        misalignment = fmt::format("units {} and {} differ in the coordinate {}", *other_id, unit_id,
                                    layout.variables()[index].name);
-      } else if (encoded.size() > longest.size()) {
-        longest_coordinates[index] = {unit_id, std::move(encoded)};
       }
     }
   });

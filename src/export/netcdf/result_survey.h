@@ -27,8 +27,17 @@ struct VariableSurvey {
 // is a coordinate.
 std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const ExportContents& contents);
 
+// Whether a saved unit has NetCDF's default fill value in a variable of integers of up to 32 bits that
+// declares no missing value.
+bool HasDefaultFillValue(RunResults& results, const RangeSet& units, size_t variable_index);
+
+// Says how the saved `units` disagree about the position of an element in the flat array of a variable, if
+// they do.
+std::optional<std::string> FindShapeDifference(RunResults& results, const RangeSet& units,
+                                               size_t variable_index);
+
 // Says how the saved `units` disagree about the meaning of a variable's elements, if they do: in its units,
-// its dimensions, or its coordinates. An array may end earlier than the others.
+// its dimensions, its georeference, or its coordinates. An array may end earlier than the others.
 std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
                                             size_t variable_index);
 

@@ -51,7 +51,9 @@ uint64_t LogState::CountNeededUnits() const {
 void LogState::HideUnitsFrom(uint64_t limit) {
   withdrawn_units.Erase(GetUnitLimit(), INT64_MAX);
   withdrawn_units.Insert(limit, INT64_MAX);
+  const uint64_t saved_count = saved_units.size();
   saved_units.Erase(limit, INT64_MAX);
+  if (saved_units.size() < saved_count) saved_size = saved_size / saved_count * saved_units.size();
   failed_units.Erase(limit, INT64_MAX);
   if (job) job->unit_count = std::min(job->unit_count, limit);
 }

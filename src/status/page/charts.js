@@ -2,6 +2,8 @@
 import { createHtml, createSvg, createSwatch, getElement, getSiteColor, setText } from "./dom.js";
 import { formatNumber, formatSize, formatTime } from "./format.js";
 
+const MAX_BURST_LENGTH = 3;
+
 // Returns the lowest of 1, 2 and 5 times a power of ten that is at least `minimum`.
 function roundUpStep(minimum) {
   const power = 10 ** Math.floor(Math.log10(minimum));
@@ -9,9 +11,11 @@ function roundUpStep(minimum) {
 }
 
 // After an outage, the results that waited are saved in a burst, which must not flatten the rest of the chart.
-function getMaximumWithoutBursts(values) {
+// A level that lasts longer than MAX_BURST_LENGTH samples is no burst.
+export function getMaximumWithoutBursts(values) {
   const sorted = values.filter((value) => value > 0).sort((left, right) => left - right);
-  return Math.min(sorted.at(-1), 2 * sorted[Math.floor(0.6 * sorted.length)]);
+  const sustainedLevels = values.slice(MAX_BURST_LENGTH).map((_, index) => Math.min(...values.slice(index, index + MAX_BURST_LENGTH + 1)));
+  return Math.min(sorted.at(-1), 2 * Math.max(sorted[Math.floor(0.6 * sorted.length)], ...sustainedLevels));
 }
 
 // Returns the first index and the end of each run of true values.

@@ -17,11 +17,14 @@ let requestCount = 0;
 let zoom = {};
 let timer, shownPlot, drawing, drawnWidth, dragStart;
 
-function describeSubject({ exceedance, threshold, percentiles, edges, units, columns }) {
+function describeSubject({ exceedance, threshold, percentiles, edges, counts, units, columns, member_count: memberCount }) {
   const unitText = units ? ` ${units}` : "";
   if (percentiles) {
-    const format = (value) => (value === null ? "none" : formatValue(value, (edges[1] - edges[0]) / 100));
-    return `Distribution: median ${format(percentiles[2])}${unitText}, 5–95% from ${format(percentiles[0])} to ${format(percentiles[4])}`;
+    // One outlier widens the bins, so they alone do not give enough digits.
+    const format = (value) => (value === null ? "not finite" : formatValue(value, Math.min((edges[1] - edges[0]) / 100, Math.abs(value) / 100 || 1)));
+    const omittedCount = counts.reduce((remainder, count) => remainder - count, memberCount);
+    const note = omittedCount > 0 ? `; ${formatValue(omittedCount, 1)} values are missing, not finite or beyond the axis` : "";
+    return `Distribution: median ${format(percentiles[2])}${unitText}, 5–95% from ${format(percentiles[0])} to ${format(percentiles[4])}${note}`;
   }
   const subject = exceedance ? `Share of members above ${threshold}${unitText}` : "Median, 25–75% and 5–95% bands";
   const size = exceedance ? `${columns.stride} × ${columns.stride}` : columns.stride;
@@ -31,7 +34,7 @@ function describeSubject({ exceedance, threshold, percentiles, edges, units, col
 function describePlot(plot) {
   const count = (value) => value.toLocaleString("en-US");
   const sample = plot.member_count < plot.saved_count ? `a random sample of ${count(plot.member_count)} of ` : "";
-  const bias = plot.saved_count < plot.unit_count
+  const bias = plot.saved_count + plot.failed_count < plot.unit_count
     ? " The others may differ: long members may be over-represented or still missing."
     : "";
   return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${count(plot.unit_count)} members.${bias}`;

@@ -20,9 +20,9 @@ function findGroup({ begin, end, stride }, value) {
   return [index, first === last ? formatValue(first, 1) : `${formatValue(first, 1)}–${formatValue(last, 1)}`];
 }
 
-export function drawBands(canvas, { field, units, dimensions, columns, quantiles, minimum, maximum, lowest_medians: lowestMedians }) {
+export function drawBands(canvas, { field, units, dimensions, columns, quantiles, minimum, maximum, lowest_medians: lowestMedians, member_count: memberCount, saved_count: savedCount }) {
   const bands = [
-    ["all members", minimum, maximum, 0.1],
+    [memberCount < savedCount ? "range of the sample" : "all members", minimum, maximum, 0.1],
     ["5–95%", quantiles[0], quantiles[4], 0.22],
     ["25–75%", quantiles[1], quantiles[3], 0.3],
     ["median", lowestMedians, quantiles[2], 1],

@@ -50,11 +50,12 @@ struct HeaderCandidate {
   TableLayout layout;
   std::map<std::string, size_t> matched_indices;  // By expected name in lower case.
   bool has_number = false;
-  size_t row_index = 0;                          // The number of sampled rows up to this record.
+  size_t row_index = 0;  // The number of sampled rows up to this record.
   std::tuple<size_t, bool, size_t> score;
 };
 
-HeaderCandidate DescribeCandidate(const RecordReader& reader, char delimiter, const NameIndex& expected_names) {
+HeaderCandidate DescribeCandidate(const RecordReader& reader, char delimiter,
+                                  const NameIndex& expected_names) {
   HeaderCandidate candidate{{delimiter, reader.line_number(), ExtractColumnNames(reader)}};
   std::vector<std::string>& names = candidate.layout.column_names;
   RemoveCommentMarker(names, delimiter, expected_names);
@@ -62,27 +63,32 @@ HeaderCandidate DescribeCandidate(const RecordReader& reader, char delimiter, co
   for (size_t index = 0; index < names.size(); ++index) {
     if (!expected_names.ListMatches(names[index]).empty())
       candidate.matched_indices.emplace(ToLowerCase(names[index]), index);
-    candidate.has_number |= NormalizeNumber(names[index], '.', buffer) || NormalizeNumber(names[index], ',', buffer);
+    candidate.has_number |=
+        NormalizeNumber(names[index], '.', buffer) || NormalizeNumber(names[index], ',', buffer);
   }
   candidate.layout.has_expected_name = !candidate.matched_indices.empty();
   return candidate;
 }
 
-std::vector<HeaderCandidate> ListCandidates(std::string_view text, char delimiter, const NameIndex& expected_names,
+std::vector<HeaderCandidate> ListCandidates(std::string_view text, char delimiter,
+                                            const NameIndex& expected_names,
                                             std::optional<size_t> header_line) {
   std::vector<HeaderCandidate> candidates;
   std::vector<std::pair<size_t, size_t>> width_ranges;  // Trailing empty cells may or may not count.
   size_t sample_size = 0, long_sample_count = 0;
   for (RecordReader reader(text, delimiter); width_ranges.size() < kSampleRecordCount &&
-                                             long_sample_count < kLongSampleRecordCount && reader.ReadRecord();) {
+                                             long_sample_count < kLongSampleRecordCount &&
+                                             reader.ReadRecord();) {
     if (reader.line_number() < header_line.value_or(0) || reader.filled_count() == 0) continue;
     sample_size += reader.line().size();
     long_sample_count += sample_size > kSampleSize ? 1 : 0;
     const std::string_view first_cell = reader.cells()[0];
-    const bool is_comment = reader.StartsWithNumberSign() && (first_cell == "#" ? delimiter == kWhitespaceDelimiter
-                                                              : width_ranges.empty() || first_cell.starts_with("# "));
+    const bool is_comment = reader.StartsWithNumberSign() &&
+                            (first_cell == "#" ? delimiter == kWhitespaceDelimiter
+                                               : width_ranges.empty() || first_cell.starts_with("# "));
     if (!is_comment) width_ranges.emplace_back(reader.filled_count(), reader.cells().size());
-    if (header_line ? reader.line_number() != *header_line : width_ranges.size() > kMaxTitleRecordCount) continue;
+    if (header_line ? reader.line_number() != *header_line : width_ranges.size() > kMaxTitleRecordCount)
+      continue;
     HeaderCandidate candidate = DescribeCandidate(reader, delimiter, expected_names);
     candidate.layout.is_comment = is_comment;
     candidate.row_index = width_ranges.size();
@@ -99,9 +105,12 @@ std::vector<HeaderCandidate> ListCandidates(std::string_view text, char delimite
 }
 
 // Returns the header, given that `comment` is the best of `candidates`, which have its delimiter.
-TableLayout ResolveCommentedHeader(const HeaderCandidate& comment, std::span<const HeaderCandidate> candidates) {
+TableLayout ResolveCommentedHeader(const HeaderCandidate& comment,
+                                   std::span<const HeaderCandidate> candidates) {
   TableLayout layout = comment.layout;
-  const auto is_row_of_numbers = [](const HeaderCandidate& other) { return !other.layout.is_comment && other.has_number; };
+  const auto is_row_of_numbers = [](const HeaderCandidate& other) {
+    return !other.layout.is_comment && other.has_number;
+  };
   for (const HeaderCandidate& other : candidates) {
     if (&other == &comment || other.row_index != comment.row_index + (other.layout.is_comment ? 0 : 1) ||
         other.matched_indices.size() != comment.matched_indices.size() ||
@@ -111,8 +120,8 @@ TableLayout ResolveCommentedHeader(const HeaderCandidate& comment, std::span<con
         (layout.has_expected_name || std::ranges::any_of(candidates, is_row_of_numbers)))
       return other.layout;
     if (layout.has_expected_name ? other.matched_indices != comment.matched_indices
-                                 : other.layout.is_comment && layout.column_names.size() > 1 && !other.has_number &&
-                                       other.layout.column_names != layout.column_names)
+                                 : other.layout.is_comment && layout.column_names.size() > 1 &&
+                                       !other.has_number && other.layout.column_names != layout.column_names)
       layout.alternative_line = other.layout.header_line;
   }
   return layout;
@@ -208,7 +217,8 @@ std::optional<TableLayout> DetectLayout(std::string_view text, const std::vector
   std::tuple<size_t, bool, size_t> best_score;
   const NameIndex expected_index(expected_names);
   for (const char separator : delimiter ? std::string(1, *delimiter) : std::string("\t;,| ")) {
-    const std::vector<HeaderCandidate> candidates = ListCandidates(text, separator, expected_index, header_line);
+    const std::vector<HeaderCandidate> candidates =
+        ListCandidates(text, separator, expected_index, header_line);
     const auto best = std::ranges::max_element(candidates, {}, &HeaderCandidate::score);
     if (best == candidates.end() || (best_layout && best->score <= best_score)) continue;
     best_layout = best->layout.is_comment ? ResolveCommentedHeader(*best, candidates) : best->layout;

@@ -34,9 +34,11 @@ constexpr DescribedFormat kDescribedFormats[] = {
 bool IsText(std::string_view contents) {
   const std::string_view trimmed = TrimWhitespace(contents);
   const std::string_view last_line = trimmed.substr(trimmed.find_last_of("\r\n") + 1);
-  const bool ends_with_numbers = last_line.find_first_not_of("0123456789+-.,;:eEdD \t") == std::string_view::npos &&
-                                 last_line.size() >= std::min<size_t>(trimmed.size(), 4);
-  return (contents.ends_with('\n') ? contents.size() >= 16 || ends_with_numbers : contents.size() >= 8 && ends_with_numbers) &&
+  const bool ends_with_numbers =
+      last_line.find_first_not_of("0123456789+-.,;:eEdD \t") == std::string_view::npos &&
+      last_line.size() >= std::min<size_t>(trimmed.size(), 4);
+  return (contents.ends_with('\n') ? contents.size() >= 16 || ends_with_numbers
+                                   : contents.size() >= 8 && ends_with_numbers) &&
          std::ranges::all_of(SplitText(contents, '\f'), IsPrintableText);
 }
 
@@ -63,7 +65,8 @@ const char* DescribeOtherFormat(const OutputDeclaration& declaration, std::strin
   }
   if (GetScalarFormat(declaration.c_type, {}).size == 1) return nullptr;
   if (IsText(contents)) return "text, which --output-column reads";
-  return HasModflowLabel(contents) ? "a budget file of MODFLOW, or another file with its record headers" : nullptr;
+  return HasModflowLabel(contents) ? "a budget file of MODFLOW, or another file with its record headers"
+                                   : nullptr;
 }
 
 // Appends the elements of `data` without the padding that an x87 value has in memory and in files.
@@ -163,7 +166,8 @@ TypedArray ReadFortranArray(const OutputDeclaration& declaration, const FortranF
 
 // Refuses the remains of a file of another format, which are no bare numbers.
 void CheckRawFile(const OutputDeclaration& declaration, std::string_view contents, const GetAbi& get_abi) {
-  for (const std::string_view extension : {".nc", ".nc4", ".npy", ".tif", ".tiff", ".asc", ".hds", ".ddn", ".ucn", ".cbc"}) {
+  for (const std::string_view extension :
+       {".nc", ".nc4", ".npy", ".tif", ".tiff", ".asc", ".hds", ".ddn", ".ucn", ".cbc"}) {
     if (ToLowerCase(declaration.file).ends_with(extension))
       throw InvalidOutput(
           fmt::format("lacks the header of a {} file; for bare numbers, declare format=raw", extension));

@@ -117,7 +117,8 @@ TEST(ArrayReaderTest, OtherFormatsAreNotRawNumbers) {
   for (const char* text : {"1.5\n", "12.5 3.5", "flow\n1.5 2.5"})
     EXPECT_THAT(ReadToText(",type=float", text), HasSubstr("--output-column"));
   EXPECT_EQ(ReadToText(",type=float", "q=\nAq=\nA"), "2: 8.64 8.64");
-  EXPECT_THAT(ReadToText(",type=double", "\1\0\0\0\1\0\0\0 STORAGE-AQUEOUS12345678"s), HasSubstr("budget file"));
+  EXPECT_THAT(ReadToText(",type=double", "\1\0\0\0\1\0\0\0 STORAGE-AQUEOUS12345678"s),
+              HasSubstr("budget file"));
 }
 
 TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
@@ -126,7 +127,8 @@ TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
   EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9\n1 -9 -1 4\n"), "2x2: 1 -1 -1 4");
   EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -3.40282e+38\n1 -3.4028235e+38 -3e38 4\n"),
             "2x2: 1 -1 -3e+38 4");
-  EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9999.9\n1 -9999.900390625 -9999.8 4\n"), "2x2: 1 -1 -9999.8 4");
+  EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9999.9\n1 -9999.900390625 -9999.8 4\n"),
+            "2x2: 1 -1 -9999.8 4");
   EXPECT_THAT(ReadToText("", header + "NODATA_value -9x\n1 2 3 4\n"), HasSubstr("missing=VALUE"));
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
   EXPECT_THAT(ReadToText("", header + "1.25 2.25\n3.25 4.2"), HasSubstr("without a final line end"));

@@ -70,8 +70,9 @@ OutputCollector::OutputCollector(const MemberDefinition& definition, const std::
 }
 
 bool OutputCollector::NeedsStandardOutput() const {
-  return saves_standard_output_ || has_check_ || std::ranges::count(declarations_, OutputDeclaration::kStandardOutputFile,
-                                                      &OutputDeclaration::file) > 0;
+  return saves_standard_output_ || has_check_ ||
+         std::ranges::count(declarations_, OutputDeclaration::kStandardOutputFile, &OutputDeclaration::file) >
+             0;
 }
 
 std::string OutputCollector::RenderPath(size_t index, uint64_t unit_id,

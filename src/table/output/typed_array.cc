@@ -94,7 +94,8 @@ void TypedArray::AddMissingValue(const Bytes& marker) {
 void TypedArray::SetNoDataValue(std::string_view text, std::string_view declared_value) {
   missing_value = ParseElement(format, text).value_or(Bytes());
   if (missing_value.empty() && declared_value.empty() && !ParseNumber<long double>(text)) {
-    throw InvalidOutput(fmt::format("has the nodata value {}, which is no number; declare missing=VALUE in its place", QuoteText(text)));
+    throw InvalidOutput(fmt::format(
+        "has the nodata value {}, which is no number; declare missing=VALUE in its place", QuoteText(text)));
   }
 }
 
@@ -104,7 +105,8 @@ void TypedArray::UnifyMissingValues() {
   if (missing_value.empty() || !format.is_float()) return;
   const double marker = ReadDouble(format, missing_value.data()).value_or(0);
   if (marker == 0 || !std::isfinite(marker)) return;
-  const double tolerance = std::abs(marker) >= kMinMagnitude ? kTolerance : std::numeric_limits<float>::epsilon() / 2;
+  const double tolerance =
+      std::abs(marker) >= kMinMagnitude ? kTolerance : std::numeric_limits<float>::epsilon() / 2;
   for (size_t offset = 0; offset < elements.size(); offset += format.size) {
     const double value = ReadDouble(format, &elements[offset]).value_or(0);
     if (std::abs(value / marker - 1) < tolerance && (format.size > 4 || std::abs(marker) >= kMinMagnitude))
@@ -128,7 +130,8 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
     if (missing_value.empty()) {
       missing_value = GetDefaultFillValue(format);
       // A byte may have that value as data.
-      if (ContainsElement(missing_value)) missing_value.assign(&elements[offset], &elements[offset] + format.size);
+      if (ContainsElement(missing_value))
+        missing_value.assign(&elements[offset], &elements[offset] + format.size);
     }
     std::ranges::copy(missing_value, &elements[offset]);
   }
@@ -154,18 +157,24 @@ std::optional<Bytes> ParseElement(ScalarFormat format, std::string_view text) {
     return ConvertNumber(ParseNumber<float>(text), CType::kFloat, format);
   if (format.is_float()) return ConvertNumber(ParseNumber<double>(text), CType::kDouble, format);
   if (text.ends_with(".0")) text.remove_suffix(2);
-  const std::optional<std::string> integer = ClassifyCell(text) == CellKind::kReal ? FormatAsInteger(text) : std::nullopt;
+  const std::optional<std::string> integer =
+      ClassifyCell(text) == CellKind::kReal ? FormatAsInteger(text) : std::nullopt;
   if (integer) text = *integer;
   if (text.starts_with('-')) return ConvertNumber(ParseNumber<int64_t>(text), CType::kInt64, format);
   return ConvertNumber(ParseNumber<uint64_t>(text), CType::kUint64, format);
 }
 
 Bytes GetDefaultFillValue(ScalarFormat format) {
-  if (format.is_float()) return ConvertNumber(std::optional(kDefaultFloatFillValue), CType::kDouble, format).value();
+  if (format.is_float())
+    return ConvertNumber(std::optional(kDefaultFloatFillValue), CType::kDouble, format).value();
   const int unused_bit_count = 64 - 8 * format.size, offset = format.size == 8 ? 1 : 0;
   if (format.encoding == Encoding::kSigned)
-    return ConvertNumber(std::optional<int64_t>(offset - (INT64_MAX >> unused_bit_count)), CType::kInt64, format).value();
-  return ConvertNumber(std::optional<uint64_t>((UINT64_MAX >> unused_bit_count) - offset), CType::kUint64, format).value();
+    return ConvertNumber(std::optional<int64_t>(offset - (INT64_MAX >> unused_bit_count)), CType::kInt64,
+                         format)
+        .value();
+  return ConvertNumber(std::optional<uint64_t>((UINT64_MAX >> unused_bit_count) - offset), CType::kUint64,
+                       format)
+      .value();
 }
 
 uint64_t CountElements(std::span<const uint64_t> shape, size_t element_size) {

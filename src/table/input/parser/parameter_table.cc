@@ -50,7 +50,8 @@ std::vector<TextTemplate> ParseTemplates(const ParameterUses& uses, const NameIn
 // Rewrites cells so that the table has the values that the model gets: an integer among reals gets a decimal
 // point if its column has a fixed field that would not add one, and with `rounds`, a number is rounded to the
 // narrowest field of its column.
-void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, const MemberTable* stored, MemberTable& members) {
+void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, const MemberTable* stored,
+                      MemberTable& members) {
   const size_t column_count = members.column_names().size();
   std::vector<std::optional<FixedField>> narrowest_fields(column_count);
   std::vector<bool> has_plain_field(column_count), has_real_cell(column_count);
@@ -77,7 +78,8 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, c
   std::vector<std::string_view> stored_cells;
   for (uint64_t row = 0; row < members.row_count(); ++row) {
     SplitPackedRow(members.GetPackedRow(row), cells);
-    SplitPackedRow(stored != nullptr && row < stored->row_count() ? stored->GetPackedRow(row) : "", stored_cells);
+    SplitPackedRow(stored != nullptr && row < stored->row_count() ? stored->GetPackedRow(row) : "",
+                   stored_cells);
     for (size_t column = 0; column < column_count; ++column) {
       std::string_view& cell = cells[column];
       const bool is_stored = column < stored_cells.size() && stored_cells[column] == cell;
@@ -93,10 +95,12 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, c
 }
 
 bool IsZeroPadded(std::string_view cell) {
-  return ClassifyCell(cell) == CellKind::kText && ParseNumber<double>(cell) && cell.find_first_not_of("+-0123456789") == std::string_view::npos;
+  return ClassifyCell(cell) == CellKind::kText && ParseNumber<double>(cell) &&
+         cell.find_first_not_of("+-0123456789") == std::string_view::npos;
 }
 
-// A field tells numbers from identifiers by the cell alone. Refuses a cell that its column shows to be the other.
+// A field tells numbers from identifiers by the cell alone. Refuses a cell that its column shows to be the
+// other.
 void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& table) {
   const MemberTable& members = table.members;
   struct FieldProfile {
@@ -114,10 +118,12 @@ void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& t
       if (members.IsTextColumn(field.column_index)) {
         const std::optional<std::string> text = field.FormatCell(cell);
         if (text == cell) continue;
-        table.RefuseCell(row, field.column_index,
-                         fmt::format("{} is in a --text-column, but {}", QuoteText(cell),
-                                     text ? "its field would write it as " + *text + "; use a placeholder without a width, or a PEST field with :integer"
-                                          : "does not fit its field; widen the field"));
+        table.RefuseCell(
+            row, field.column_index,
+            fmt::format("{} is in a --text-column, but {}", QuoteText(cell),
+                        text ? "its field would write it as " + *text +
+                                   "; use a placeholder without a width, or a PEST field with :integer"
+                             : "does not fit its field; widen the field"));
       }
       const CellKind kind = ClassifyCell(cell);
       profile.has_real |= field.is_real || (kind == CellKind::kReal && !field.is_integer);
@@ -130,10 +136,12 @@ void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& t
     const auto& [row, has_real, has_text] = profiles[index];
     const size_t column = fields[index].column_index;
     if (!row || !has_real || has_text) continue;
-    table.RefuseCell(*row, column,
-                     fmt::format("{} has a leading zero, so it may be a number, which needs a decimal point in its field, or an "
-                                 "identifier; remove the zero, or give --text-column {}",
-                                 QuoteText(members.GetCell(*row, column)), QuoteText(members.column_names()[column])));
+    table.RefuseCell(
+        *row, column,
+        fmt::format(
+            "{} has a leading zero, so it may be a number, which needs a decimal point in its field, or an "
+            "identifier; remove the zero, or give --text-column {}",
+            QuoteText(members.GetCell(*row, column)), QuoteText(members.column_names()[column])));
   }
 }
 
@@ -151,7 +159,8 @@ void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& ta
 }  // namespace
 
 ParsedTable ReadParameterTable(std::string_view contents, const std::string& file_name,
-                               const TableFormat& format, const ParameterUses& uses, const MemberTable* stored) {
+                               const TableFormat& format, const ParameterUses& uses,
+                               const MemberTable* stored) {
   ParsedTable table = ParseTable(contents, file_name, format, ListUsedNames(uses));
   const std::vector<TextTemplate> templates = ParseTemplates(uses, NameIndex(table.members.column_names()));
   FitCellsToFields(templates, format.rounds_to_field, stored, table.members);

@@ -74,7 +74,8 @@ class TableParser {
     if (layout_.alternative_line) RefuseAmbiguousHeader(*layout_.alternative_line);
     ReadHeader();
     ReadRows(text);
-    for (RecordReader reader(text, layout_.delimiter); reader.ReadRecord() && reader.line_number() < layout_.header_line;)
+    for (RecordReader reader(text, layout_.delimiter);
+         reader.ReadRecord() && reader.line_number() < layout_.header_line;)
       CheckTitle(reader);
     CheckUnitsRow();
     CheckUsedColumns();
@@ -102,20 +103,26 @@ class TableParser {
   }
 
   [[noreturn]] void RefuseAmbiguousHeader(size_t line_number) const {
-    ThrowInvalidArgument(line_number, fmt::format("the header may be this line or line {}; select one with --header-line",
-                                                  layout_.header_line));
+    ThrowInvalidArgument(line_number,
+                         fmt::format("the header may be this line or line {}; select one with --header-line",
+                                     layout_.header_line));
   }
 
   // {seed}, {unit_id} and {0} need no column, so a comment or a row that has them need not be the header.
   std::optional<TableLayout> LocateHeader(std::string_view text) {
     std::vector<std::string> required_names = used_names_;
-    std::erase_if(required_names, [&](const std::string& name) { return name == "seed" || name == "unit_id" || IsNumber(name); });
+    std::erase_if(required_names, [&](const std::string& name) {
+      return name == "seed" || name == "unit_id" || IsNumber(name);
+    });
     auto layout = DetectLayout(text, required_names, format_.delimiter, format_.header_line);
     if (!layout || layout->has_expected_name || required_names == used_names_) return layout;
     auto other = DetectLayout(text, used_names_, format_.delimiter, format_.header_line).value();
-    const bool is_row = other.column_names.size() == layout->column_names.size() &&
-                        std::ranges::any_of(other.column_names, [&](const std::string& name) { return IsNumber(name); });
-    const bool is_remark = other.is_comment && !layout->is_comment && !std::ranges::any_of(layout->column_names, [&](const std::string& name) { return IsNumber(name); });
+    const bool is_row =
+        other.column_names.size() == layout->column_names.size() &&
+        std::ranges::any_of(other.column_names, [&](const std::string& name) { return IsNumber(name); });
+    const bool is_remark =
+        other.is_comment && !layout->is_comment &&
+        !std::ranges::any_of(layout->column_names, [&](const std::string& name) { return IsNumber(name); });
     if (other.header_line != layout->header_line && (is_remark || is_row)) return layout;
     return other;
   }
@@ -164,9 +171,11 @@ class TableParser {
   // A spreadsheet puts quotes around a comment that has a delimiter.
   bool IsComment(const RecordReader& reader) const {
     const std::string_view cell = reader.cells()[0];
-    if (reader.StartsWithNumberSign() && (cell.starts_with("# ") || (cell == "#" && layout_.delimiter == kWhitespaceDelimiter)))
+    if (reader.StartsWithNumberSign() &&
+        (cell.starts_with("# ") || (cell == "#" && layout_.delimiter == kWhitespaceDelimiter)))
       return true;
-    return cell.starts_with('#') && reader.filled_count() == 1 && profiles_.size() > 1 && !IsMissingValueMarker(cell);
+    return cell.starts_with('#') && reader.filled_count() == 1 && profiles_.size() > 1 &&
+           !IsMissingValueMarker(cell);
   }
 
   void ReadRows(std::string_view text) {
@@ -180,8 +189,9 @@ class TableParser {
       if (reader.filled_count() == 0 && column_count > 1) continue;
       const uint64_t row = table_.line_numbers.size();
       if (column_count == 1 && row > 0 && reader.follows_blank_line()) {
-        ThrowInvalidArgument(reader.line_number() - 1,
-                             "a blank line in a table of one column may be an empty cell; remove it or fill it in");
+        ThrowInvalidArgument(
+            reader.line_number() - 1,
+            "a blank line in a table of one column may be an empty cell; remove it or fill it in");
       }
       if (reader.StartsWithNumberSign() && !IsMissingValueMarker(cells[0]) && !profiles_[0].is_declared_text)
         marked_rows.push_back(row);
@@ -207,7 +217,8 @@ class TableParser {
       ThrowInvalidArgument(layout_.header_line, "the table has no rows below its header");
     if (!marked_rows.empty() && marked_rows.size() < table_.line_numbers.size()) {
       RefuseValue(marked_rows[0], 0,
-                  "may start a comment or a row; put a space after the # of a comment, or keep the row with --text-column " +
+                  "may start a comment or a row; put a space after the # of a comment, or keep the row with "
+                  "--text-column " +
                       QuoteText(table_.members.column_names()[0]));
     }
   }
@@ -227,16 +238,23 @@ class TableParser {
     if (reader.StartsWithNumberSign()) return;
     if (reader.filled_count() > 1 || profiles_.size() == 1) RefuseAmbiguousHeader(reader.line_number());
     // In a CSV file of one column, cells have the other delimiters without quotes.
-    if (reader.cells().size() > 1 || layout_.delimiter == ',' || layout_.delimiter == '\t' || format_.delimiter) return;
-    const auto has_digit_first = [](const std::string& name) { return name.find_first_of("0123456789") == 0; };
-    if (std::ranges::any_of(layout_.column_names, has_digit_first) || std::ranges::none_of(profiles_, &ColumnProfile::is_numeric))
+    if (reader.cells().size() > 1 || layout_.delimiter == ',' || layout_.delimiter == '\t' ||
+        format_.delimiter)
+      return;
+    const auto has_digit_first = [](const std::string& name) {
+      return name.find_first_of("0123456789") == 0;
+    };
+    if (std::ranges::any_of(layout_.column_names, has_digit_first) ||
+        std::ranges::none_of(profiles_, &ColumnProfile::is_numeric))
       RefuseAmbiguousHeader(reader.line_number());
   }
 
   // Whether a record has the width of the rows and, if they have numbers, a number where they do.
   bool MayBeRow(const RecordReader& reader) {
     const std::vector<std::string_view>& cells = reader.cells();
-    if (cells.size() < profiles_.size() || reader.filled_count() > profiles_.size() || reader.StartsWithNumberSign()) return false;
+    if (cells.size() < profiles_.size() || reader.filled_count() > profiles_.size() ||
+        reader.StartsWithNumberSign())
+      return false;
     bool has_numeric_column = false;
     for (size_t column = 0; column < profiles_.size(); ++column) {
       if (profiles_[column].number_count == 0) continue;
@@ -315,7 +333,8 @@ class TableParser {
     const bool is_only_cell = table_.members.GetPackedRow(0).size() == cell.size() + profiles_.size();
     if (columns.size() > 1 || is_used_[columns[0]] || is_only_cell || cell.find_first_of("([") == 0) {
       RefuseValue(0, columns[0],
-                  "is text above numbers; remove a row of units, select the header with --header-line, or keep the row with --text-column");
+                  "is text above numbers; remove a row of units, select the header with --header-line, or "
+                  "keep the row with --text-column");
     }
   }
 
@@ -381,14 +400,15 @@ class TableParser {
     return '.';
   }
 
-  // Another column, which may have labels or lists, does not make "1.250" the number 1250, unless the delimiter
-  // shows that convention too.
+  // Another column, which may have labels or lists, does not make "1.250" the number 1250, unless the
+  // delimiter shows that convention too.
   void CheckGroupSeparators(char decimal_mark) const {
     const bool is_comma = decimal_mark == ',';
     if (is_comma == (layout_.delimiter == ';')) return;
     for (size_t column = 0; column < profiles_.size(); ++column) {
       const ColumnProfile& profile = profiles_[column];
-      const std::optional<uint64_t> row = is_comma ? profile.ambiguous_point_row : profile.ambiguous_comma_row;
+      const std::optional<uint64_t> row =
+          is_comma ? profile.ambiguous_point_row : profile.ambiguous_comma_row;
       if (profile.is_numeric() && row && !(is_comma ? profile.comma_row : profile.point_row))
         RefuseValue(*row, column, "is ambiguous; select --decimal-mark point or --decimal-mark comma");
     }

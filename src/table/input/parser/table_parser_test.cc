@@ -58,9 +58,11 @@ TEST(TableParserTest, UsedNamesTellTheHeaderFromATitle) {
 }
 
 TEST(TableParserTest, CommentDoesNotReplaceTheHeader) {
-  for (const char* contents : {"# n k\nk n\n1 2\n", "#n,k\nk,n\n1,2\n", "# seed k\nk n\n1 2\n", "# seed 42\nk,n\n1,2\n",
-                               "k n\n# n k\n1 2\n", "# three more words\n# k n\n1 2\n", "k,n\n\"# a, b\",\n1,2\n"}) {
-    for (const std::vector<std::string>& names : {std::vector<std::string>{"k", "n"}, {"k", "seed"}, {"seed"}, {"1", "2"}, {}})
+  for (const char* contents :
+       {"# n k\nk n\n1 2\n", "#n,k\nk,n\n1,2\n", "# seed k\nk n\n1 2\n", "# seed 42\nk,n\n1,2\n",
+        "k n\n# n k\n1 2\n", "# three more words\n# k n\n1 2\n", "k,n\n\"# a, b\",\n1,2\n"}) {
+    for (const std::vector<std::string>& names :
+         {std::vector<std::string>{"k", "n"}, {"k", "seed"}, {"seed"}, {"1", "2"}, {}})
       EXPECT_EQ(ParseToText(contents, names), "k|n|\n1|2|") << contents << names.size();
   }
   for (const char* contents : {"# n k\n# k n\n1 2\n", "# k varies\n# n k\n1 2\n"})
@@ -69,8 +71,8 @@ TEST(TableParserTest, CommentDoesNotReplaceTheHeader) {
 }
 
 TEST(TableParserTest, RefusesRowsWithTwoReadings) {
-  for (const char* contents : {"dry,a.nc\nk,n\nwet,b.nc\n", "dry\nk\nwet\n", "a,1,\nk,n,note\nb,2,\n", "k,n\n1,2\n#3,4\n",
-                               "k\nmm\n1\n2\n", "k\tn\n1.250\t1,5\n", "k;n\n1,050;1.5\n"})
+  for (const char* contents : {"dry,a.nc\nk,n\nwet,b.nc\n", "dry\nk\nwet\n", "a,1,\nk,n,note\nb,2,\n",
+                               "k,n\n1,2\n#3,4\n", "k\nmm\n1\n2\n", "k\tn\n1.250\t1,5\n", "k;n\n1,050;1.5\n"})
     EXPECT_THAT(ParseToText(contents, {"k"}), HasSubstr(" --")) << contents;
   EXPECT_EQ(ParseToText("k,n\na,2\n#3,4\n", {"k"}, {.text_columns = {"k"}}), "k|n|\na|2|\n#3|4|");
   EXPECT_EQ(ParseToText("Title\nk n\n1 2\n", {}), "k|n|\n1|2|");

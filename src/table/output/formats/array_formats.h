@@ -15,7 +15,8 @@ TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_v
 
 // Heads, drawdowns and concentrations of MODFLOW, without record markers.
 bool IsModflowFile(std::string_view contents);
-// Whether `contents` starts with the time step and the label of any record of MODFLOW or MT3D, such as a budget's.
+// Whether `contents` starts with the time step and the label of any record of MODFLOW or MT3D, such as a
+// budget's.
 bool HasModflowLabel(std::string_view contents);
 TypedArray ReadModflowArray(const OutputDeclaration& declaration, std::string_view contents);
 

@@ -19,7 +19,8 @@ namespace {
 constexpr uint32_t kPixelScaleTag = 33550, kTiePointTag = 33922, kTransformationTag = 34264,
                    kGeoKeyTag = 34735, kGeoTextTag = 34737;
 constexpr uint32_t kGdalMetadataTag = 42112, kGdalNoDataTag = 42113;
-constexpr uint16_t kModelTypeKey = 1024, kRasterTypeKey = 1025, kGeographicSystemKey = 2048, kProjectedSystemKey = 3072;
+constexpr uint16_t kModelTypeKey = 1024, kRasterTypeKey = 1025, kGeographicSystemKey = 2048,
+                   kProjectedSystemKey = 3072;
 constexpr uint16_t kGeographicModel = 2, kPixelIsPoint = 2, kUserDefinedCode = 32767;
 
 thread_local std::array<char, 256> latest_error;
@@ -81,8 +82,10 @@ class GeotiffReader {
     AddGeoreference(image);
     const auto get_number = [&](std::string_view role, double default_value) {
       const std::string text = GetBandItem(role, image.shape[0]);
-      if (const auto number = text.empty() ? default_value : ParseNumber<double>(TrimWhitespace(text))) return *number;
-      throw InvalidOutput(fmt::format("has the {} {}, which is no number; save it with --output-file", role, QuoteText(text)));
+      if (const auto number = text.empty() ? default_value : ParseNumber<double>(TrimWhitespace(text)))
+        return *number;
+      throw InvalidOutput(fmt::format("has the {} {}, which is no number; save it with --output-file", role,
+                                      QuoteText(text)));
     };
     image.UnpackValues(get_number("scale", 1), get_number("offset", 0), CType::kDouble);
     image.units = GetBandItem("unittype", image.shape[0]);
@@ -238,8 +241,8 @@ class GeotiffReader {
     return 0;
   }
 
-  // Returns an EPSG code, ESRI's WKT, or an empty string. In a projected file, the geographic system is only the
-  // projection's base.
+  // Returns an EPSG code, ESRI's WKT, or an empty string. In a projected file, the geographic system is only
+  // the projection's base.
   std::string DescribeReferenceSystem() const {
     const uint16_t model = GetGeoKey(kModelTypeKey), projected_code = GetGeoKey(kProjectedSystemKey);
     const bool is_geographic = model == kGeographicModel || (model == 0 && projected_code == 0);
@@ -253,7 +256,8 @@ class GeotiffReader {
   }
 
   void AddGeoreference(TypedArray& image) const {
-    if (std::string system = DescribeReferenceSystem(); !system.empty()) image.attributes["crs"] = std::move(system);
+    if (std::string system = DescribeReferenceSystem(); !system.empty())
+      image.attributes["crs"] = std::move(system);
     const auto scale = GetArray<double>(kPixelScaleTag, TIFF_DOUBLE),
                point = GetArray<double>(kTiePointTag, TIFF_DOUBLE);
     const auto matrix = GetArray<double>(kTransformationTag, TIFF_DOUBLE);
@@ -299,7 +303,8 @@ bool IsTiffFile(std::string_view contents) {
 TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_view contents) {
   TIFF_FUNCTION(TIFFSetErrorHandler)(RecordError);
   TIFF_FUNCTION(TIFFSetWarningHandler)(nullptr);
-  return ReadInChildProcess("TIFF", contents.size(), [&] { return GeotiffReader(contents).ReadImage(declaration); });
+  return ReadInChildProcess("TIFF", contents.size(),
+                            [&] { return GeotiffReader(contents).ReadImage(declaration); });
 }
 
 }  // namespace metacomm

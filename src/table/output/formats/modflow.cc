@@ -47,9 +47,9 @@ std::optional<RecordHeader> ReadRecordHeader(std::string_view contents, const Re
   const bool has_text =
       header.text.size() >= 3 &&
       header.text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ -_") == std::string_view::npos;
-  const bool has_counts =
-      std::ranges::all_of(std::array{read_integer(0), read_integer(4), header.row_count, header.layer == UINT32_MAX ? 1 : header.layer},
-                          [](uint64_t count) { return count > 0 && count < 1 << 24; });
+  const bool has_counts = std::ranges::all_of(std::array{read_integer(0), read_integer(4), header.row_count,
+                                                         header.layer == UINT32_MAX ? 1 : header.layer},
+                                              [](uint64_t count) { return count > 0 && count < 1 << 24; });
   if (!has_text || !has_counts || header.column_count == 0 || header.column_count > INT32_MAX)
     return std::nullopt;
   return header;
@@ -57,7 +57,8 @@ std::optional<RecordHeader> ReadRecordHeader(std::string_view contents, const Re
 
 std::optional<RecordFormat> DetectRecordFormat(std::string_view contents) {
   for (const ByteOrder order : {ByteOrder::kLittle, ByteOrder::kBig}) {
-    for (const RecordFormat& format : {RecordFormat{CType::kDouble, 24, order}, {CType::kFloat, 16, order}, {CType::kDouble, 20, order}}) {
+    for (const RecordFormat& format :
+         {RecordFormat{CType::kDouble, 24, order}, {CType::kFloat, 16, order}, {CType::kDouble, 20, order}}) {
       if (ReadRecordHeader(contents, format)) return format;
     }
   }
@@ -73,7 +74,8 @@ bool HasModflowLabel(std::string_view contents) {
   if (contents.size() < 8 + kTextSize || (contents[0] != 0 && contents[3] != 0)) return false;
   return std::ranges::any_of(std::array<size_t, 4>{8, 16, 20, 24}, [&](size_t offset) {
     const std::string_view text = contents.substr(offset, kTextSize);
-    return text.size() == kTextSize && text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 -_.") == std::string_view::npos &&
+    return text.size() == kTextSize &&
+           text.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 -_.") == std::string_view::npos &&
            std::ranges::count_if(text, [](char byte) { return byte >= 'A'; }) >= 2;
   });
 }

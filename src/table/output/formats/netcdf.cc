@@ -103,8 +103,9 @@ struct Variable {
   }
 
   [[noreturn]] void RefuseAttribute(const char* name) const {
-    throw InvalidOutput(fmt::format("has a NetCDF attribute {} that is not {}; correct it, or save the file with --output-file", name,
-                                    name == std::string_view("valid_range") ? "two numbers" : "one number"));
+    throw InvalidOutput(fmt::format(
+        "has a NetCDF attribute {} that is not {}; correct it, or save the file with --output-file", name,
+        name == std::string_view("valid_range") ? "two numbers" : "one number"));
   }
 
   // Returns `count` numbers, or none if the attribute is absent.
@@ -318,7 +319,8 @@ class NetcdfReader {
     ValidRange range;
     const auto read_bounds = [&](const char* name, size_t count) {
       const nc_type type = variable.DescribeAttribute(name).first;
-      range.is_float |= type == NC_FLOAT || type == NC_DOUBLE || variable.ReadText(name).find('.') != std::string::npos;
+      range.is_float |=
+          type == NC_FLOAT || type == NC_DOUBLE || variable.ReadText(name).find('.') != std::string::npos;
       std::vector<double> bounds = variable.ReadNumbers(name, count);
       for (double& bound : bounds) {
         // With _Unsigned, an attribute of the variable's type is unsigned too.
@@ -341,8 +343,9 @@ class NetcdfReader {
       markers.push_back(std::move(marker));
     // Elements that were never written have the default fill value, which bytes do not reserve.
     const Bytes default_marker = GetDefaultFillValue(array.format);
-    if (!has_fill_value && array.format.size > 1 && variable.DescribeAttribute("_FillValue").first == NC_NAT &&
-        variable.ReadText("_Unsigned").empty() && array.ContainsElement(default_marker))
+    if (!has_fill_value && array.format.size > 1 &&
+        variable.DescribeAttribute("_FillValue").first == NC_NAT && variable.ReadText("_Unsigned").empty() &&
+        array.ContainsElement(default_marker))
       markers.push_back(default_marker);
     for (const Bytes& marker : markers) array.AddMissingValue(marker);
   }

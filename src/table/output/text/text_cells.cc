@@ -27,7 +27,8 @@ bool IsComment(const RecordReader& reader) {
 
 // Whether `text` can follow the "*" of a repeat count.
 bool IsRepeatedValue(std::string_view text) {
-  return IsMissingValueMarker(text) || (text.find_first_of("0123456789+-.") == 0 && text.find_first_not_of("0123456789+-.,eEdD") == kNotFound);
+  return IsMissingValueMarker(text) || (text.find_first_of("0123456789+-.") == 0 &&
+                                        text.find_first_not_of("0123456789+-.,eEdD") == kNotFound);
 }
 
 // The first cells that show each convention, with their lines.
@@ -41,7 +42,9 @@ struct DecimalEvidence {
     const bool is_decisive = fits_point != NormalizeNumber(cell, ',', buffer);
     has_ambiguous_comma |= !is_decisive && fits_point && cell.find(',') != kNotFound;
     if (!is_decisive && (!fits_point || cell.find('.') == kNotFound)) return;
-    std::string& example = !is_decisive ? ambiguous_point_example : fits_point ? point_example : comma_example;
+    std::string& example = !is_decisive ? ambiguous_point_example
+                           : fits_point ? point_example
+                                        : comma_example;
     if (example.empty()) example = fmt::format("{} on line {}", QuoteText(cell), line_number);
   }
 };
@@ -109,9 +112,11 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
     throw InvalidOutput("has no column " + QuoteText(declaration.column));
   if (layout->alternative_line) {
     const auto [first_line, last_line] = std::minmax(layout->header_line, *layout->alternative_line);
-    throw InvalidOutput(fmt::format("has {} on lines {} and {}, so its header is ambiguous; select the column by number, or omit the first with skip={}",
-                                    QuoteText(declaration.column), declaration.header_size + first_line,
-                                    declaration.header_size + last_line, declaration.header_size + first_line));
+    throw InvalidOutput(
+        fmt::format("has {} on lines {} and {}, so its header is ambiguous; select the column by number, or "
+                    "omit the first with skip={}",
+                    QuoteText(declaration.column), declaration.header_size + first_line,
+                    declaration.header_size + last_line, declaration.header_size + first_line));
   }
   const std::vector<size_t> matches = NameIndex(layout->column_names).ListMatches(declaration.column);
   if (matches.size() != 1) {
@@ -129,7 +134,8 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
 
 std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, std::string_view text) {
   const auto column_number = ParseNumber<size_t>(declaration.column);
-  if (column_number ? IsNumberInHeader(declaration, text) : !declaration.column.empty()) return {LocateNamedColumn(declaration, text)};
+  if (column_number ? IsNumberInHeader(declaration, text) : !declaration.column.empty())
+    return {LocateNamedColumn(declaration, text)};
   TextLayout layout;
   if (column_number) layout.column_index = *column_number - 1;
   if (declaration.delimiter || !declaration.field_widths.empty()) {
@@ -153,14 +159,19 @@ std::optional<char> FindDecimalMark(const OutputDeclaration& declaration, const 
   for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
     for (size_t index = 0; index < reader.cells().size(); ++index) {
       all_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
-      if (index == layout.column_index) saved_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
+      if (index == layout.column_index)
+        saved_cells.AddCell(reader.cells()[index], reader.line_number(), buffer);
     }
   }
-  // Other columns may have labels or lists. They make a mark a thousands separator only if the delimiter agrees.
+  // Other columns may have labels or lists. They make a mark a thousands separator only if the delimiter
+  // agrees.
   const bool is_settled = !saved_cells.point_example.empty() || !saved_cells.comma_example.empty();
-  auto [point_example, comma_example, ambiguous_example, has_ambiguous_comma] = is_settled ? saved_cells : all_cells;
-  if (!is_settled && layout.delimiter != ';' && point_example.empty()) point_example = saved_cells.ambiguous_point_example;
-  if (!is_settled && layout.delimiter == ';' && saved_cells.has_ambiguous_comma && comma_example.empty()) return std::nullopt;
+  auto [point_example, comma_example, ambiguous_example, has_ambiguous_comma] =
+      is_settled ? saved_cells : all_cells;
+  if (!is_settled && layout.delimiter != ';' && point_example.empty())
+    point_example = saved_cells.ambiguous_point_example;
+  if (!is_settled && layout.delimiter == ';' && saved_cells.has_ambiguous_comma && comma_example.empty())
+    return std::nullopt;
   if (comma_example.empty())
     return has_ambiguous_comma && point_example.empty() ? std::nullopt : std::optional('.');
   // Under a header of one name, "1,5" may as well be a row's label and its value.
@@ -256,7 +267,9 @@ bool CellReader::IsBareExponent(std::string_view cell, std::string_view mantissa
     return false;
   }
   // A header or a shape verifies the number of cells.
-  if (suffix[0] == '+' || layout_.header_cell_count > 0 || (!declaration_.has_variable_length && !layout_.column_index)) return true;
+  if (suffix[0] == '+' || layout_.header_cell_count > 0 ||
+      (!declaration_.has_variable_length && !layout_.column_index))
+    return true;
   const size_t digit_count = mantissa.size() - point - 1;
   const auto [entry, is_new] = has_exponent_by_digit_count_.try_emplace(digit_count, false);
   for (size_t offset = 0; is_new && !entry->second && (offset = text_.find('.', offset)) != kNotFound;) {

@@ -88,7 +88,8 @@ class RowLengthCheck {
     if (!problem_.empty()) throw InvalidOutput(problem_ + "; declare the whole shape, widths or ragged=yes");
   }
 
-  // Refuses equal rows that are not those of the declared shape. Between spaces, a whole shape may wrap anywhere.
+  // Refuses equal rows that are not those of the declared shape. Between spaces, a whole shape may wrap
+  // anywhere.
   void CheckWidth(const OutputDeclaration& declaration, char delimiter) const {
     if (wrapped_row_size_ || row_count_ < 2 || full_count_ < 2 || !declaration.has_declared_shape ||
         declaration.shape.size() + (declaration.has_variable_length ? 1 : 0) < 2)
@@ -96,9 +97,13 @@ class RowLengthCheck {
     const uint64_t width = declaration.shape.back();
     const bool may_wrap = delimiter == kWhitespaceDelimiter && !declaration.has_variable_length;
     const bool is_transposed = row_count_ == width && full_count_ != width;
-    if (!is_transposed && (may_wrap || full_count_ % width == 0 || (delimiter == kWhitespaceDelimiter && width % full_count_ == 0))) return;
-    throw InvalidOutput(fmt::format("has {} rows of {} cells, but the rows of its shape have {}; correct the shape, or declare ragged=yes if the rows wrap",
-                                    row_count_, full_count_, width));
+    if (!is_transposed && (may_wrap || full_count_ % width == 0 ||
+                           (delimiter == kWhitespaceDelimiter && width % full_count_ == 0)))
+      return;
+    throw InvalidOutput(
+        fmt::format("has {} rows of {} cells, but the rows of its shape have {}; correct the shape, or "
+                    "declare ragged=yes if the rows wrap",
+                    row_count_, full_count_, width));
   }
 
  private:
@@ -151,8 +156,8 @@ class TextReading {
             fmt::format("has {} cells on line {}, but {} in its header; select the column by number",
                         cells.size(), reader_.line_number(), header_count));
       }
-      if (first_cell_count.value_or(header_count) == 1 && reader_.follows_blank_line() && declaration_.has_variable_length &&
-          !declaration_.allows_ragged_rows) {
+      if (first_cell_count.value_or(header_count) == 1 && reader_.follows_blank_line() &&
+          declaration_.has_variable_length && !declaration_.allows_ragged_rows) {
         throw InvalidOutput(
             fmt::format("has an empty line above line {}, which may be a missing value; declare the whole "
                         "shape or ragged=yes",
@@ -229,14 +234,19 @@ class TextReading {
       trailing_count = std::min<size_t>(
           trailing_count, std::find_if(cells.rbegin(), cells.rend(), is_filled) - cells.rbegin());
     }
-    if (cell_count == 0 || (!declaration_.has_variable_length && cell_count == CountElements(declaration_.shape))) return {0, 0};
+    if (cell_count == 0 ||
+        (!declaration_.has_variable_length && cell_count == CountElements(declaration_.shape)))
+      return {0, 0};
     // Bars frame a row, and Fortran or C programs write a tab before each value.
-    const bool has_borders = leading_count == 1 && trailing_count <= 1 &&
-                             (layout_.delimiter == '|' || (layout_.delimiter == '\t' && declaration_.missing_value.empty()));
+    const bool has_borders =
+        leading_count == 1 && trailing_count <= 1 &&
+        (layout_.delimiter == '|' || (layout_.delimiter == '\t' && declaration_.missing_value.empty()));
     if (declaration_.has_variable_length && declaration_.shape.empty() && !has_borders &&
         (leading_count > 0 || (trailing_count > 0 && !declaration_.missing_value.empty()))) {
-      throw InvalidOutput(fmt::format("has an empty cell at the {} of every row, which may be a missing value; declare a shape such as 3 or Nx3",
-                                      leading_count > 0 ? "start" : "end"));
+      throw InvalidOutput(
+          fmt::format("has an empty cell at the {} of every row, which may be a missing value; declare a "
+                      "shape such as 3 or Nx3",
+                      leading_count > 0 ? "start" : "end"));
     }
     return {leading_count, trailing_count};
   }
@@ -360,7 +370,8 @@ std::string_view RemoveFooter(std::string_view text, uint64_t line_count) {
   const std::string_view trimmed = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
   for (std::string_view remaining = trimmed; !remaining.empty(); TakeLine(remaining))
     line_offsets.push_back(trimmed.size() - remaining.size());
-  return text.substr(0, line_count < line_offsets.size() ? line_offsets[line_offsets.size() - line_count] : 0);
+  return text.substr(0,
+                     line_count < line_offsets.size() ? line_offsets[line_offsets.size() - line_count] : 0);
 }
 
 // Tabs may be delimiters, or whitespace that aligns columns.

@@ -3,7 +3,6 @@
 # again, with --accept-changes. The values do not change.
 # Expected: the resume is refused, or the export has all four results.
 # CONTROL=1 rebuilds the program with the same spelling.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

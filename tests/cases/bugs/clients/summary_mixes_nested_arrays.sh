@@ -3,7 +3,6 @@
 # differs between the members. Every peak is 1 at the creek and 100 at the river. The user summarizes the field.
 # Expected: a refusal, or statistics in which no element combines the two gauges.
 # CONTROL=1 gives both members the same numbers of peaks.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.cc <<'CPP'

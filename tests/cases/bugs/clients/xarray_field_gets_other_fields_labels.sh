@@ -4,7 +4,6 @@
 # NetCDF export.
 # Expected: B and C, or no coordinate `name` on `stage`.
 # CONTROL=1 gives `stage` a dimension of another name.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # Promise: extract restores the saved files.
 # Expected: a saved file that the model names "stdout" is restored, or the conflict is refused.
 # CONTROL=1 names the file stdout.txt.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 name=$(select_variant stdout stdout.txt)

@@ -2,7 +2,6 @@
 # Promise: a NetCDF array keeps its missing value and coordinates; E3, they are exported without loss.
 # Expected: a missing element of a coordinate is missing in the export, and no element gets another's value.
 # CONTROL=1 has no missing or invalid coordinate value.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen ncdump
 

@@ -2,7 +2,6 @@
 # Promise: names that collide are exported without loss.
 # Expected: a table with 30 Chinese column names of three characters is exported to NetCDF.
 # CONTROL=1 appends a number to each name.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncdump
 

@@ -3,7 +3,6 @@
 # Expected: for flow(gauge, time), where one member has fewer time steps, each statistic has values of one gauge, or the
 #   summary is refused.
 # CONTROL=1 has flow(time, gauge).
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen ncdump
 

@@ -2,7 +2,6 @@
 # Promise: summarize refuses members with different coordinates unless --by-position is given.
 # Expected: grids in different places are refused.
 # CONTROL=1 has grids that are not rotated, with origins 5 km apart.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands gdal_translate
 

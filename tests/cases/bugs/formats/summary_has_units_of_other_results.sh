@@ -2,7 +2,6 @@
 # Promise: a summary has the units and coordinates of its members; R4, --recompute discards all results.
 # Expected: the units in a summary or an export are those of the results that it contains.
 # CONTROL=1 gives all results the same units.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 require_commands ncgen ncdump
 

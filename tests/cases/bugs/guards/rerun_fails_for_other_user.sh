@@ -3,7 +3,6 @@
 # 022, so `export`, `extract` and `verify` work for that user.
 # Expected: the member runs, as it does for a copy of the output directory without job/.
 # CONTROL=1 removes job/ first.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 printf 'x\n7\n' > owner/members.csv

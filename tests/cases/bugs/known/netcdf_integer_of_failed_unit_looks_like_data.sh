@@ -2,7 +2,6 @@
 # One of four members fails. The results have a uint8 field, in which one member has the value 255.
 # Expected: xarray reads the failed member's value as missing, so that the mean of the NetCDF export is 95.
 # CONTROL=1 has the value 254 in place of 255.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 printf '%s\n' 'case $1 in 1) printf "\12";; 2) printf "\\$2";; 3) printf "\\$3";; *) exit 1;; esac > hazard.bin' > model.sh

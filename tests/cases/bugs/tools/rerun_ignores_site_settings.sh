@@ -3,7 +3,6 @@
 # same host, with nothing changed.
 # Expected: "identical", at least with --site.
 # CONTROL=1 does not read the variable.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '[[site]]\nname = "lab"\nworkers = 2\n' > sites.toml

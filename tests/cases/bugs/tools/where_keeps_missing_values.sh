@@ -3,7 +3,6 @@
 # --where 'peak!=-9999', and lists them with --where 'peak=-9999'.
 # Expected: no exported row contradicts its condition: 3 and 2 rows, or a refusal.
 # CONTROL=1 does not declare the marker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 -9999 3 -9999 5 > table.csv
