@@ -287,9 +287,13 @@ TEST_F(FileRulesTest, ReadingAnotherUnitsFileConflictsOnceItsContentsVary) {
     second_.Read("/data/out");
     EXPECT_EQ(second_.TakeReport().conflict.empty(), unit_id < 4);
   }
-  second_.LockFile("/data/mutex", LockType::kExclusive);
-  second_.Read("/data/out");
-  ExpectNoConflict();
+  for (const bool is_lock_open : {true, false}) {
+    second_.SetOpenFileCallback(
+        [=] { return std::set<std::string>{is_lock_open ? "/data/mutex" : "/data/log"}; });
+    second_.LockFile("/data/mutex", LockType::kExclusive);
+    second_.Read("/data/out");
+    EXPECT_EQ(second_.TakeReport().conflict.empty(), is_lock_open);
+  }
 }
 
 TEST_F(FileRulesTest, RenameOfAnotherUnitsContentsConflictsIfTheTargetIsRead) {
