@@ -1,0 +1,26 @@
+# Checkpointed function loses its globals
+
+Class: wrong answer. Found by: tester, clients and connectors.
+Test: `tests/cases/bugs/interfaces/checkpointed_function_loses_its_globals.sh`.
+
+## Symptom
+
+At the start of a unit, the function sets a global variable, and puts a lambda that reads it into its state. It
+checkpoints that state. Its worker is killed once. CONTROL=1 kills no worker.
+
+Expected: the total 40, as without the kill.
+
+Observed: exit status 0, and a smaller total.
+
+## Cause
+
+The checkpoint has the variable, but set_function_state (_function/loading.py) loads it with setdefault, so the script's
+initial value wins.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.
