@@ -1,7 +1,10 @@
 """The ensemble API in C, C++ and Fortran, across three sites."""
 
+import time
+
 import psutil
 import pytest
+from harness import wait_until
 from launcher_support import finish_job, hold_unit
 
 
@@ -92,3 +95,45 @@ def test_result_that_the_master_cannot_hold_is_saved_and_refused(workspace, comp
     assert len(refusals) == job.get_status()["conversion_refusal_count"] == 20
     assert "4294967301" in refusals[0]
     assert "4294967301" in job.export_rows()[1].values()
+
+
+@pytest.mark.parametrize("mode", ["main", "unit", "temporary"])
+def test_result_after_a_handled_sigterm_is_not_saved(workspace, compile_program, mode):
+    pids = workspace.write_file("pids", "")
+    job = workspace.start_job(
+        compile_program("programs/signal_handler_probe.c"), mode, options=["--workers", 1]
+    )
+    psutil.Process(int(wait_until(pids.read_text))).terminate()
+    job.wait_for_exit()
+    assert [row["value"] for row in job.export_rows()] == ["0"] * 3
+
+
+def test_wait_for_the_admission_of_a_library_is_no_timeout(workspace):
+    source = """
+    #include <dlfcn.h>
+    #include <metacomm.h>
+    #include <stdio.h>
+    #include <unistd.h>
+    static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+      FILE* starts = fopen("starts", "a");
+      fputs("x", starts);
+      fclose(starts);
+      while (access("gate", F_OK) != 0) usleep(10000);
+      return dlopen("./plugin", RTLD_NOW) == NULL;
+    }
+    int main(void) {
+      mc_ensemble ensemble = {.unit_count = 1, .result_type = MPI_INT, .compute_result = compute_result};
+      return mc_run_ensemble(&ensemble);
+    }
+    """
+    timeout_seconds = 5
+    workspace.compile_program(workspace.write_file("plugin.c", "int value;"), "-shared", compiler="cc")
+    model = workspace.compile_program(workspace.write_file("model.c", source), "-ldl")
+    starts = workspace.write_file("starts", "")
+    job = workspace.start_job(model, options=["--workers", 1, "--unit-timeout", f"{timeout_seconds}s"])
+    wait_until(starts.read_text)
+    with job.pause_process("master"):
+        workspace.write_file("gate", "")
+        time.sleep(timeout_seconds + 1)
+    job.wait_for_exit()
+    assert starts.read_text() == "x"

@@ -264,10 +264,17 @@ class EnsembleAdapter {
       outcome = {Kind::kRefusal, std::string("input refused: ") + error.what()};
       return outcome;
     }
+    errno = 0;
     if (const int status = traps_.CallWithTraps(ensemble_.compute_result, unit_id, input, result_.Clear(),
                                                 ensemble_.context)) {
+      const int error_number = errno;
       outcome = {Kind::kFailure,
                  callback_state.GetMessage("compute_result returned " + std::to_string(status))};
+      for (const int space_error : {ENOSPC, EDQUOT}) {
+        if (error_number == space_error ||
+            outcome.message.find(std::strerror(space_error)) != std::string::npos)
+          outcome.kind = Kind::kHostFault;
+      }
     } else {
       try {
         const size_t initial_size = output.size();

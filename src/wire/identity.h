@@ -44,7 +44,8 @@ struct ExitNotice {
 
   // Whether the process ended by its own doing. These signals come from an operator or the system instead.
   bool IsCrash() const {
-    return !is_requested && signal != SIGKILL && signal != SIGTERM && signal != SIGINT && signal != SIGHUP;
+    const int number = signal != 0 ? signal : exit_status - 128;  // As a wrapper script reports its child's.
+    return !is_requested && number != SIGKILL && number != SIGTERM && number != SIGINT && number != SIGHUP;
   }
 };
 

@@ -19,8 +19,9 @@ Only table members and Python calls give ExecutionOutcome::Kind::kHostFault. Ens
 
 ## Fix
 
-Open.
+A nonzero return with errno ENOSPC or EDQUOT, or with their text in the message, is a fault of the host, as for table
+members.
 
 ## Cost
 
-Unknown.
+A unit that fills the disk by itself fails after 12 attempts instead of 3.

@@ -19,8 +19,8 @@ one latest_refusal_ as the message and site of every unit that it fails.
 
 ## Fix
 
-Open.
+A site reports the message of each refused unit, and the master keeps it by unit.
 
 ## Cost
 
-Unknown.
+One message on the link for each refused unit.

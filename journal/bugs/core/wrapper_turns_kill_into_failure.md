@@ -21,8 +21,9 @@ the gateway also deletes the checkpoint of the unit after one such kill (gateway
 
 ## Fix
 
-Open.
+ExitNotice::IsCrash takes an exit status of 128 plus a termination signal for that signal. A master behind such a
+wrapper is still not restarted if it is killed after its last result.
 
 ## Cost
 
-Unknown.
+A unit that itself exits with such a status fails after 12 attempts instead of 3.

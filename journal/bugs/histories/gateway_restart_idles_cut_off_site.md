@@ -18,8 +18,8 @@ SiteDispatcher takes an absent SiteState::steering() for a pause, and no gateway
 
 ## Fix
 
-Open.
+Each gateway stores the steering beside its spool, and restores it at its start.
 
 ## Cost
 
-Unknown.
+One small write for each change of the steering.

@@ -20,8 +20,10 @@ with an empty directive, although a new launch has begun whose steering state it
 
 ## Fix
 
-Open.
+A dispatcher assigns nothing without the steering of its launch. Gateways store that under the launch's id, so a site
+that restarts during a cut goes on. A manually started gateway has no launch id, and uses the latest steering that it
+has heard.
 
 ## Cost
 
-Unknown.
+A site that is cut off from the start of a resume idles.

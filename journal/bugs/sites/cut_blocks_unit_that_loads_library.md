@@ -21,8 +21,11 @@ loads the same library in main.
 
 ## Fix
 
-Open.
+Open. The wait no longer counts toward unit_timeout or the hang check, so the finished results are kept
+(test_wait_for_the_admission_of_a_library_is_no_timeout). The workers still idle: only the master can tell whether the
+library belongs to the revision, and a batch does not name its worker's fingerprint, so a result that left earlier could
+not be withdrawn.
 
 ## Cost
 
-Unknown.
+None.

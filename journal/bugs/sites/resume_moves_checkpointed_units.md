@@ -20,8 +20,9 @@ checkpoint_progress. Suspected from the code; in the control, the workers of s1 
 
 ## Fix
 
-Open.
+A gateway stores its units' checkpoint progress beside the spool, and restores those units as retries, which a recall
+spares.
 
 ## Cost
 
-Unknown.
+One small write every 5 s while checkpoints advance.

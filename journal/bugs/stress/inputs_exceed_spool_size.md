@@ -19,8 +19,9 @@ without comparing the total with size_limit_. Confirmed by the control.
 
 ## Fix
 
-Open.
+The spool writes no further file once it has spool_size. A gateway drops the unwritten inputs of running units, and the
+master sends one again if its unit is re-issued. The script measures 160 MB instead of 640 MB.
 
 ## Cost
 
-Unknown.
+The re-issue of such a unit needs the link.

@@ -216,6 +216,7 @@ void InputSpool::WriteInputs(const RangeSet& units) {
       WriteFile(std::exchange(blocks, {}));
       size = 0;
     }
+    if (is_full()) break;
     size += block_size;
     blocks.push_back(std::move(block));
   }

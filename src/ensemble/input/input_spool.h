@@ -23,7 +23,7 @@ class InputSpool {
   // `lost_units` are those whose files are damaged. The store no longer has them.
   using LoadHandler = std::function<void(std::vector<InputBlock> inputs, const RangeSet& lost_units)>;
 
-  // Files with another `owner_key` are ignored. `size_limit` bounds GetCapacity.
+  // Files with another `owner_key` are ignored. `size_limit` bounds GetCapacity, and all files but the last.
   InputSpool(std::string directory, uint64_t owner_key, uint64_t size_limit, InputStore& store,
              InputEnvironment& environment);
 
@@ -45,6 +45,9 @@ class InputSpool {
   RangeSet GetFileUnits(uint64_t unit_id) const;
   // The bytes of inputs that this gateway can hold.
   uint64_t GetCapacity() const;
+  // Further inputs stay in memory.
+  bool is_full() const { return total_size_ >= size_limit_; }
+  const RangeSet& filed_units() const { return filed_units_; }
 
  private:
   // The inputs of consecutive units.

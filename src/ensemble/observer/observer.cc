@@ -295,4 +295,6 @@ bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fix
 
 int Observer::GetOutsideSignal() const { return is_active() ? page_->outside_signal.load() : 0; }
 
+[[gnu::hot]] bool Observer::WasRankTerminated() const { return is_active() && page_->was_rank_terminated; }
+
 }  // namespace metacomm

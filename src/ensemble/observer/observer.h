@@ -62,6 +62,8 @@ class Observer {
   bool HasFixedOutputPath() const;
   // A termination signal that a descendant got from outside the job, or 0.
   int GetOutsideSignal() const;
+  // Whether this process has got SIGTERM from outside the job, whichever handler has taken it.
+  bool WasRankTerminated() const;
 
  private:
   Observer();

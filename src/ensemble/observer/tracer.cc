@@ -333,6 +333,8 @@ class Tracer {
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
       HandleStep(thread_id, tracee);
+    } else if (event == 0 && IsRankThread(thread_id)) {
+      if (signal_number == SIGTERM && IsFromOutside(thread_id)) page_.was_rank_terminated = true;
     } else if (event == 0 && (IsTerminationSignal(signal_number) || IsWarningSignal(signal_number)) &&
                IsFromOutside(thread_id)) {
       tracee.outside_signal = signal_number;
@@ -617,9 +619,7 @@ class Tracer {
 
   bool IsFromOutside(pid_t thread_id) const {
     siginfo_t signal{};
-    if (IsRankThread(thread_id) || ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 ||
-        signal.si_code > SI_USER)
-      return false;
+    if (ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 || signal.si_code > SI_USER) return false;
     // In a container's PID namespace, a sender outside it has the id 0.
     if (ReadProcessLink(thread_id, "ns/pid") != ReadProcessLink(getpid(), "ns/pid"))
       return signal.si_pid == 0;

@@ -278,7 +278,7 @@ struct SiteReport {
   RangeSet avoided_units;     // Another site is more likely to save them. Most are returned.
   RangeSet outlasting_units;  // Returned, because they take longer than load.time_limit.
   RangeSet refused_units;
-  std::string refusal_message;
+  std::map<uint64_t, std::string> refusal_messages;  // By unit. A failover may lose one.
   AttemptMap attempts;
   uint64_t executed_count = 0;
   Duration execution_time{}, failure_time{};
@@ -292,7 +292,7 @@ struct SiteReport {
   Duration idle_time{};
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
-                  avoided_units, outlasting_units, refused_units, refusal_message, attempts, executed_count,
+                  avoided_units, outlasting_units, refused_units, refusal_messages, attempts, executed_count,
                   execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
                   links, duplicate_count, lost_time, idle_time, overdue_time)
 };

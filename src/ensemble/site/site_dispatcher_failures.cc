@@ -49,7 +49,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   } else if (unit_return.reason == ReturnReason::kRefusal) {
     if (worker.is_running_canary) state_.SetCanary(std::nullopt);
     state_.SetState(SelectUnfinished(units), kRefused);
-    session_.pending_report().refusal_message = unit_return.message;
+    session_.pending_report().refusal_messages[units.front()] = unit_return.message;
   } else {
     RecordFailure(worker, units.front(), unit_return.reason, unit_return.message, now);
   }

@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "ensemble/input/checked_record.h"
 
 namespace metacomm {
 namespace {
 
 // A message has no further input once it has this many bytes of them.
 constexpr size_t kTargetMessageSize = 1 << 20;
+constexpr Duration kProgressWriteInterval = 5s;
 
 bool HasPlaceholder(const std::vector<InputBlock>& inputs) {
   return std::ranges::any_of(inputs, &InputBlock::is_placeholder);
@@ -18,26 +20,63 @@ bool HasPlaceholder(const std::vector<InputBlock>& inputs) {
 
 }  // namespace
 
-// The master's own site gets inputs again in no time, so it needs no more of them than fit in memory.
 SiteInputs::SiteInputs(const ProcessContext& context, SiteState& state, GatewayEnvironment& environment,
                        ReturnFunction return_units)
     : is_master_site_(context.site == context.job.master_site),
+      steering_path_(context.data_directory + "/steering"),
+      progress_path_(context.data_directory + "/progress"),
+      run_id_(context.run.id),
+      steering_key_(context.run.id),
       state_(state),
       environment_(environment),
       return_units_(std::move(return_units)),
       spool_(context.data_directory + "/inputs", ComputeChecksum(Serialize(context.run)),
-             is_master_site_ ? 0 : context.job.spool_size_limit, state.mutable_inputs(), environment),
+             context.job.spool_size_limit, state.mutable_inputs(), environment),
       shared_files_(context.data_directory + "/shared-inputs", environment) {}
 
 void SiteInputs::RecoverInputs(FileSystem& file_system) {
+  if (const std::optional<SharedBytes> body =
+          ReadCheckedRecord(file_system, steering_path_, 0, steering_key_))
+    state_.SetSteering(stored_steering_.emplace(Deserialize<SiteSteering>(*body)));
   std::optional<InputSpool::Recovery> recovery = spool_.RecoverInputs(file_system);
   if (recovery && !recovery->units.empty()) {
     LogMessage(fmt::format("recovered the inputs of {} units", recovery->units.size()));
     state_.SetEnsemble(std::move(recovery->ensemble));
     state_.mutable_inputs().AddSpooled(recovery->units);
     state_.SetState(recovery->units, UnitState::kQueued);
+    RecoverProgress(file_system);
   }
   FollowEnsemble();
+}
+
+// A unit with a checkpoint is not recalled while its site waits for workers.
+void SiteInputs::RecoverProgress(FileSystem& file_system) {
+  const std::optional<SharedBytes> body = ReadCheckedRecord(file_system, progress_path_, 0, run_id_);
+  if (!body) return;
+  stored_progress_ = Deserialize<StoredProgress>(*body);
+  for (const auto& [unit_id, progress] : stored_progress_.checkpoint_progress) {
+    const RangeSet units = RangeSet::Of(unit_id);
+    if (!state_.leases().units().Contains(unit_id) ||
+        !state_.ensemble().SelectDiscardedUnits(units, stored_progress_.generation).empty())
+      continue;
+    state_.ModifyAttempts(unit_id).checkpoint_progress = progress;
+    state_.SetState(units, UnitState::kRetry);
+  }
+}
+
+void SiteInputs::StoreProgress(TimePoint now) {
+  if (now < next_progress_time_) return;
+  next_progress_time_ = now + kProgressWriteInterval;
+  StoredProgress progress{state_.ensemble().generation};
+  for (const auto& [unit_id, record] : state_.attempts()) {
+    if (record.checkpoint_progress > 0s) progress.checkpoint_progress[unit_id] = record.checkpoint_progress;
+  }
+  if (progress.checkpoint_progress.empty() || progress == stored_progress_) return;
+  stored_progress_ = std::move(progress);
+  environment_.RunStorageTask([this, body = Serialize(stored_progress_)](FileSystem& file_system) {
+    ReplaceCheckedRecord(file_system, progress_path_, run_id_, body);
+    return std::function<void()>();
+  });
 }
 
 void SiteInputs::FollowEnsemble() {
@@ -45,7 +84,9 @@ void SiteInputs::FollowEnsemble() {
   spool_.SetEnsemble(ensemble);
   if (std::exchange(ensemble_hash_, ensemble.hash) != ensemble.hash && !is_master_site_)
     shared_files_.SetFiles(ensemble.shared_files);
-  state_.SetInputSizes(spool_.GetCapacity(), shared_files_.GetMissingSize());
+  // The master's own site gets inputs again in no time, so it needs no more of them than fit in memory.
+  state_.SetInputSizes(is_master_site_ ? InputSpool::kMemoryCapacity : spool_.GetCapacity(),
+                       shared_files_.GetMissingSize());
 }
 
 // Shared files cross the link once, to the dispatcher.
@@ -77,16 +118,32 @@ bool SiteInputs::HandleMessage(const Peer& peer, const Message& message) {
 }
 
 void SiteInputs::Flush(TimePoint now) {
+  StoreSteering();
   FollowEnsemble();
   for (auto& [connection, units] : std::exchange(lost_assignments_, {}))
     return_units_(connection, {.units = std::move(units), .generation = state_.ensemble().generation}, now);
   shared_files_.PrefetchChunks(now);
 }
 
+// A file that outlived a failed write would lack a pause.
+void SiteInputs::StoreSteering() {
+  if (stored_steering_ == state_.steering()) return;
+  stored_steering_ = state_.steering();
+  environment_.RunStorageTask([this, body = Serialize(stored_steering_.value())](FileSystem& file_system) {
+    if (!ReplaceCheckedRecord(file_system, steering_path_, steering_key_, body))
+      TryStorageOperation([&] { file_system.RemoveFile(steering_path_); });
+    return std::function<void()>();
+  });
+}
+
 void SiteInputs::UpdateSpool(bool has_master, TimePoint now) {
   spool_.CheckReadTimeout(has_master, now);
   shared_files_.CheckReadTimeout(now);
   spool_.UpdateFiles(state_.ensemble(), state_.SubtractHeld(state_.leases().units()), now);
+  // Each worker has a unit whatever their size. The master sends such an input again if it is needed.
+  if (spool_.is_full() && state_.inputs().resident_size() > InputSpool::kMemoryCapacity)
+    state_.mutable_inputs().Erase(state_.leases()[UnitState::kStarted].Subtract(spool_.filed_units()));
+  StoreProgress(now);
   if (state_.inputs().resident_size() <= InputSpool::kMemoryCapacity) RequestMissingInputs();
 }
 

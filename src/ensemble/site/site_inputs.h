@@ -7,8 +7,8 @@
 
 namespace metacomm {
 
-// Connects a gateway's SiteState to its disk: the spool of inputs, and the shared files. As the dispatcher's
-// environment, it reads the spooled inputs of each Assignment before it sends that.
+// Connects a gateway's SiteState to its disk: the spool of inputs, the shared files and the steering. As the
+// dispatcher's environment, it reads the spooled inputs of each Assignment before it sends that.
 class SiteInputs : public DispatcherEnvironment {
  public:
   // Takes back units that a worker did not get.
@@ -18,7 +18,8 @@ class SiteInputs : public DispatcherEnvironment {
   SiteInputs(const ProcessContext& context, SiteState& state, GatewayEnvironment& environment,
              ReturnFunction return_units);
 
-  // Blocks. Restores the description, and the units that the site still had to compute.
+  // Blocks. Restores the description, this launch's steering, and the units that the site still had to
+  // compute.
   void RecoverInputs(FileSystem& file_system);
   // `dispatcher` is the site's, if it is another gateway. `upstream` is the gateway that reaches the master,
   // or the master.
@@ -38,11 +39,27 @@ class SiteInputs : public DispatcherEnvironment {
   RangeSet LimitInputSize(RangeSet units) override;
 
  private:
+  struct StoredProgress {
+    uint64_t generation = 0;
+    std::map<uint64_t, Duration> checkpoint_progress;  // By unit.
+    bool operator==(const StoredProgress&) const = default;
+    METACOMM_FIELDS(generation, checkpoint_progress)
+  };
+
+  void RecoverProgress(FileSystem& file_system);
+  void StoreProgress(TimePoint now);
   void FollowEnsemble();
+  void StoreSteering();
   void RequestMissingInputs();
   void SendInputs(const Peer& peer, const InputCopyRequest& request);
 
   const bool is_master_site_;
+  const std::string steering_path_, progress_path_;
+  const uint64_t run_id_;
+  const uint64_t steering_key_;  // A new launch may have other settings.
+  std::optional<SiteSteering> stored_steering_;
+  StoredProgress stored_progress_;
+  TimePoint next_progress_time_;
   SiteState& state_;
   GatewayEnvironment& environment_;
   ReturnFunction return_units_;

@@ -4,6 +4,7 @@
 #include "ensemble/checkpoint/checkpoint_inputs.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/retained_inputs.h"
 #include "ensemble/worker/worker_node.h"
 
@@ -24,6 +25,9 @@ class AttemptObservation {
   void EndAttempt(ExecutionOutcome& outcome) {
     has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
     if (has_report_) TakeReport(outcome);
+    if (observer_.WasRankTerminated()) RecordObservedTermination();
+    if (HasProgramHandledTermination())
+      outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got SIGTERM"};
   }
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();

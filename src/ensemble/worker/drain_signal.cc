@@ -14,26 +14,33 @@ namespace {
 
 int drain_event_descriptor = -1;
 pid_t worker_process_id = 0;
-std::atomic<bool> was_terminated = false, was_terminated_from_outside = false;
+std::atomic<bool> was_terminated = false, was_terminated_from_outside = false, was_handler_replaced = false;
 std::atomic<uint32_t> warning_count = 0;
+struct sigaction program_action;  // What the program had installed for SIGTERM.
 
-void RequestDrain(int signal_number, siginfo_t* information, void* /*context*/) {
+bool HasProgramHandler() { return program_action.sa_handler != SIG_DFL; }
+
+void RequestDrain(int signal_number, siginfo_t* information, void* context) {
   const int error_number = errno;
   if (getpid() == worker_process_id) {
     // A unit's own processes are in the worker's process group, which a script's `kill 0` signals.
     const pid_t sender_id = information->si_pid;
     const bool is_from_unit =
         sender_id == worker_process_id || (sender_id > 0 && getpgid(sender_id) == worker_process_id);
-    if (sender_id != getppid() && !is_from_unit) was_terminated_from_outside = true;
+    if (!is_from_unit && (sender_id != getppid() || HasProgramHandler())) was_terminated_from_outside = true;
     was_terminated = true;
     ++warning_count;
     eventfd_write(drain_event_descriptor, 1);
-  } else {
+  } else if (!HasProgramHandler()) {
     // A child that the program has forked inherits the handler.
     std::signal(signal_number, SIG_DFL);
     std::raise(signal_number);
   }
   errno = error_number;
+  if (!HasProgramHandler()) return;
+  if ((program_action.sa_flags & SA_SIGINFO) != 0)
+    return program_action.sa_sigaction(signal_number, information, context);
+  program_action.sa_handler(signal_number);
 }
 
 void CountWarning(int /*signal_number*/) { ++warning_count; }
@@ -57,17 +64,31 @@ void InstallWarningHandlers() {
 int InstallDrainHandler() {
   struct sigaction action{};
   sigaction(SIGTERM, nullptr, &action);
-  if (action.sa_handler != SIG_DFL) return -1;
+  if (action.sa_handler == SIG_IGN) return -1;
+  program_action = action;
   drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
   worker_process_id = getpid();
   action.sa_sigaction = RequestDrain;
-  action.sa_flags = SA_RESTART | SA_SIGINFO;
+  action.sa_flags =
+      SA_SIGINFO | (HasProgramHandler() ? action.sa_flags & (SA_RESTART | SA_ONSTACK) : SA_RESTART);
   sigaction(SIGTERM, &action, nullptr);
   return drain_event_descriptor;
 }
 
+void RecordObservedTermination() {
+  struct sigaction action{};
+  sigaction(SIGTERM, nullptr, &action);
+  if (drain_event_descriptor < 0 || (was_terminated && action.sa_sigaction == RequestDrain)) return;
+  was_handler_replaced = was_terminated_from_outside = was_terminated = true;
+  eventfd_write(drain_event_descriptor, 1);
+}
+
 bool WasTerminated() { return was_terminated; }
+
+[[gnu::hot]] bool HasProgramHandledTermination() {
+  return was_terminated && (HasProgramHandler() || was_handler_replaced);
+}
 
 [[gnu::hot]] bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
 

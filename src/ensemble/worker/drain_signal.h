@@ -5,7 +5,8 @@
 
 namespace metacomm {
 
-// Returns a descriptor that becomes readable at SIGTERM, or -1 if the program handles that signal itself.
+// Returns a descriptor that becomes readable at SIGTERM, or -1 if the program ignores that signal. A
+// handler of the program is still called.
 int InstallDrainHandler();
 
 // Keeps the worker alive through a warning, unless the program handles that signal itself.
@@ -13,9 +14,14 @@ void InstallWarningHandlers();
 // How many of the three signals have arrived.
 uint32_t GetWarningCount();
 
+// The observer has seen SIGTERM arrive. If a unit has replaced the drain handler, this takes its place.
+void RecordObservedTermination();
+
 bool WasTerminated();
-// Whether SIGTERM has come from another process than this worker's agent. A batch system sends it to the
-// worker's descendants too, so the running unit may have been cut short.
+// The program's own handler has got SIGTERM, and may make any further unit return early.
+bool HasProgramHandledTermination();
+// Whether SIGTERM from outside the running unit may have cut that short: a batch system sends it to the
+// worker's descendants too. That of this worker's agent counts only if the program has a handler.
 bool WasTerminatedFromOutside();
 
 }  // namespace metacomm

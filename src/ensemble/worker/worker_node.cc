@@ -226,6 +226,7 @@ uint64_t WorkerNode::EndExecution() {
   running_time_ = resumed_time_ = {};
   restart_count_ = 0;
   hang_check_.reset();
+  are_timeouts_stopped_ = false;
   stop_tick_count_.reset();
   return *std::exchange(running_unit_, std::nullopt);
 }
@@ -417,12 +418,12 @@ void WorkerNode::Tick(TimePoint now) {
     BeginDrain();
     return FailUnit(ReturnReason::kUnstarted, "");
   }
-  if (unit_timeout_ && running_time_ > *unit_timeout_) {
+  if (!are_timeouts_stopped_ && unit_timeout_ && running_time_ > *unit_timeout_) {
     FailUnit(ReturnReason::kFailure,
              fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
     return BeginDrain();
   }
-  if (IsUnitHung(now)) {
+  if (!are_timeouts_stopped_ && IsUnitHung(now)) {
     FailUnit(ReturnReason::kInterruption, "the attempt was late and used no processor time");
     return BeginDrain();
   }

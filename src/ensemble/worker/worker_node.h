@@ -42,6 +42,8 @@ class WorkerNode {
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
   void SetContextId(uint32_t context_id) { batch_prototype_.context_id = context_id; }
+  // The running unit has returned, and its outcome waits for a verdict. No timeout applies to that wait.
+  void StopTimeouts() { are_timeouts_stopped_ = true; }
   // While the worker is busy with something other than a unit, it returns its queue and takes no unit.
   void SetBusy(bool is_busy) {
     is_stalled_ = is_busy;
@@ -172,6 +174,7 @@ class WorkerNode {
     TimePoint time;
   };
   std::optional<HangCheck> hang_check_;
+  bool are_timeouts_stopped_ = false;
   RangeSet undelivered_units_, saved_units_;
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.

@@ -395,6 +395,7 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
+      if (has_gained_code) node_.StopTimeouts();
       if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
       DiscardInvalidCheckpoints(outcome);

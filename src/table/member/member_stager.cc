@@ -84,7 +84,6 @@ void MemberStager::StageCellFiles(const std::string& word, ScratchDirectory& scr
     const FileState source = host_files_.ReadState(resolved_path);
     if (!scratch.AddCopy(target, source_path)) continue;
     if (IsNamedBy(word, target) && pinned_files_.IsModified(source_path)) {
-      // The master records a site's latest refusal for all refused units, so it must hold for any of them.
       throw ModifiedFileError("files that cells name were modified after the run started, such as " + target +
                               "; restart the run to use the new versions");
     }

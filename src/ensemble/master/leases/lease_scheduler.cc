@@ -228,7 +228,7 @@ void LeaseScheduler::RequeueUnits(const RangeSet& candidates) {
   unleased_units_.Insert(units);
   predictor_.index().SetClasses(predictor_.ListClasses(units.Intersect(predictor_.known_units())));
   units.Intersect(refused_units.value_or(RangeSet())).ForEach([&](uint64_t unit_id) {
-    FailUnit({unit_id, "every site refused the unit: " + latest_refusal_.message, latest_refusal_.site});
+    FailUnit(UnitFailure(refusals_.at(unit_id)));
   });
 }
 
@@ -258,6 +258,8 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
   }
   unleased_units_.Erase(units);
   tried_units_.Erase(units);
+  for (const auto& [begin, end] : units.ranges())
+    refusals_.erase(refusals_.lower_bound(begin), refusals_.lower_bound(end));
   attempts_.EraseRecords(units);
 }
 

@@ -137,7 +137,7 @@ class LeaseScheduler {
   RangeSet round_units_;
   uint64_t open_unit_count_ = 0;
   RangeSet unleased_units_;
-  UnitFailure latest_refusal_;
+  std::map<uint64_t, UnitFailure> refusals_;  // The latest of each unit that a site has in refused_units.
   TimePoint round_start_time_;
   // As of the latest success, round or generation.
   struct Outage {

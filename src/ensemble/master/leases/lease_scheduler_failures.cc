@@ -42,8 +42,14 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
   if (site.outlasting_units.empty()) site.outlasted_limit = site.load.time_limit;
   site.outlasting_units.Insert(SelectWithoutOutcome(report.outlasting_units));
   site.refused_units.Insert(SelectWithoutOutcome(report.refused_units));
-  if (!report.refused_units.empty())
-    latest_refusal_ = {.message = report.refusal_message, .site = job_.sites[index].name};
+  SelectWithoutOutcome(report.refused_units).ForEach([&](uint64_t unit_id) {
+    const auto message = report.refusal_messages.find(unit_id);
+    refusals_[unit_id] = {
+        unit_id,
+        "every site refused the unit: " +
+            (message != report.refusal_messages.end() ? message->second : "its input or result does not fit"),
+        job_.sites[index].name};
+  });
 }
 
 void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {

@@ -3,7 +3,6 @@
 # is full for a while (/dev/full stands for it), until three attempts of unit 10 have met that.
 # Expected: unit 10 runs again once there is space, and the status is 0.
 # CONTROL=1 frees the space after the first attempt.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

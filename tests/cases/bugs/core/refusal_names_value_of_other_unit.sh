@@ -3,7 +3,6 @@
 # even, and in `seed` if N is odd, so every unit is refused. There is no fault.
 # Expected: the saved failure of each unit names its own field and value.
 # CONTROL=1 makes only unit 7 too large.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

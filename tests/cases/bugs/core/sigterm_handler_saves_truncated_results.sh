@@ -3,7 +3,6 @@
 # The user cancels the job and resumes it. There is no fault.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 installs no handler.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

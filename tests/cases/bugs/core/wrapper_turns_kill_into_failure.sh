@@ -4,7 +4,6 @@
 # enough.
 # Expected: the fourth attempt saves the unit, and the status is 0.
 # CONTROL=1 starts the program with `exec`.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

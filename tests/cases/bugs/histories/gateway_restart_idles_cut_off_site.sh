@@ -2,7 +2,6 @@
 # The remote site s1 has a long queue and is cut off. Its gateways are then killed once, and restart at once.
 # Expected: the two workers of s1 start about 50 units in the next 14 s of the cut, as in release 0.3.0.
 # CONTROL=1 leaves out the kill.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 compile_scaled_model

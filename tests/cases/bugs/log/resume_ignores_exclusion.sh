@@ -3,7 +3,6 @@
 # master's program needs 8 s before it calls mc_run_ensemble, as one that loads data does.
 # Expected: no unit starts on the excluded host.
 # CONTROL=1 starts the master's program without the delay.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cat > model.c <<'C'

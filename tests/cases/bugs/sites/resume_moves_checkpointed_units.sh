@@ -2,7 +2,6 @@
 # Two long units have 20 s of checkpointed work at site s1. The job is cancelled, and resumed with two more workers at
 # s0. The workers of s1 start 6 s late, as after a wait in a batch queue.
 # Expected: the units of s1 are continued from their checkpoints.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 

@@ -2,7 +2,6 @@
 # Promise: a gateway stores at most spool_size of inputs.
 # Expected: with spool_size = "128MiB", no gateway's inputs directory exceeds that by more than one input.
 # CONTROL=1 uses 2 workers.
-# Expected failure: open
 source "$(dirname "$0")/sized_inputs_common.sh"
 
 compile_sized_model
