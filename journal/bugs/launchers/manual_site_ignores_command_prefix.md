@@ -19,8 +19,8 @@ no relay command, and StartNode in src/launcher/supervisor/manual_start.cc never
 
 ## Fix
 
-Open.
+`node`, `worker`, `master`, `gateway` and `replica` execute themselves again under their site's prefix.
 
 ## Cost
 
-Unknown.
+A script that applies a prefix itself, and must not apply it twice, needs `--no-command-prefix`.

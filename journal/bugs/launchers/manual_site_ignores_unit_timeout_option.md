@@ -19,8 +19,8 @@ the timeout of their own copy, which `metacomm init` has written.
 
 ## Fix
 
-Open.
+With `--job` and a manual site, the option is refused by name, and the message names the setting.
 
 ## Cost
 
-Unknown.
+None.

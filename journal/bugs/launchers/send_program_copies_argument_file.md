@@ -20,9 +20,9 @@ whether or not that is executable.
 
 ## Fix
 
-The last executable file is sent, unless it is in /usr or /bin; without one, the last file. An absolute executable that
-precedes another file may be an interpreter or the model, and is refused with both remedies.
+The last file is sent, as in 0.3.0. If it is not executable, the last executable before it is sent too, unless that is
+an absolute path or a symbolic link in a directory named `bin`.
 
 ## Cost
 
-`program = ["/opt/python", "./model.py"]` needs an executable model.py.
+None.

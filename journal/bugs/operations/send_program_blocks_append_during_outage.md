@@ -19,8 +19,8 @@ cli/launch/run.cc calls DeployToSites before it looks for a live job, and Deploy
 
 ## Fix
 
-Open.
+A site that does not answer keeps the paths of the latest launch, if they have the checksum of the current program.
 
 ## Cost
 
-Unknown.
+None.

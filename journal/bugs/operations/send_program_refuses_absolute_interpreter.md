@@ -18,8 +18,9 @@ FindProgramWord (deployment.cc) takes any executable outside /usr and /bin for a
 
 ## Fix
 
-Open.
+The last file is sent, as in 0.3.0. If it is not executable, the last executable before it is sent too, unless that is
+an absolute path or a symbolic link in a directory named `bin`.
 
 ## Cost
 
-Unknown.
+None.

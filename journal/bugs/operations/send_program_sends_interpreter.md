@@ -20,8 +20,9 @@ ambiguity only if the interpreter has an absolute path.
 
 ## Fix
 
-Open.
+The last file is sent, as in 0.3.0. If it is not executable, the last executable before it is sent too, unless that is
+an absolute path or a symbolic link in a directory named `bin`.
 
 ## Cost
 
-Unknown.
+None.

@@ -8,13 +8,15 @@
 
 namespace metacomm {
 
-// Adds --job, --host and --directory, and returns --job.
+// Adds --job, --host, --directory and --no-command-prefix, and returns --job.
 inline CLI::Option* AddManualOptions(
     CLI::App& command, ManualStartOptions& options, const char* directory_name = "--directory",
     const char* directory_help = "Where data is kept; default: below --job") {
   auto* job = command.add_option("--job", options.job, "Job directory, or the output directory of the job");
   command.add_option(directory_name, options.directory, directory_help)->type_name("DIR");
   command.add_option("--host", options.host, "The name of this host in the job; default: its host name");
+  command.add_flag("--no-command-prefix", options.skips_command_prefix,
+                   "Do not apply the site's command_prefix");
   return job->type_name("DIR");
 }
 

@@ -10,6 +10,7 @@
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/supervisor/row_append.h"
+#include "table/input/table_job.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -22,6 +23,18 @@ struct RunArguments {
   std::string unit_timeout;
   uint32_t worker_count = GetProcessorCount();
 };
+
+CommandLine ListEarlierCommandWords(const Path& output_directory, const std::string& site_name) {
+  CommandLine words;
+  if (std::optional<TableJob> job = LoadTableJob(output_directory))
+    words = job->definition.site_programs[site_name];
+  const LaunchPlan plan = ReadLaunchPlan(output_directory).value_or(LaunchPlan());
+  for (const AgentPlan& agent : plan.agents) {
+    if (agent.site != site_name) continue;
+    for (const ProcessRange& range : agent.ranges) AppendWords(words, range.command);
+  }
+  return words;
+}
 
 // Adds the options that run and preflight share, and returns the function that evaluates them.
 std::function<RunOptions()> AddJobOptions(CLI::App& command) {
@@ -56,12 +69,19 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
                          ? ParseConfig(FormatLocalConfig(arguments->worker_count), "--workers")
                          : LoadConfig(config_path);
     if (!arguments->unit_timeout.empty()) {
+      if (!options.job_directory.empty() &&
+          std::ranges::count(options.config.sites, LauncherKind::kManual, &SiteConfig::launcher) > 0) {
+        throw Error(ErrorCode::kInvalidArgument,
+                    "--unit-timeout does not reach the manual hosts of --job; set unit_timeout in the "
+                    "configuration, and repeat `metacomm init`");
+      }
       options.config.settings.unit_timeout = ParseDuration(arguments->unit_timeout);
       if (*options.config.settings.unit_timeout < kMinUnitTimeout)
         throw Error(ErrorCode::kInvalidArgument,
                     "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
     }
-    DeployToSites(options.config, options.program);
+    DeployToSites(options.config, options.program,
+                  std::bind_front(ListEarlierCommandWords, options.output_directory));
     apply_table_options(options);
     return options;
   };

@@ -57,6 +57,36 @@ Package DescribePackage(const std::string& stem, const Path& source) {
   return {fmt::format("{}-{:016x}", stem, ComputeChecksum(AsBytes(ReadFile(file)))), source};
 }
 
+// Such as /usr/bin/qemu-ppc or venv/bin/python, of which the site has its own.
+bool IsInstalledProgram(const Path& path) {
+  return path.parent_path().filename() == "bin" && (path.is_absolute() || std::filesystem::is_symlink(path));
+}
+
+// Returns the site's program with the paths at the site. An emulator or interpreter may precede the program,
+// and files of settings may follow it. So the last file is sent, and also the last executable file that is
+// not installed, if the last file is not executable. `install_package` returns a package's directory at the
+// site.
+CommandLine MakeSentProgram(const SiteConfig& site, const CommandLine& program,
+                            const std::function<Path(const Package&)>& install_package) {
+  CommandLine words = site.program.empty() ? CommandLine{program.front()} : site.program;
+  bool has_file = false;
+  for (auto word = words.rbegin(); word != words.rend(); ++word) {
+    const Path path = *word;
+    if (!path.has_parent_path() || !std::filesystem::is_regular_file(path)) continue;
+    const bool is_executable = access(path.c_str(), X_OK) == 0;
+    if (std::exchange(has_file, true) && (!is_executable || IsInstalledProgram(path))) continue;
+    Package package = DescribePackage("program", path);
+    package.name += fmt::format("-{:08x}", ComputeChecksum(AsBytes(path.filename().native())));
+    *word = install_package(package) / path.filename();
+    if (is_executable) break;
+  }
+  if (has_file) return words;
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("site {} has send_program, but its program {} is not the path of a file on this host",
+                  site.name, fmt::join(words, " ")));
+}
+
 class SiteDeployment {
  public:
   SiteDeployment(SiteConfig& site, std::string host)
@@ -128,40 +158,12 @@ class SiteDeployment {
                 fmt::format("cannot pack {}: {}", directory.string(), GetLastLine(result.output)));
   }
 
-  // An emulator or interpreter may precede the program, and files of settings may follow it. So it is the
-  // last executable file, or else the last file. A system's own program counts only as the sole file.
-  CommandLine::iterator FindProgramWord(CommandLine& words) const {
-    auto file = words.end(), executable = words.end();
-    for (auto word = words.begin(); word != words.end(); ++word) {
-      if (word->find('/') == std::string::npos || !std::filesystem::is_regular_file(*word)) continue;
-      file = word;
-      if (access(word->c_str(), X_OK) == 0 && !word->starts_with("/usr/") && !word->starts_with("/bin/"))
-        executable = word;
-    }
-    const std::string subject =
-        fmt::format("site {} has send_program, but its program {}", site_.name, fmt::join(words, " "));
-    if (file == words.end())
-      throw Error(ErrorCode::kInvalidArgument, subject + " is not the path of a file on this host");
-    if (executable == words.end() || executable == file) return file;
-    if (!executable->starts_with('/')) return executable;
-    throw Error(ErrorCode::kInvalidArgument, fmt::format("{0} does not show whether to send {1} or {2}; name "
-                                                         "{1} by a relative path, or make {2} executable",
-                                                         subject, *executable, *file));
-  }
-
   void DeployProgram(const CommandLine& program) {
-    CommandLine words = site_.program.empty() ? CommandLine{program.front()} : site_.program;
-    const auto word = FindProgramWord(words);
-    const Path file_name = Path(*word).filename();
-    const Package package = DescribePackage("program", *word);
-    const std::string quoted_name = FormatShellCommand({"./" + file_name.string()});
-    *word =
-        InstallPackage({fmt::format("{}-{:08x}", package.name, ComputeChecksum(AsBytes(file_name.native()))),
-                        package.source},
-                       fmt::format("cat > {0} && chmod +x {0}", quoted_name),
-                       [&] { return ReadFile(package.source); }) /
-        file_name;
-    site_.sent_program = std::move(words);
+    site_.sent_program = MakeSentProgram(site_, program, [&](const Package& package) {
+      const std::string quoted_name = FormatShellCommand({"./" + package.source.filename().string()});
+      return InstallPackage(package, fmt::format("cat > {0} && chmod +x {0}", quoted_name),
+                            [&] { return ReadFile(package.source); });
+    });
   }
 
   // Returns the package's directory at the site. It appears only once it is complete, also if two launchers
@@ -208,7 +210,8 @@ std::vector<std::string> ChooseHosts(const SiteConfig& site) {
   return hosts;
 }
 
-void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandLine& program) {
+void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandLine& program,
+                  const EarlierCommandSource& get_earlier_commands) {
   std::string failure;
   for (const std::string& host : ChooseHosts(site)) {
     const std::optional<std::string> output = SiteDeployment(site, host).DeployPackages(builds, program);
@@ -218,20 +221,27 @@ void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandL
   }
   // The site could run another build of the program. Another version of metacomm is refused when it connects.
   if (!site.sends_program) return;
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("site {} has send_program, but no host answers{}. Repeat the command when it can "
-                          "be reached, or leave the site out of the configuration until then",
-                          site.name, failure));
+  site.sent_program = MakeSentProgram(site, program, [&](const Package& package) {
+    for (const Path path : get_earlier_commands ? get_earlier_commands(site.name) : CommandLine()) {
+      if (path.parent_path().filename() == package.name) return path.parent_path();
+    }
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("site {} has send_program, but no host answers{}. Repeat the command when it can "
+                            "be reached, or leave the site out of the configuration until then",
+                            site.name, failure));
+  });
 }
 
 }  // namespace
 
-void DeployToSites(Config& config, const CommandLine& program) {
+void DeployToSites(Config& config, const CommandLine& program,
+                   const EarlierCommandSource& get_earlier_commands) {
   const PortableBuilds builds = FindPortableBuilds();
   std::vector<std::future<void>> deployments;
   for (SiteConfig& site : config.sites) {
     if (ChooseHosts(site).empty() || (builds.empty() && !site.sends_program)) continue;
-    deployments.push_back(std::async(std::launch::async, [&] { DeployToSite(site, builds, program); }));
+    deployments.push_back(
+        std::async(std::launch::async, [&] { DeployToSite(site, builds, program, get_earlier_commands); }));
   }
   for (std::future<void>& deployment : deployments) deployment.get();
 }

@@ -1,14 +1,21 @@
 // Copies metacomm, and on request the program, to the sites that lack them (docs/clusters.md).
 #pragma once
 
+#include <functional>
+
 #include "launcher/config/config.h"
 
 namespace metacomm {
+
+// Returns the words of the commands that a site had in the job's latest launch. They show what it has
+// received.
+using EarlierCommandSource = std::function<CommandLine(const std::string& site_name)>;
 
 // For each ssh or Slurm site, asks one host what it has, copies what is missing into the home directory
 // there, and sets the site's metacomm_path and sent_program. Without a portable build or `send_program`, it
 // connects nowhere. Throws kInvalidArgument if a copy fails, or no host of a site with `send_program`
 // answers. Any other site that cannot be reached is left to the supervisor.
-void DeployToSites(Config& config, const CommandLine& program);
+void DeployToSites(Config& config, const CommandLine& program,
+                   const EarlierCommandSource& get_earlier_commands = {});
 
 }  // namespace metacomm

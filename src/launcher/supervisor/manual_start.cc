@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <list>
 
+#include "base/system/executable.h"
+#include "ensemble/identity/process_code.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
@@ -12,6 +14,8 @@
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/plan/automatic_workers.h"
+#include "launcher/process/child_process.h"
+#include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
@@ -238,7 +242,24 @@ std::string GetHost(const ManualStartOptions& options) {
   return options.host.empty() ? GetHostName() : options.host;
 }
 
+// If the site has a command_prefix, replaces this process by the same command under that prefix.
+void ApplyCommandPrefix(const ManualStartOptions& options, const std::string& site_name) {
+  const Path config_path = FindJobDirectory(options.job) / kConfigFile;
+  if (options.skips_command_prefix || !std::filesystem::exists(config_path)) return;
+  const Config config = LoadConfig(config_path);
+  const auto site = std::ranges::find(config.sites, site_name, &SiteConfig::name);
+  if (site == config.sites.end() || site->command_prefix.empty()) return;
+  CommandLine arguments = ReadCommandLine();
+  arguments.erase(arguments.begin());
+  arguments.insert(arguments.begin() + 1, "--no-command-prefix");
+  const CommandLine command = MakeSiteCommand(*site, false, arguments);
+  execvp(command.front().c_str(), ListStringPointers(command).data());
+  ThrowSystemError(
+      fmt::format("cannot execute {}, the command_prefix of site {}", command.front(), site_name));
+}
+
 int StartRange(const ManualStartOptions& options, const SiteDescription& site, const ProcessRange& range) {
+  ApplyCommandPrefix(options, site.name);
   return ForegroundRun(options,
                        {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}})
       .Run();
@@ -312,6 +333,16 @@ int StartNode(const ManualStartOptions& options) {
                 fmt::format("{} gives host {} no process at a manual site; --host sets the name of this host",
                             (job_directory / kConfigFile).string(), host));
   }
+  const auto get_prefix = [&](const AgentPlan& agent) {
+    return std::ranges::find(config.sites, agent.site, &SiteConfig::name)->command_prefix;
+  };
+  if (std::ranges::adjacent_find(plans, std::not_equal_to(), get_prefix) != plans.end()) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("the sites of host {} differ in command_prefix; start each role with its own command",
+                    host));
+  }
+  ApplyCommandPrefix(options, plans.front().site);
   return ForegroundRun(options, std::move(plans)).Run();
 }
 

@@ -16,6 +16,7 @@ struct ManualStartOptions {
   bool accepts_changes = false;
   bool recomputes = false;  // With accepts_changes: the outcomes of earlier revisions are discarded.
   std::optional<TimePoint> host_deadline;  // From --time-limit.
+  bool skips_command_prefix = false;
 };
 
 // Each of these returns an exit status of `metacomm run`, when its ranks have ended or on SIGINT or SIGTERM.

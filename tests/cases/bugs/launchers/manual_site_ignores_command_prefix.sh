@@ -2,7 +2,6 @@
 # A manual site has command_prefix = ["env", "SCALE=3"], and its host is started with `metacomm node`. The model
 # multiplies its cell by $SCALE, or by 1 without it. CONTROL=1 makes the launcher of the same site "ssh".
 # Expected: every result is 3 times its cell, or the configuration is refused.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 unset SCALE

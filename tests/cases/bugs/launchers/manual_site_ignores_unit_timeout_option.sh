@@ -2,7 +2,6 @@
 # `metacomm run --job job --unit-timeout 1s` has a manual site, and one of four members hangs. With CONTROL=1, the
 # configuration has unit_timeout = "1s" instead.
 # Expected: the member fails after three attempts, and the run has exit status 1; or the option is refused.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 options=(--unit-timeout 1s)

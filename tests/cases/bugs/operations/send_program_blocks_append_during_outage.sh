@@ -3,7 +3,6 @@
 # results. That site goes down. The user repeats the `run` command with --append, or only to reattach.
 # Expected: the live job takes the rows.
 # CONTROL=1 leaves out send_program.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 cat > sites.toml <<CONFIG

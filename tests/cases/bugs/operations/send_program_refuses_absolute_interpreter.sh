@@ -3,7 +3,6 @@
 # module.
 # Expected: status 0, and ten results of the current model.py.
 # CONTROL=1 makes model.py executable.
-# Expected failure: open
 source "$(dirname "$0")/../launchers/send_program_common.sh"
 
 "$python" -m venv --without-pip venv || report_setup_error "venv failed"

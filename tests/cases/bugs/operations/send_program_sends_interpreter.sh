@@ -3,7 +3,6 @@
 # site have such a virtual environment. The script is not executable, and the site has an old version of it.
 # Expected: the results are those of the current model.py, or the configuration is refused.
 # CONTROL=1 makes model.py executable.
-# Expected failure: open
 source "$(dirname "$0")/../launchers/send_program_common.sh"
 
 for directory in . lab_project; do
