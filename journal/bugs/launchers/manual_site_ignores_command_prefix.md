@@ -19,7 +19,7 @@ no relay command, and StartNode in src/launcher/supervisor/manual_start.cc never
 
 ## Fix
 
-`node`, `worker`, `master`, `gateway` and `replica` execute themselves again under their site's prefix.
+`node`, `worker`, `master`, `gateway` and `replica` execute themselves again under a manual site's prefix.
 
 ## Cost
 

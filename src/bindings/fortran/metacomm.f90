@@ -293,7 +293,7 @@ contains
     state_type = datatype
     call MPI_Type_get_extent(datatype, lower_bound, extent, ierror)
     if (extent <= 0 .or. sizeof(state) <= extent) return
-    if (datatype /= MPI_CHARACTER .and. size(state, kind=c_size_t) * extent /= sizeof(state)) return
+    if (mod(sizeof(state), extent) /= 0 .or. (rank(state) == 0 .and. datatype /= MPI_CHARACTER)) return
     call MPI_Type_contiguous(int(sizeof(state) / extent), datatype, state_type, ierror)
     call MPI_Type_commit(state_type, ierror)
   end function

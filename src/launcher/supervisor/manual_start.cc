@@ -242,13 +242,14 @@ std::string GetHost(const ManualStartOptions& options) {
   return options.host.empty() ? GetHostName() : options.host;
 }
 
-// If the site has a command_prefix, replaces this process by the same command under that prefix.
+// If a manual site has a command_prefix, replaces this process by the same command under that prefix.
 void ApplyCommandPrefix(const ManualStartOptions& options, const std::string& site_name) {
   const Path config_path = FindJobDirectory(options.job) / kConfigFile;
   if (options.skips_command_prefix || !std::filesystem::exists(config_path)) return;
   const Config config = LoadConfig(config_path);
   const auto site = std::ranges::find(config.sites, site_name, &SiteConfig::name);
-  if (site == config.sites.end() || site->command_prefix.empty()) return;
+  if (site == config.sites.end() || site->launcher != LauncherKind::kManual || site->command_prefix.empty())
+    return;
   CommandLine arguments = ReadCommandLine();
   arguments.erase(arguments.begin());
   arguments.insert(arguments.begin() + 1, "--no-command-prefix");
