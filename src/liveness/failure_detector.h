@@ -27,7 +27,7 @@ struct LivenessReport {
 enum class Connectivity : uint8_t {
   kNormal,          // One of its own site or, if the site has no other, any.
   kOtherSitesOnly,  // None of the other gateways of its own site.
-  kNone,
+  kNone,            // None but those on its own host.
 };
 
 class FailureDetector {

@@ -43,7 +43,7 @@ Credentials MakeCredentials(const ProcessContext& context, ClientRole role) {
   return {context.job.job_id,
           context.secret,
           {role, context.site, context.rank, context.incarnation, context.host.substr(0, kMaxHostSize),
-           context.run}};
+           context.run, context.launch_id}};
 }
 
 Handshake::Handshake(Side side, Credentials credentials)
@@ -88,6 +88,11 @@ void Handshake::HandleGreeting(const SharedBytes& message) {
   }
   if (greeting.identity.role > ClientRole::kCheckpointClient) RefusePeer("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
+  // An ensemble continues across launches, but an MPI job does not.
+  if ((peer_.role == ClientRole::kMpiRank || credentials_.identity.role == ClientRole::kMpiRank) &&
+      AreDifferentLaunches(peer_.launch_id, credentials_.identity.launch_id)) {
+    RefusePeer("the two processes belong to different launches of an MPI job");
+  }
   if (const auto& expected = credentials_.expected_peer;
       expected && (peer_.role != expected->role || peer_.rank != expected->rank ||
                    peer_.site != expected->site.value_or(peer_.site))) {

@@ -17,8 +17,14 @@ struct ClientIdentity {
   Incarnation incarnation = 0;
   std::string host;
   RunIdentity run;
-  METACOMM_FIELDS(role, site, rank, incarnation, host, run)
+  uint64_t launch_id = 0;
+  METACOMM_FIELDS(role, site, rank, incarnation, host, run, launch_id)
 };
+
+// 0 stands for any launch.
+inline bool AreDifferentLaunches(uint64_t left_id, uint64_t right_id) {
+  return left_id != 0 && right_id != 0 && left_id != right_id;
+}
 
 // One start of a rank.
 struct ProcessId {

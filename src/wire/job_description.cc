@@ -83,6 +83,9 @@ SiteIndex JobDescription::GetSiteOfRank(Rank rank) const {
 }
 
 std::string FormatJobDescription(const JobDescription& job) {
+  std::vector<Bytes> variables;  // A JSON string holds only UTF-8.
+  variables.reserve(job.variables.size());
+  for (const std::string& text : job.variables) variables.emplace_back(text.begin(), text.end());
   const nlohmann::json document = {{"version", kJobFileVersion},
                                    {"job_id", job.job_id},
                                    {"master_site", job.master_site},
@@ -100,6 +103,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"portable_bytes", job.has_portable_bytes},
                                    {"observe", job.observes_units},
                                    {"mpi_reissue", job.mpi_reissue},
+                                   {"variables", variables},
                                    {"sites", job.sites},
                                    {"links", job.links},
                                    {"replicas", job.replicas},
@@ -139,6 +143,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.observes_units = document.value("observe", true);
     job.has_portable_bytes = document.value("portable_bytes", false);
     job.mpi_reissue = document.value("mpi_reissue", MpiReissueRules());
+    for (const Bytes& bytes : document.value("variables", std::vector<Bytes>()))
+      job.variables.emplace_back(AsText(bytes));
     document.at("sites").get_to(job.sites);
     document.at("links").get_to(job.links);
     document.at("replicas").get_to(job.replicas);
@@ -179,6 +185,7 @@ ProcessContext LoadProcessContext() {
   context.rank = GetIntegerVariable<Rank>(
       GetEnvironmentVariable("METACOMM_INDEX").empty() ? "METACOMM_RANK" : "METACOMM_INDEX");
   context.incarnation = GetIntegerVariable<Incarnation>("METACOMM_INCARNATION");
+  context.launch_id = ParseNumber<uint64_t>(GetEnvironmentVariable("METACOMM_LAUNCH")).value_or(0);
   context.host = GetEnvironmentVariable("METACOMM_HOST");
   context.data_directory = GetEnvironmentVariable("METACOMM_DATA_DIRECTORY");
   context.output_directory = GetEnvironmentVariable("METACOMM_OUTPUT_DIRECTORY");

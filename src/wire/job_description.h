@@ -108,6 +108,7 @@ struct JobDescription {
   bool has_portable_bytes = false;
   bool observes_units = true;
   MpiReissueRules mpi_reissue;
+  std::vector<std::string> variables;  // "NAME=value", from the options of mpiexec. Every agent sets them.
 
   // The master and the configured workers. An ensemble worker that joins later has a higher rank.
   uint32_t GetWorldSize() const;
@@ -137,6 +138,7 @@ struct ProcessContext {
   std::string data_directory;    // METACOMM_DATA_DIRECTORY: the log, spool or scratch space of this process.
   std::string output_directory;  // METACOMM_OUTPUT_DIRECTORY; master only.
   RunIdentity run;               // METACOMM_RUN.
+  uint64_t launch_id = 0;        // METACOMM_LAUNCH: the session of the launch plan; 0 after a manual start.
 };
 
 // Throws kInvalidArgument, with advice to use `metacomm run`, if the variables are not set. Pins the

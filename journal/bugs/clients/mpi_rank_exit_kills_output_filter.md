@@ -20,8 +20,10 @@ rank has exited, also after MPI_Finalize and status 0.
 
 ## Fix
 
-Open.
+After the orderly end of an MPI rank or a master, the agent reports the exit only when the process group is empty. It
+waits without a limit for a process whose standard input is a pipe without writers, and 10 s for any other, which it
+then kills with a message.
 
 ## Cost
 
-Unknown.
+A wrapper that leaves a background process behind delays the job's end by 10 s.

@@ -19,8 +19,9 @@ The ranks write to pipes, so they see no error. `run` copies logs/stdout.log to 
 
 ## Fix
 
-Open.
+The launcher records any failed write to its standard output. mpiexec stops the job, and `metacomm run` lets it finish
+and names the log file. Both print the error and have a nonzero status. A closed pipe is treated as before.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,8 @@ disk of the output directory takes the same path.
 
 ## Fix
 
-Open.
+The supervisor ends an MPI job with status 1 and a message if it cannot write the program's standard output to its log.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ process. ssh forwards no variables. Only with several programs is -env part of t
 
 ## Fix
 
-Open.
+The variables are in the job description, and every agent and Slurm task sets them.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -17,8 +17,9 @@ HandleDeath in mpi/reissue/master_endpoint.cc counts every death toward max_atte
 
 ## Fix
 
-Open.
+A worker's hello names its agent. A restart by another agent counts as the loss of a host, whose limit is ten times
+`max_attempts`. The histories now use the default `max_attempts`.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,9 @@ job (mpi/reissue/, launcher/agent/).
 
 ## Fix
 
-Open.
+A rank that cannot read the job's files in MPI_Init exits with status 1 without aborting the job, so it is restarted or
+moved.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,9 @@ declare all ranks dead, and they spread that after the outage.
 
 ## Fix
 
-Open.
+A gateway on the same host is no evidence of a working network. Only an ensemble of one site, which has no other gateway
+to ask and survives a false death, still counts it.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -22,8 +22,10 @@ each of its ranks, also for one that it has seen finish.
 
 ## Fix
 
-Open.
+The replacement of an agent fails no rank that has ended, and starts only gateways if all its ranks have. A remote agent
+also stays until the supervisor has acknowledged its ranks' output and exits, which covers an outage that begins before
+those exits.
 
 ## Cost
 
-Unknown.
+If the job ends during such an outage, that agent stays until a later run replaces it, or for twice `site_autonomy`.

@@ -19,8 +19,9 @@ What it has written into a connection that turns out to be dead is neither ackno
 
 ## Fix
 
-Open.
+An agent keeps each output until the supervisor acknowledges it, and repeats the rest on the next connection, before its
+states. The supervisor skips what it has written.
 
 ## Cost
 
-Unknown.
+MPI ranks block in their writes once their host has 4 MiB of unacknowledged output.

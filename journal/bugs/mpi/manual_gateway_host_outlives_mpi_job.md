@@ -21,8 +21,8 @@ for ever once any rank has joined, so SiteMonitor's timeout does not apply eithe
 
 ## Fix
 
-Open.
+A gateway is finished once its MPI job is aborted, or every rank has finalized or died.
 
 ## Cost
 
-Unknown.
+None measured.

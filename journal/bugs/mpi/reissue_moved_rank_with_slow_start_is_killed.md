@@ -22,8 +22,8 @@ as dead. TakeActions repeats its request after each rank_timeout until the proce
 
 ## Fix
 
-Open.
+An agent ignores a request without an incarnation for a rank that it has already restarted on request.
 
 ## Cost
 
-Unknown.
+None measured.

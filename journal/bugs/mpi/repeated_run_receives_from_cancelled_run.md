@@ -23,8 +23,10 @@ accepts a packet whose destination incarnation is still 0.
 
 ## Fix
 
-Open.
+The session of the launch plan is in the link and site handshakes. Gateways and MPI ranks refuse another launch, and
+gateways ignore the exit notices of its agents. A manual gateway is bound to one launch once it has an MPI rank. A job
+without any `metacomm run` has no launch id, and is not protected.
 
 ## Cost
 
-Unknown.
+Both handshakes have one more field.

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <thread>
 
 #include "base/clock.h"
@@ -14,15 +15,20 @@ namespace metacomm {
 
 void AdoptOrphans() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
 
+std::vector<pid_t> ListChildren() {
+  std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
+  return {std::istream_iterator<pid_t>(children), std::istream_iterator<pid_t>()};
+}
+
 void KillChildren(bool (*is_spared)(pid_t)) {
   // A process in uninterruptible sleep must not block the caller for ever.
   const TimePoint deadline = GetMonotonicTime() + 5s;
   for (pid_t reaped = 0; (reaped = waitpid(-1, nullptr, WNOHANG)) >= 0 && GetMonotonicTime() < deadline;) {
     if (reaped > 0) continue;
-    std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
-    if (!children) return;
+    const std::vector<pid_t> children = ListChildren();
+    if (children.empty()) return;
     bool has_others = is_spared == nullptr;
-    for (pid_t child = 0; children >> child;)
+    for (const pid_t child : children)
       has_others |= (is_spared == nullptr || !is_spared(child)) && kill(child, SIGKILL) == 0;
     if (!has_others) return;
     std::this_thread::sleep_for(1ms);

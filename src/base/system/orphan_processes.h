@@ -3,10 +3,15 @@
 
 #include <sys/types.h>
 
+#include <vector>
+
 namespace metacomm {
 
 // Makes this process the parent of its orphaned descendants.
 void AdoptOrphans();
+// Returns the children of the main thread, which include the adopted ones; none if the kernel does not list
+// them.
+std::vector<pid_t> ListChildren();
 // Kills and reaps the children of this process, and with AdoptOrphans all its descendants, except for
 // those for which `is_spared` is true, and theirs.
 void KillChildren(bool (*is_spared)(pid_t) = nullptr);

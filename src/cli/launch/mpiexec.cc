@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "launcher/process/child_process.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run.h"
@@ -219,13 +220,6 @@ CommandLine MakeSelectingCommand(const MpiexecArguments& arguments) {
   return {"sh", "-c", script};
 }
 
-void SetVariables(const CommandLine& assignments) {
-  for (const std::string& assignment : assignments) {
-    const size_t separator = assignment.find('=');
-    setenv(assignment.substr(0, separator).c_str(), &assignment[separator + 1], 1);
-  }
-}
-
 int RunMpiexec(const CommandLine& command_line) {
   if (command_line == CommandLine{"--help"} || command_line == CommandLine{"-h"})
     return std::puts(kUsage) < 0;
@@ -234,10 +228,12 @@ int RunMpiexec(const CommandLine& command_line) {
   const Application& first = arguments.applications[0];
   const bool has_one_program = arguments.applications.size() == 1;
   if (!first.working_directory.empty()) std::filesystem::current_path(first.working_directory);
-  SetVariables(arguments.variables);
-  if (has_one_program) SetVariables(first.variables);
+  CommandLine variables = arguments.variables;
+  if (has_one_program) AppendWords(variables, first.variables);
+  SetVariables(variables);
   RunOptions options;
   options.config = MakeConfig(arguments);
+  options.config.settings.variables = variables;
   const TemporaryDirectory directory;
   options.output_directory = directory.path();
   options.program = has_one_program ? first.program : MakeSelectingCommand(arguments);

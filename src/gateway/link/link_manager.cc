@@ -50,6 +50,7 @@ LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
       job_(context.job),
       hello_{kProtocolVersion,    job_.job_id,    {context.site, static_cast<uint16_t>(context.rank)},
              context.incarnation, IsBbrAllowed(), context.run},
+      launch_filter_(context.launch_id),
       keepalive_interval_(std::clamp<Duration>(job_.reissue_timeout / 6, 500ms, 5s)),
       tls_context_(CreateTlsContext(context.job_directory)),
       listener_(ListenOn(GetOwnDescription(context).link_address)) {
@@ -242,6 +243,7 @@ void LinkManager::AcceptStreams() {
 LinkManager::Attempt& LinkManager::StartAttempt(FileDescriptor socket,
                                                 std::optional<GatewayId> dialed_neighbor) {
   LinkHello own_hello = hello_;
+  own_hello.launch_id = launch_filter_.GetLaunchId();
   if (!ConfigureLinkSocket(socket.get())) own_hello.has_bbr = false;
   const uint64_t attempt_id = next_attempt_id_++;
   Attempt attempt{.dialed_neighbor = dialed_neighbor,
@@ -324,6 +326,11 @@ void LinkManager::HandleAttemptFrame(uint64_t attempt_id, LinkFrameType type, co
     if (join->listener != hello_.gateway) return;
   } else {
     attempt.hello = ParseHello(frame, attempt.dialed_neighbor);
+    if (!launch_filter_.AdmitPeer(attempt.hello->launch_id, ClientRole::kGateway)) {
+      throw Error(
+          ErrorCode::kProtocol,
+          "the peer belongs to another launch of this run; at a manual site, restart `metacomm node`");
+    }
     if (handlers_.on_run_found && attempt.hello->run.id != 0) handlers_.on_run_found(attempt.hello->run);
   }
   // A stream that joins no session stays open, so that the peer gets this side's hello.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/link/launch_filter.h"
 #include "gateway/link/link_session.h"
 #include "transport/socket.h"
 #include "transport/timer.h"
@@ -22,6 +23,8 @@ class LinkManager final : public LinkLayer {
   void Send(GatewayId neighbor, Lane lane, LinkFrameType type, ByteView header, ByteView payload) override;
   void Flush() override;
   void RequestNewSession(GatewayId neighbor) override;
+
+  LaunchFilter& launch_filter() { return launch_filter_; }
 
  private:
   struct Neighbor {
@@ -91,6 +94,7 @@ class LinkManager final : public LinkLayer {
   EventLoop& loop_;
   const JobDescription& job_;
   const LinkHello hello_;
+  LaunchFilter launch_filter_;
   const Duration keepalive_interval_;
   const TlsContext tls_context_;
   const FileDescriptor listener_;

@@ -31,7 +31,8 @@ struct LinkHello {
   Incarnation incarnation = 0;
   bool has_bbr = false;
   RunIdentity run;
-  METACOMM_FIELDS(protocol_version, job_id, gateway, incarnation, has_bbr, run)
+  uint64_t launch_id = 0;
+  METACOMM_FIELDS(protocol_version, job_id, gateway, incarnation, has_bbr, run, launch_id)
 };
 
 // The dialer's second frame, which does not wait for the listener's hello. A higher session_number replaces

@@ -18,6 +18,7 @@ class RouterThread {
   ~RouterThread();
 
   Router& router() { return router_; }
+  LaunchFilter& launch_filter() { return links_.launch_filter(); }
 
  private:
   EventLoop loop_;

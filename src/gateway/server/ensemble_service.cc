@@ -115,6 +115,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     node_.Flush(now);
     streams_.AdjustEncoders(now);
     rank_server_.SetRunState({node_.has_master(), node_.is_finished(), node_.is_aborted()});
+    if (rank_server_.HasMpiJobEnded()) ProcessRecord::Attach().SetFinished();
     if (!node_.is_finished()) return;
     RemoveCheckpoints({0, UINT64_MAX});
     if (node_.is_aborted()) ProcessRecord::Attach().SetAborted();

@@ -57,7 +57,11 @@ int RunGateway(const ProcessContext& context) {
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),
                           [&](std::unique_ptr<Connection> connection) {
-                            if (connection->GetPeer().role == ClientRole::kCheckpointClient)
+                            const ClientIdentity& peer = connection->GetPeer();
+                            if (peer.role == ClientRole::kMpiRank &&
+                                !router_thread.launch_filter().AdmitPeer(peer.launch_id, peer.role))
+                              return;
+                            if (peer.role == ClientRole::kCheckpointClient)
                               return checkpoint_server.AddConnection(std::move(connection));
                             rank_server.AddConnection(std::move(connection));
                           });

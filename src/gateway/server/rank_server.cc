@@ -41,6 +41,7 @@ class RankServer::Implementation {
   Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router)
       : scheduler_(scheduler),
         job_(context.job),
+        launch_id_(context.launch_id),
         router_(router),
         packet_compression_(scheduler, job_, router, [this](const Packet& packet) { DeliverInSite(packet); }),
         own_id_(router.GetOwnId()),
@@ -80,6 +81,14 @@ class RankServer::Implementation {
       if (client.connection->GetPeer().role == ClientRole::kAgent)
         Send(id, FrameType::kRunState, Serialize(state), {});
     }
+  }
+
+  bool HasMpiJobEnded() const {
+    if (!membership_.joined.Contains(kMasterRank)) return false;
+    for (Rank rank = 0; rank < world_size_ && !membership_.abort; ++rank) {
+      if (!membership_.HasEnded(rank)) return false;
+    }
+    return true;
   }
 
   void AddConnection(std::unique_ptr<Connection> connection, bool is_tunnel = false) {
@@ -251,7 +260,7 @@ class RankServer::Implementation {
     } else if (type == FrameType::kExitNotice && identity.role == ClientRole::kAgent) {
       const auto notice = Deserialize<ExitNotice>(frame);
       Send(id, FrameType::kExitAcknowledgement, Serialize(ProcessId{notice.rank, notice.incarnation}), {});
-      HandleExit(notice);
+      if (!AreDifferentLaunches(identity.launch_id, launch_id_)) HandleExit(notice);
     } else {
       throw Error(ErrorCode::kProtocol, "unexpected frame type " + std::to_string(static_cast<int>(type)) +
                                             " from host " + identity.host);
@@ -381,9 +390,20 @@ class RankServer::Implementation {
 
   Connectivity GetConnectivity() const {
     const auto is_reachable = [this](GatewayId peer) { return router_.IsReachable(peer); };
-    if (std::ranges::any_of(site_peers_, is_reachable)) return Connectivity::kNormal;
-    if (std::ranges::none_of(remote_peers_, is_reachable)) return Connectivity::kNone;
-    return site_peers_.empty() ? Connectivity::kNormal : Connectivity::kOtherSitesOnly;
+    const auto get_host = [this](GatewayId peer) {
+      return job_.sites[peer.site].gateways[peer.index].site_address.host;
+    };
+    // A gateway on this host also answers while the host has no network. An ensemble of one site has no
+    // better evidence, and survives a false death.
+    const bool trusts_own_host = remote_peers_.empty() && membership_.joined.empty();
+    const auto shows_network = [&](GatewayId peer) {
+      return is_reachable(peer) && (trusts_own_host || get_host(peer) != get_host(own_id_));
+    };
+    if (std::ranges::none_of(site_peers_, shows_network) && std::ranges::none_of(remote_peers_, is_reachable))
+      return Connectivity::kNone;
+    return site_peers_.empty() || std::ranges::any_of(site_peers_, is_reachable)
+               ? Connectivity::kNormal
+               : Connectivity::kOtherSitesOnly;
   }
 
   void RecordActivity(const Client& client, TimePoint now) {
@@ -473,6 +493,7 @@ class RankServer::Implementation {
 
   EventScheduler& scheduler_;
   const JobDescription job_;
+  const uint64_t launch_id_;
   const uint32_t world_size_ = job_.GetWorldSize();
   Router& router_;
   PacketCompression packet_compression_;
@@ -508,6 +529,8 @@ void RankServer::AddConnection(std::unique_ptr<Connection> connection) {
 }
 
 void RankServer::SetRunState(const RunState& state) { implementation_->SetRunState(state); }
+
+bool RankServer::HasMpiJobEnded() const { return implementation_->HasMpiJobEnded(); }
 
 void RankServer::Send(ClientId client, FrameType type, ByteView header, SharedBytes payload) {
   implementation_->Send(client, type, header, std::move(payload));

@@ -38,6 +38,8 @@ class RankServer {
 
   // Passes the state of an ensemble on to the agents.
   void SetRunState(const RunState& state);
+  // Whether this is an MPI job, and it is aborted or every rank has finalized or died.
+  bool HasMpiJobEnded() const;
 
   // As Connection::Send. Has no effect on a client that is gone.
   void Send(ClientId client, FrameType type, ByteView header, SharedBytes payload = {});

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <deque>
 #include <fstream>
 #include <future>
 #include <thread>
@@ -178,6 +179,8 @@ class AgentDaemon {
       agent_->ApplyDirective(Deserialize<Directive>(body));
     } else if (type == AgentMessageType::kDemand && is_reporting_) {
       agent_->SetDemand(Deserialize<SiteDemand>(body));
+    } else if (type == AgentMessageType::kOutputPosition && is_reporting_) {
+      ReleaseOutput(Deserialize<uint64_t>(body));
     } else if (type == AgentMessageType::kStart) {
       const auto request = Deserialize<StartRequest>(body);
       if (!agent_) StartAgent(request);
@@ -188,10 +191,11 @@ class AgentDaemon {
       if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
       agent_->FollowAddedSites();
       is_reporting_ = true;
+      // The output precedes the states, which may end the job.
+      supervisor_->Send(AgentMessageType::kOutputPosition, output_position_);
+      for (const ProcessOutput& output : held_output_) supervisor_->Send(AgentMessageType::kOutput, output);
       agent_->ApplyDirective(request.directive);
       agent_->ReportAllStates();
-      for (const ProcessOutput& output : std::exchange(held_output_, {})) SendOutput(output);
-      held_size_ = 0;
     }
     CheckProgress();
   }
@@ -203,6 +207,9 @@ class AgentDaemon {
         .on_state =
             [this](const ProcessState& state) {
               if (is_reporting_) supervisor_->Send(AgentMessageType::kState, state);
+              // The acknowledgement of an empty output confirms the state.
+              if (state.mode == ProcessMode::kMpi && state.has_ended && state.is_finished)
+                SendOutput({STDOUT_FILENO});
             },
         .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); },
         .on_supervisor_needed = std::bind_front(&AgentDaemon::KeepSupervisor, this)};
@@ -214,18 +221,30 @@ class AgentDaemon {
         std::move(callbacks));
     agent_->ReportLostWorkers(request.lost_workers);
     session_ = request.session;
+    is_remote_ = request.plan.is_remote;
     removes_directory_ = request.is_temporary && request.plan.is_remote;
   }
 
   void SendOutput(const ProcessOutput& output) {
-    if (is_reporting_ && IsAttached()) {
-      supervisor_->Send(AgentMessageType::kOutput, output);
-      if (supervisor_->GetQueuedSize() > kMaximumQueuedOutput) agent_->SetOutputPaused(true);
-    } else if (held_size_ < kMaximumQueuedOutput) {
-      held_size_ += output.text.size();
-      held_output_.push_back(output);
-    } else {
+    // An ensemble must go on without a supervisor. The output of an MPI program may be its only result.
+    if (held_size_ > kMaximumQueuedOutput && !IsAttached() && !agent_->is_mpi_job()) {
       WriteAll(STDERR_FILENO, output.text);
+      return;
+    }
+    held_size_ += output.text.size();
+    held_output_.push_back(output);
+    if (is_reporting_) supervisor_->Send(AgentMessageType::kOutput, output);
+    UpdateOutputPause();
+  }
+
+  void UpdateOutputPause() {
+    agent_->SetOutputPaused(held_size_ > kMaximumQueuedOutput && (IsAttached() || agent_->is_mpi_job()));
+  }
+
+  void ReleaseOutput(uint64_t acknowledged_position) {
+    for (; output_position_ < acknowledged_position && !held_output_.empty(); ++output_position_) {
+      held_size_ -= held_output_.front().text.size();
+      held_output_.pop_front();
     }
   }
 
@@ -235,9 +254,9 @@ class AgentDaemon {
   }
 
   void CheckProgress() {
-    if (!agent_ || (IsAttached() && supervisor_->GetQueuedSize() > 0)) return;
-    agent_->SetOutputPaused(false);
-    if (!agent_->IsStopped()) return;
+    if (!agent_) return;
+    UpdateOutputPause();
+    if (!agent_->IsStopped() || (IsAttached() && supervisor_->GetQueuedSize() > 0)) return;
     for (const ProcessOutput& output : std::exchange(held_output_, {})) WriteAll(STDERR_FILENO, output.text);
     loop_.Stop();
   }
@@ -257,6 +276,8 @@ class AgentDaemon {
   }
 
   bool HasJobEnded() const {
+    // The other ranks may still run, and the supervisor would take those of this host for lost.
+    if (agent_->is_mpi_job() && is_remote_ && !held_output_.empty()) return false;
     if (agent_->has_ranks()) return agent_->HaveRanksEnded();
     // The file exists on the master's host.
     const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(directory_ / kMasterStatusFile));
@@ -275,9 +296,11 @@ class AgentDaemon {
   bool is_reporting_ = false;  // The supervisor on this connection has this agent's session.
   TimePoint last_attached_time_ = GetMonotonicTime();
   uint64_t session_ = 0;
+  bool is_remote_ = false;
   bool removes_directory_ = false;
   FileDescriptor master_input_;
-  std::vector<ProcessOutput> held_output_;  // For the next supervisor; the excess goes to the agent's log.
+  std::deque<ProcessOutput> held_output_;  // Not yet acknowledged.
+  uint64_t output_position_ = 0;           // The number of acknowledged outputs.
   size_t held_size_ = 0;
   std::optional<NodeAgent> agent_;
   pid_t supervisor_pid_ = 0;

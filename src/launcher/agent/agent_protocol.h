@@ -19,6 +19,9 @@ enum class AgentMessageType : uint8_t {
   kOutput,      // From the agent: ProcessOutput.
   kDemand,      // To an agent that has allocations: SiteDemand.
   kTaskReport,  // From a task of an allocation: TaskReport.
+  // A uint64_t that counts an agent's outputs. From the agent: those before the first on this connection.
+  // To the agent: those that the supervisor has written. The agent repeats the others on its next connection.
+  kOutputPosition,
 };
 
 struct AgentHello {

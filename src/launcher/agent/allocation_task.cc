@@ -39,7 +39,8 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
           .run = context.run,
           .job_directory = context.job_directory,
           .directory = Path(context.job_directory).parent_path(),
-          .code_directory = GetCodeDirectory()};
+          .code_directory = GetCodeDirectory(),
+          .session = context.launch_id};
 }
 
 // Slurm does not end a job whose srun has died. Its workers are still of use while they reach a gateway, so a

@@ -12,6 +12,7 @@
 #include "launcher/agent/spawn_options.h"
 #include "launcher/config/job_files.h"
 #include "launcher/plan/automatic_workers.h"
+#include "launcher/process/remaining_processes.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "wire/directory_layout.h"
 #include "wire/rank_restart.h"
@@ -22,6 +23,8 @@ namespace {
 // Starting takes about 1 ms per process, during which no exit is reported.
 constexpr Duration kStartRoundDuration = 5ms;
 constexpr Duration kTerminationTimeout = 3s;
+// For the background processes of a rank that has finished, other than its output filters.
+constexpr std::chrono::seconds kBackgroundProcessTimeout = 10s;
 constexpr off_t kMaximumLogSize = 64 << 20;
 
 int GetStopSignal(StopStage stage, ProcessRole role) {
@@ -35,6 +38,8 @@ struct NodeAgent::Process {
   const ProcessRange* range = nullptr;
   ProcessState state;
   TimePoint start_time;
+  TimePoint exit_time;              // Of the process, or of its last output filter.
+  bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
   bool is_idle_spare = false;  // A spare gateway that has not been needed yet.
   std::unique_ptr<ProcessRecord> record;
@@ -55,6 +60,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                     std::bind_front(&NodeAgent::WriteLog, this)}) {
   RaiseDescriptorLimit();
   RemoveJobStepVariables();
+  SetVariables(job_.variables);
   const AgentPlan& plan = options_.plan;
   bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
@@ -84,13 +90,15 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .site = job_.GetSiteIndex(plan.site),
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
-                                 .run = options_.run};
+                                 .run = options_.run,
+                                 .launch_id = options_.session};
     site_monitor_.emplace(job_, context.site, GetMonotonicTime());
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
     loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
   }
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
+    FinishExitedProcesses();
   });
 }
 
@@ -196,12 +204,16 @@ void NodeAgent::RestartRank(ProcessId dead) {
     const auto& ranges = options_.plan.ranges;
     const auto range = std::ranges::find_if(
         ranges, [](const auto& other) { return IsRank(other.role) && !other.command.empty(); });
-    AddProcess(*range, ProcessRole::kWorker, dead.rank).state.incarnation = dead.incarnation;
+    Process& process = AddProcess(*range, ProcessRole::kWorker, dead.rank);
+    process.state.incarnation = dead.incarnation;
+    process.is_requested_start = true;
     ++adopted_count_;
     return ReportRanks();
   }
   ProcessState& state = (*entry)->state;
   if (dead.incarnation != 0 && state.incarnation > dead.incarnation) return;
+  // A request is repeated until the new process connects, and incarnation 0 does not tell the two apart.
+  if (std::exchange((*entry)->is_requested_start, true) && dead.incarnation == 0 && !state.has_ended) return;
   if (state.pid != 0) {
     kill(state.pid, SIGKILL);
   } else if (state.has_ended) {
@@ -309,11 +321,50 @@ void NodeAgent::StartProcess(Process& process) {
 void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   allocations_.HandleChildExit(pid, exit);
   if (host_deadline_) host_deadline_->HandleChildExit(pid);
-  const auto entry = running_processes_.extract(pid);
-  if (!entry) return;
-  kill(-pid, SIGKILL);  // Its descendants.
-  Process& process = *entry.mapped();
-  ReadRecord(process);
+  if (const auto entry = running_processes_.find(pid); entry != running_processes_.end()) {
+    entry->second->exit_time = GetMonotonicTime();
+    ReadRecord(*entry->second);
+    pending_exits_.emplace(pid, exit);
+  }
+  FinishExitedProcesses();
+}
+
+bool NodeAgent::AwaitsProcessGroup(const Process& process, ExitCode exit) const {
+  const ProcessState& state = process.state;
+  if (!IsRank(state.role) || directive_.stop_stage != StopStage::kRunning || exit.signal != 0 ||
+      process.record->IsAborted()) {
+    return false;
+  }
+  if (directive_.mode != ProcessMode::kMpi)
+    return state.role == ProcessRole::kMaster && process.record->IsFinished();
+  return process.record->IsFinished() || (state.mode == ProcessMode::kUnknown && exit.IsSuccess());
+}
+
+void NodeAgent::FinishExitedProcesses() {
+  for (const auto& [pid, exit] : std::exchange(pending_exits_, {})) {
+    Process& process = *running_processes_.at(pid);
+    using enum RemainingProcesses;
+    const RemainingProcesses remaining =
+        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(pid) : kNone;
+    // A filter may close its input before it has written its output.
+    if (remaining == kFilter) process.exit_time = GetMonotonicTime();
+    if (remaining != kNone && GetMonotonicTime() < process.exit_time + kBackgroundProcessTimeout) {
+      pending_exits_.emplace(pid, exit);
+      continue;
+    }
+    if (remaining != kNone) {
+      callbacks_.on_output(
+          STDERR_FILENO,
+          fmt::format("metacomm: killed the background processes of rank {}, {} s after its exit\n",
+                      process.state.index, kBackgroundProcessTimeout.count()));
+    }
+    running_processes_.erase(pid);
+    kill(-pid, SIGKILL);  // Its descendants.
+    HandleProcessExit(process, exit);
+  }
+}
+
+void NodeAgent::HandleProcessExit(Process& process, ExitCode exit) {
   for (const auto& pipe : process.pipes) {
     pipe->ReadRemainder();
     pipe->Flush(process.state.role == ProcessRole::kMaster);

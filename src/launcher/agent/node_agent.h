@@ -66,6 +66,7 @@ class NodeAgent {
   }
   // As SiteMonitor::DescribeLossOfRun. Empty while this host has the master, or its holder hears one.
   std::optional<std::string> DescribeLossOfRun() const;
+  bool is_mpi_job() const { return directive_.mode == ProcessMode::kMpi; }
   const JobDescription& job() const { return job_; }
   const std::vector<HolderSlot*>& holder_slots() const { return holder_slots_; }
 
@@ -85,6 +86,10 @@ class NodeAgent {
   void QueueStart(Process& process);
   void StartQueuedProcesses();
   void StartProcess(Process& process);
+  // Ends the incarnations that have exited, unless other processes of their groups are still awaited.
+  void FinishExitedProcesses();
+  bool AwaitsProcessGroup(const Process& process, ExitCode exit) const;
+  void HandleProcessExit(Process& process, ExitCode exit);
   void FinishIncarnation(Process& process, ExitCode exit);
   // Returns whether the saved count changed.
   bool ReadMasterStatus(const Path& output_directory, ProcessState& state);
@@ -107,6 +112,7 @@ class NodeAgent {
   std::vector<std::string> worker_variables_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::unordered_map<pid_t, Process*> running_processes_;
+  std::map<pid_t, ExitCode> pending_exits_;  // These processes still count as running.
   std::vector<HolderSlot*> holder_slots_;
   std::deque<Process*> start_queue_;
   uint32_t adopted_count_ = 0;

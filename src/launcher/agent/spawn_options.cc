@@ -51,6 +51,7 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
                     "METACOMM_SITE=" + agent.plan.site, "METACOMM_HOST=" + agent.plan.host,
                     "METACOMM_DATA_DIRECTORY=" + state.data_directory,
                     fmt::format("METACOMM_{}={}", IsRank(state.role) ? "RANK" : "INDEX", state.index),
+                    fmt::format("METACOMM_LAUNCH={}", agent.session),
                     fmt::format("METACOMM_INCARNATION={}", state.incarnation)},
       .working_directory = agent.plan.working_directory};
   if (holder_slot != nullptr) holder_slot->AdjustCommand(state.role, options);

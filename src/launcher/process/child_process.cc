@@ -21,7 +21,8 @@ namespace {
 
 bool IsContextVariable(std::string_view assignment) {
   constexpr std::string_view kPrefix = "METACOMM_";
-  constexpr std::array<std::string_view, 13> kNames = {"RUN",
+  constexpr std::array<std::string_view, 14> kNames = {"RUN",
+                                                       "LAUNCH",
                                                        "AGENT_SOCKET",
                                                        "JOB_DIRECTORY",
                                                        "SITE",
@@ -112,6 +113,13 @@ pid_t SpawnProcess(const SpawnOptions& options) {
                 fmt::format("cannot execute {}: {}", options.command.front(), std::strerror(exec_error)));
   }
   return pid;
+}
+
+void SetVariables(const CommandLine& assignments) {
+  for (const std::string& assignment : assignments) {
+    const size_t separator = assignment.find('=');
+    setenv(assignment.substr(0, separator).c_str(), &assignment[separator + 1], 1);
+  }
 }
 
 void SetNonBlocking(int descriptor, bool is_non_blocking) {

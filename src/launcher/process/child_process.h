@@ -26,6 +26,9 @@ struct SpawnOptions {
 // Throws kInvalidArgument if the command cannot be executed, and kSystem if no process can be created.
 pid_t SpawnProcess(const SpawnOptions& options);
 
+// Applies each "NAME=value" to this process, and so to its later children.
+void SetVariables(const CommandLine& assignments);
+
 void SetNonBlocking(int descriptor, bool is_non_blocking = true);
 
 struct ExitCode {

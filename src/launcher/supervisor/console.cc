@@ -55,8 +55,9 @@ bool Console::CopyOutput() {
     const ssize_t size = read(files_[stream - STDOUT_FILENO].get(), buffer, sizeof buffer);
     if (size <= 0) continue;
     ClearProgress();
-    is_output_closed_ |=
-        !WriteAll(stream, {buffer, static_cast<size_t>(size)}) && errno == EPIPE && stream == STDOUT_FILENO;
+    if (!WriteAll(stream, {buffer, static_cast<size_t>(size)}) && stream == STDOUT_FILENO &&
+        output_error_ == 0)
+      output_error_ = errno;
     if (stream == STDERR_FILENO || isatty(stream) != 0) is_line_open_ = buffer[size - 1] != '\n';
     if (stream == STDERR_FILENO) error_tail_.assign(buffer, size);
     has_copied = true;

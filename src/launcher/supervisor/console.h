@@ -21,8 +21,8 @@ class Console {
   // Copies the remaining output, and removes the progress line.
   void FinishOutput();
   void PrintMessage(const std::string& raw_message);
-  // Whether standard output is a pipe whose reader has gone.
-  bool is_output_closed() const { return is_output_closed_; }
+  // The errno of the first failed write to standard output, or 0.
+  int output_error() const { return output_error_; }
 
  private:
   // Returns whether there was any.
@@ -35,7 +35,7 @@ class Console {
   std::array<FileDescriptor, 2> files_;  // Standard output, then standard error.
   ConsoleLevel level_;
   bool is_terminal_;
-  bool is_output_closed_ = false;
+  int output_error_ = 0;
   TimePoint takeover_time_ = GetMonotonicTime();  // When takeover was last available, or the job not running.
   std::optional<bool> shown_availability_;
   bool is_progress_visible_ = false;

@@ -161,7 +161,7 @@ std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
   std::vector<ProcessId> lost_workers;
   ForEachProcessOf(agent_index, [&](Entry& entry) {
     ProcessState& state = entry.state;
-    if (IsRank(state.role) && !state.is_reissued && state.incarnation != 0 &&
+    if (IsRank(state.role) && !state.has_ended && !state.is_reissued && state.incarnation != 0 &&
         directive_.mode == ProcessMode::kMpi) {
       state.failure = "was lost with its agent";
       EndJob({kExitFailure, DescribeFailure(entry)});
@@ -172,6 +172,18 @@ std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
     state.pid = 0;
   });
   return lost_workers;
+}
+
+bool JobMonitor::HaveMpiRanksEnded(size_t agent_index) const {
+  bool has_rank = false;
+  for (const auto& [key, group] : groups_) {
+    for (const auto& [index, entry] : group) {
+      if (!IsRank(key.first) || entry.agent != &agents_[agent_index]) continue;
+      if (!entry.state.has_ended) return false;
+      has_rank = true;
+    }
+  }
+  return has_rank && directive_.mode == ProcessMode::kMpi;
 }
 
 void JobMonitor::CheckStartFailures(const Group& group) {

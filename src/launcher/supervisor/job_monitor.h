@@ -27,6 +27,8 @@ class JobMonitor {
   // The agent's processes have died with it, and a new agent is about to start them again. Returns the
   // workers of an ensemble among them.
   std::vector<ProcessId> RecordAgentReplacement(size_t agent_index);
+  // Whether the agent has MPI ranks, and each has ended and will not be restarted.
+  bool HaveMpiRanksEnded(size_t agent_index) const;
   // Starts the stop. The first outcome is kept.
   void EndJob(const JobOutcome& outcome);
   // Like EndJob, but workers get no time to deliver their results. The other processes stop after `linger`.

@@ -164,10 +164,23 @@ class Launcher {
       return kExitInterrupted;
     }
     unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
-    return ReportOutcome();
+    const int exit_status = ReportOutcome();
+    return ReportOutputError() && exit_status == kExitSuccess ? kExitFailure : exit_status;
   }
 
  private:
+  // Returns whether there was one. A reader that has closed its pipe needs no more output.
+  bool ReportOutputError() {
+    const int error = console_->output_error();
+    if (error == 0 || error == EPIPE) return false;
+    console_->PrintMessage(
+        fmt::format("cannot write to standard output: {}{}", std::generic_category().message(error),
+                    options_.is_temporary
+                        ? ""
+                        : "; the program's output is in " + (directory_ / kStandardOutputFile).string()));
+    return true;
+  }
+
   void PollJob() {
     if (has_ended_) return;
     if (DescribeDirectoryLoss(directory_, lock_)) {
@@ -176,7 +189,7 @@ class Launcher {
       return;
     }
     console_->UpdateOutput();
-    if (options_.is_mpiexec && console_->is_output_closed())
+    if (options_.is_mpiexec && console_->output_error() != 0)
       interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);

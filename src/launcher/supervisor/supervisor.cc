@@ -55,6 +55,9 @@ struct AgentLink {
   bool is_stopped = false;
   bool is_assigned = true;   // See SupervisorRole::IsResponsibleFor.
   bool is_released = false;  // This connection is being closed, because it is not assigned.
+  bool is_retired = false;  // It has replaced an agent whose MPI ranks had all ended, and runs only gateways.
+  uint64_t output_position = 0;  // Of the next output on this connection.
+  uint64_t written_output_count = 0;
 
   bool IsDone() const { return is_stopped || !is_assigned; }
   bool IsActive() const { return stream.has_value(); }
@@ -332,9 +335,24 @@ class Supervisor {
       link.is_attached = true;
       monitor_.UpdateProcess(link.index, Deserialize<ProcessState>(body));
     } else if (type == AgentMessageType::kOutput) {
-      const auto output = Deserialize<ProcessOutput>(body);
-      WriteAll((output.stream == STDOUT_FILENO ? output_ : errors_).get(), output.text);
+      if (++link.output_position > link.written_output_count) {
+        link.written_output_count = link.output_position;
+        WriteOutput(Deserialize<ProcessOutput>(body));
+      }
+      link.stream->Send(AgentMessageType::kOutputPosition, link.output_position);
+    } else if (type == AgentMessageType::kOutputPosition) {
+      link.output_position = Deserialize<uint64_t>(body);
     }
+  }
+
+  // The output of an MPI program may be its only result.
+  void WriteOutput(const ProcessOutput& output) {
+    const bool is_standard = output.stream == STDOUT_FILENO;
+    if (WriteAll((is_standard ? output_ : errors_).get(), output.text)) return;
+    const std::string reason = std::generic_category().message(errno);
+    if (!is_standard || monitor_.mode() == ProcessMode::kEnsemble) return;
+    monitor_.EndJob({kExitFailure, fmt::format("cannot write the program's output to {}: {}",
+                                               (output_directory_ / kStandardOutputFile).string(), reason)});
   }
 
   void HandleHello(AgentLink& link, const AgentHello& hello) {
@@ -346,13 +364,24 @@ class Supervisor {
       return;
     }
     std::vector<ProcessId> lost_workers;
-    if (link.agent_pid != 0 && hello.session != plan_.session)
+    if (link.agent_pid != 0 && hello.session != plan_.session) {
+      link.is_retired = monitor_.HaveMpiRanksEnded(link.index);
       lost_workers = monitor_.RecordAgentReplacement(link.index);
-    link.agent_pid = hello.pid;
+    }
+    if (link.is_retired && !HasRole(agent, ProcessRole::kGateway)) {
+      link.is_stopped = true;
+      if (link.relay_pid != 0) kill(-link.relay_pid, SIGKILL);
+      return;
+    }
+    if (std::exchange(link.agent_pid, hello.pid) != hello.pid || hello.session != plan_.session)
+      link.written_output_count = 0;
     status_writer_.SetAgent(agent, hello.pid);
     StartRequest request{
         .session = plan_.session, .run = plan_.run, .plan = agent, .is_temporary = plan_.is_temporary};
     request.directive = GetDirective(GetMonotonicTime());
+    if (link.is_retired)
+      std::erase_if(request.plan.ranges,
+                    [](const auto& range) { return range.role != ProcessRole::kGateway; });
     // A replica's host may later supervise the gateways.
     const bool is_service_host =
         HasRole(agent, ProcessRole::kGateway) || HasRole(agent, ProcessRole::kReplica);

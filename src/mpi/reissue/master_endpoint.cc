@@ -23,6 +23,8 @@ constexpr size_t kMinForwardedSize = 64;
 constexpr size_t kWarningLogSize = 10'000;
 // Rank 0 is taken to be blocked if it still waits or polls this long after the latest message.
 constexpr Duration kIdleTimeout = 1s;
+// Ends a job whose task takes down every host that runs it.
+constexpr uint32_t kHostLossesPerAttempt = 10;
 
 std::string DescribeTask(const Step& task) {
   constexpr int kShownValueCount = 8;
@@ -145,6 +147,8 @@ class MasterEndpoint final : public ReissueEndpoint {
     WorkerLog log;
     std::unique_ptr<Process> process;  // Null until the first has said hello.
     uint32_t death_count = 0;          // Since a process last sent something new, or was idle.
+    uint32_t host_loss_count = 0;      // Since the same time.
+    std::string agent_name;            // Of its latest process.
     bool has_finalized = false;
     bool lacked_tasks_at_result = false;  // At the latest.
   };
@@ -210,7 +214,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleMessage(Rank sender, const SharedBytes& encoded, SharedBytes payload) override {
     auto header = Deserialize<WorkerHeader>(encoded);
     Worker& worker = workers_.at(sender);
-    if (header.kind == WorkerHeader::Kind::kHello) return HandleHello(worker, header.checksum);
+    if (header.kind == WorkerHeader::Kind::kHello) return HandleHello(worker, header);
     if (!worker.process) throw Error(ErrorCode::kProtocol, "the worker has not said hello");
     if (header.kind == WorkerHeader::Kind::kCode) return CheckCode(sender, Deserialize<RankCode>(payload));
     if (header.kind == WorkerHeader::Kind::kAcceptance) return RelayAcceptance(sender, header.envelope);
@@ -244,10 +248,11 @@ class MasterEndpoint final : public ReissueEndpoint {
           worker.rank, worker.log.size()));
     }
     // A process may poll for other messages before it takes or completes the task that crashes it.
-    const bool has_survived = header.kind == WorkerHeader::Kind::kIdle
-                                  ? worker.log.FindCurrentTask() == nullptr
-                                  : header.kind != WorkerHeader::Kind::kProgress;
-    if (has_survived) worker.death_count = 0;
+    const bool has_survived =
+        header.kind == WorkerHeader::Kind::kIdle      ? worker.log.FindUnansweredTask() == nullptr
+        : header.kind == WorkerHeader::Kind::kPolling ? worker.log.FindCurrentTask() == nullptr
+                                                      : header.kind != WorkerHeader::Kind::kProgress;
+    if (has_survived) worker.death_count = worker.host_loss_count = 0;
     if (header.kind == WorkerHeader::Kind::kOutput || header.kind == WorkerHeader::Kind::kPartialOutput) {
       RecordOutput(worker, header, block);
     }
@@ -294,9 +299,10 @@ class MasterEndpoint final : public ReissueEndpoint {
         answer->rank, answer->first_tag));
   }
 
-  void HandleHello(Worker& worker, Incarnation incarnation) {
-    if (worker.process) HandleDeath(worker);
-    worker.process = std::make_unique<Process>(Process{incarnation, worker.log.has_omitted_tasks()});
+  void HandleHello(Worker& worker, const WorkerHeader& hello) {
+    const bool has_other_agent = std::exchange(worker.agent_name, hello.agent_name) != hello.agent_name;
+    if (worker.process) HandleDeath(worker, has_other_agent);
+    worker.process = std::make_unique<Process>(Process{hello.checksum, worker.log.has_omitted_tasks()});
     const std::vector<Step> steps = worker.log.MakeReplay(!trial_ && std::isfinite(job_.result_tolerance));
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
@@ -305,12 +311,17 @@ class MasterEndpoint final : public ReissueEndpoint {
     for (const Step& step : steps) SendStep(worker, step);
   }
 
-  void HandleDeath(Worker& worker) {
+  // If another agent has restarted the rank, its host was lost, and its task is hardly to blame.
+  void HandleDeath(Worker& worker, bool is_host_loss) {
     restarted_ranks_.insert(worker.rank);
     const Step* const task = worker.log.FindCurrentTask();
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
-    if (++worker.death_count >= job_.max_attempts && !worker.has_finalized) {
+    ++(is_host_loss ? worker.host_loss_count : worker.death_count);
+    if (worker.host_loss_count / kHostLossesPerAttempt >= job_.max_attempts && !worker.has_finalized)
+      AbortJob(
+          fmt::format("rank {} has lost its host {} times {}", worker.rank, worker.host_loss_count, subject));
+    if (worker.death_count >= job_.max_attempts && !worker.has_finalized) {
       AbortJob(fmt::format("rank {} has died {} times (max_attempts) {}", worker.rank, worker.death_count,
                            subject));
     }

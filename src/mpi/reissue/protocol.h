@@ -14,7 +14,8 @@ struct WorkerHeader {
     kOutput,
     kPartialOutput,  // A result that rank 0 holds back until the rest of its answer arrives.
     kProgress,
-    kIdle,        // The process has survived its replay, and waits.
+    kIdle,        // The process has survived its replay, and is blocked.
+    kPolling,     // The same, but it has only polled, which it may also do within a task.
     kAcceptance,  // For envelope.peer and envelope.transfer_id.
     kDivergence,  // A repeated result differs; only in a trial.
     kCode,        // The payload is a RankCode.
@@ -27,7 +28,8 @@ struct WorkerHeader {
   TypeReference type;
   uint64_t checksum = 0;               // In kHello, the incarnation.
   bool has_stopped_at_result = false;  // As in Replay.
-  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result)
+  std::string agent_name;              // In kHello. It is unique to one run of an agent.
+  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result, agent_name)
 };
 
 // Where one copy of a broadcast belongs.

@@ -3,6 +3,7 @@
 #include "mpi/datatype/portable_form.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
+#include "transport/site_client.h"
 #include "wire/process_record.h"
 
 namespace metacomm::mpi {
@@ -19,7 +20,10 @@ class WorkerEndpoint final : public ReissueEndpoint {
       : ReissueEndpoint(std::move(environment)), rules_(environment_.process.job.mpi_reissue) {}
 
   void Start(Lock& lock) override {
-    SendHeader({.kind = WorkerHeader::Kind::kHello, .checksum = environment_.process.incarnation});
+    const char* const agent_name = std::getenv(kAgentSocketVariable);
+    SendHeader({.kind = WorkerHeader::Kind::kHello,
+                .checksum = environment_.process.incarnation,
+                .agent_name = agent_name != nullptr ? agent_name : ""});
     // From here on, rank 0 counts the crashes, so the agent restarts this rank without a delay.
     ProcessRecord::Attach().SetRunningUnit(0);
     environment_.messenger.WaitUntil(lock, [&] {
@@ -66,8 +70,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
     const uint64_t previous_count = delivery_count_;
     replay_->HandleStall(stall);
     if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs()) return;
-    has_been_idle_ = true;
-    SendHeader({.kind = WorkerHeader::Kind::kIdle});
+    has_been_idle_ = stall.kind != Stall::Kind::kPoll;
+    if (has_been_idle_ || !std::exchange(has_polled_, true))
+      SendHeader({.kind = has_been_idle_ ? WorkerHeader::Kind::kIdle : WorkerHeader::Kind::kPolling});
   }
 
   void Finalize(Lock& lock) override {
@@ -179,6 +184,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   bool has_partial_answer_ = false;
   uint32_t poll_count_ = 0;  // Since its latest part.
   bool has_been_idle_ = false;
+  bool has_polled_ = false;
 };
 
 }  // namespace

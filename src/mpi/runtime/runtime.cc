@@ -61,6 +61,17 @@ void WarnOfFirstConversionError(const std::string& location) {
                DescribeError(MPI_ERR_CONVERSION).c_str());
 }
 
+// Missing files are a fault of this host. It must not abort the job, which may restart the rank.
+ProcessContext LoadContextOrExit() {
+  try {
+    GetDeclaredAbi();  // Reads the same files.
+    return LoadProcessContext();
+  } catch (const Error& error) {
+    std::fprintf(stderr, "metacomm: fatal error in MPI_Init: %s\n", error.what());
+    ExitProcess(1);
+  }
+}
+
 [[gnu::noinline]] Engine& JoinJob() {
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
@@ -84,7 +95,7 @@ void WarnOfFirstConversionError(const std::string& location) {
 
 void InitializeRuntime() {
   if (IsInitialized()) throw MpiError(MPI_ERR_OTHER, "MPI is already initialized");
-  process = new ProcessContext(HasJob() ? LoadProcessContext() : MakeSingletonContext());
+  process = new ProcessContext(HasJob() ? LoadContextOrExit() : MakeSingletonContext());
   std::vector<Rank> members(process->job.GetWorldSize());
   std::iota(members.begin(), members.end(), 0);
   // A worker that joins an ensemble later.

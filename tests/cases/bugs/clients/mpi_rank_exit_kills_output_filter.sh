@@ -3,7 +3,6 @@
 # ends a second after the model, as on a slow disk; a `sleep 1` before gzip stands for that.
 # Expected: both files have all 1,000 lines, or the status is nonzero.
 # CONTROL=1 makes the wrapper wait for the filter.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

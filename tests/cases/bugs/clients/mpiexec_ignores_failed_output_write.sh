@@ -3,7 +3,6 @@
 # disk. Rank 0 prints the answer, and checks fflush.
 # Expected: a nonzero status, or a message.
 # CONTROL=1 writes to a file on a disk with free space.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # a file system of 8 MiB, which stands for a small or nearly full /tmp. It needs unshare.
 # Expected: series.csv has all 400,000 lines, or the status is nonzero.
 # CONTROL=1 makes that file system large enough.
-# Expected failure: open
 if [ -z "${IS_IN_NAMESPACES:-}" ]; then
   IS_IN_NAMESPACES=1 exec unshare $([ $EUID = 0 ] || echo --map-root-user) --mount bash "$0"
 fi

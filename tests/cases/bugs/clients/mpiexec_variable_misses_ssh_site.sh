@@ -3,7 +3,6 @@
 # The model takes 1 if the variable is not set. -env and -x behave alike.
 # Expected: every rank has the variable, as with MPICH and Open MPI, or the option is refused.
 # CONTROL=1 makes the second site local.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

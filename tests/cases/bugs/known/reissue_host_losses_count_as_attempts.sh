@@ -2,7 +2,6 @@
 # Under [mpi_reissue], the host that runs one valid task of 6 s reboots three times.
 # Expected: status 0 and the right answer.
 # CONTROL=1 has two reboots.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # a purge of a scratch file system.
 # Expected: status 0 and the right sum.
 # CONTROL=1 does not remove the directory.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_program "$cases_directory/programs/task_farm.c" farm

@@ -3,7 +3,6 @@
 # network for 8 s, with reissue_timeout = "6s"; by default, 18 s would do. The ranks keep running, and reach each other.
 # Expected: exit status 0 and "sum 3".
 # CONTROL=1 sets gateways = 1, with the same outage.
-# Expected failure: open
 source "$(dirname "$0")/network_common.sh"
 
 cat > model.c <<'C'

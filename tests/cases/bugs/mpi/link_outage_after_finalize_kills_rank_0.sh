@@ -4,7 +4,6 @@
 # the ssh connection is closed, as by an sshd with ClientAliveInterval.
 # Expected: exit status 0, and rank 0 writes ./results.
 # CONTROL=1 has no outage.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/ssh_common.sh"
 

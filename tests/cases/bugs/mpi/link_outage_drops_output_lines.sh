@@ -3,7 +3,6 @@
 # opened again. A real ssh closes it after 45 s of silence.
 # Expected: all 200 lines, in order; or a nonzero exit status.
 # CONTROL=1 lets the stalled connection continue.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/ssh_common.sh"
 

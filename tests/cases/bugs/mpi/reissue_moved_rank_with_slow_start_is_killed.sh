@@ -3,7 +3,6 @@
 # cut off for longer than site_autonomy, so the rank moves to the master's site.
 # Expected: the total 5050, while the site is still cut off.
 # CONTROL=1 loads the data after MPI_Init.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

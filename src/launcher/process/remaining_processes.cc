@@ -1,0 +1,34 @@
+#include "launcher/process/remaining_processes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/system/orphan_processes.h"
+#include "launcher/config/host.h"
+
+namespace metacomm {
+namespace {
+
+bool HasClosedInputPipe(pid_t pid) {
+  const Path path = fmt::format("/proc/{}/fd/0", pid);
+  std::error_code has_exited;
+  if (!std::filesystem::read_symlink(path, has_exited).native().starts_with("pipe:")) return false;
+  const FileDescriptor input(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  pollfd request{input.get(), POLLIN, 0};
+  return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
+}
+
+}  // namespace
+
+RemainingProcesses ClassifyRemainingProcesses(pid_t group_id) {
+  if (kill(-group_id, 0) != 0) return RemainingProcesses::kNone;
+  const auto is_filter = [&](pid_t child) { return getpgid(child) == group_id && HasClosedInputPipe(child); };
+  return std::ranges::any_of(ListChildren(), is_filter) ? RemainingProcesses::kFilter
+                                                        : RemainingProcesses::kOther;
+}
+
+}  // namespace metacomm
