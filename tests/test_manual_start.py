@@ -23,8 +23,8 @@ def start_role(workspace, role, *arguments):
     return workspace.start_command("metacomm", role, "--job", "job", *arguments)
 
 
-def start_master(workspace, program, output="output"):
-    process = start_role(workspace, "master", "--output", output, "--", *program)
+def start_master(workspace, program, output="output", *options):
+    process = start_role(workspace, "master", "--output", output, *options, "--", *program)
     return Job(workspace, workspace.directory / output, process)
 
 

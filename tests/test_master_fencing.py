@@ -32,7 +32,10 @@ def test_moved_master_fences_the_old_one(workspace, compile_program):
     program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
     first_job, hold_path, _ = start_job_with_held_unit(workspace, program, 5)
     copy_output_directory(first_job, "second")
-    second_job = start_master(workspace, program, "second")
+    refused_job = start_master(workspace, program, "second")
+    refused_job.wait_for_exit(2)
+    assert "is a copy of" in refused_job.read_output()
+    second_job = start_master(workspace, program, "second", "--adopt")
     first_job.wait_for_exit(3)
     assert "another master has taken over" in first_job.read_output()
     finish_job(second_job, hold_path)
@@ -51,7 +54,7 @@ def test_master_with_an_old_log_does_not_displace_the_current_one(workspace, com
     processes = psutil.Process(gateway_commands[paused_index].pid).children(recursive=True)
     for process in processes:
         process.suspend()
-    second_job = start_master(workspace, program, "second")
+    second_job = start_master(workspace, program, "second", "--adopt")
     second_job.wait_for_exit(3)
     for process in processes:
         process.resume()

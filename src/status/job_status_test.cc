@@ -31,8 +31,9 @@ class JobStatusTest : public testing::Test {
   }
 
   JobStatus DeriveAt(double unix_time, bool is_supervised = true) const {
-    const JobDescription job{.sites = {{.name = "a"}, {.name = "b"}, {.name = "c"}},
-                             .links = {{1, 0}, {2, 0}, {2, 1}}};
+    JobDescription job{.sites = {{.name = "a"}, {.name = "b"}, {.name = "c"}},
+                       .links = {{1, 0}, {2, 0}, {2, 1}}};
+    for (SiteDescription& site : job.sites) site.gateways.resize(1);
     return DeriveJobStatus(job, master_, run_, is_supervised, unix_time);
   }
 

@@ -110,6 +110,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"replica_hosts", job.replica_hosts},
                                    {"origin_host", job.origin_host},
                                    {"origin_directory", job.origin_directory},
+                                   {"origin_alias", job.origin_alias},
                                    {"directory_salt", job.directory_salt}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
@@ -151,6 +152,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.replica_hosts = document.value("replica_hosts", job.replica_hosts);
     job.origin_host = document.value("origin_host", "");
     job.origin_directory = document.value("origin_directory", "");
+    job.origin_alias = document.value("origin_alias", "");
     job.directory_salt = document.value("directory_salt", uint64_t{0});
   } catch (const nlohmann::json::exception& exception) {
     ThrowInvalidJob(exception.what());

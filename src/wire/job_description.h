@@ -102,6 +102,7 @@ struct JobDescription {
       replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
   std::string origin_host;
   std::string origin_directory;  // The output directory of the latest launch; empty before the first.
+  std::string origin_alias;      // Its absolute path as the user has given it, with symbolic links.
   // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.
   uint64_t directory_salt = 0;
   bool measures_links = false;  // Only in the trials of `preflight`.

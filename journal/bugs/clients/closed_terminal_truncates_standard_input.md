@@ -22,8 +22,8 @@ process. When that process ends, the FIFO has no writer, which rank 0 cannot tel
 
 ## Fix
 
-Open.
+A process in a session of its own forwards standard input, unless that is a terminal. It ends with the master's agent.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,9 @@ of an existing directory. FileCache::IsIntact trusts a file's size and time.
 
 ## Fix
 
-Open.
+An agent refuses a directory, or a link in its place, that another user owns. Queries for stored runs skip such
+directories.
 
 ## Cost
 
-Unknown.
+None measured.

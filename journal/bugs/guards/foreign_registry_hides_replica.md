@@ -20,8 +20,8 @@ another user has it. RegisterHolderDirectory then does nothing, and logs nothing
 
 ## Fix
 
-Open.
+If another user has the name in /tmp, the links are in ~/.metacomm-holders-HOST.
 
 ## Cost
 
-Unknown.
+None measured.

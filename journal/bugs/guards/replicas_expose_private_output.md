@@ -21,8 +21,8 @@ run/ and job/ private. Neither the umask of `run` nor the output directory's mod
 
 ## Fix
 
-Open.
+An agent gives its directory the mode 0700, whatever the umask.
 
 ## Cost
 
-Unknown.
+Other users cannot read a replica's copy, also of a public run.

@@ -21,8 +21,9 @@ replicas and no recorded end. Only readers of the log call CheckCopyIsCurrent in
 
 ## Fix
 
-Open.
+If a job with replicas has neither the `latest` marker nor a committed end, `status` has is_current false, and warns
+that it may have gone on elsewhere.
 
 ## Cost
 
-Unknown.
+None measured.

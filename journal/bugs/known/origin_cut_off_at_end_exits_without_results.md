@@ -20,8 +20,9 @@ the origin does not fetch the log of a run that has ended.
 
 ## Fix
 
-Open.
+If the job has ended and the origin lacks results, the attached `run` resumes it once, which copies them from the
+replicas.
 
 ## Cost
 
-Unknown.
+The master's program runs once more.

@@ -19,8 +19,9 @@ exit for the job's, although no other agent has confirmed the stop, and then rem
 
 ## Fix
 
-Open.
+With replicas, `cancel` has status 0 only if the cancellation is committed, a voter has confirmed the stop, or the
+replicas' hosts show that no master can be running.
 
 ## Cost
 
-Unknown.
+`cancel` has status 1 while both replicas' hosts are silent.

@@ -21,8 +21,9 @@ pause, exclusion or limit whatever its id.
 
 ## Fix
 
-Open.
+A command on an origin without a master goes to the running master through the replicas. It stays queued only if the job
+is known to be stopped. Otherwise, and after a signal, it is removed, with status 1.
 
 ## Cost
 
-Unknown.
+A job that was killed cannot be steered while both replicas' hosts are silent.

@@ -20,8 +20,9 @@ finds that it lacks nothing, and keeps that first notice.
 
 ## Fix
 
-Open.
+Only the master's holder states where the log of a finished run ends. An origin whose log ends earlier is `interrupted`,
+and `run` resumes the job once to copy the rest.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -23,8 +23,9 @@ learns the outcome, or reads it from the master's agent without the check of its
 
 ## Fix
 
-Open.
+The holder's state and the mirrored status files are overwritten in place on a full disk, and every failed write is
+repeated.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,8 @@ same marker.
 
 ## Fix
 
-Open.
+The marker is written only once another voter has heard the outcome, and has promised nothing to a later master.
 
 ## Cost
 
-Unknown.
+The agent of a master that is cut off waits up to 2 s for that before it exits.

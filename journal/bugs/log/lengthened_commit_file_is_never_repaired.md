@@ -20,8 +20,8 @@ but ReadFileBody verifies the checksum of the whole file. No commit point is rea
 
 ## Fix
 
-Open.
+Readers use only the first 44 bytes of the file.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,8 @@ reaches, whether or not they have a master.
 
 ## Fix
 
-Open.
+On a host whose holder hears a live master, a gateway without a master counts as silent, so a spare gateway starts.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,9 @@ queue.
 
 ## Fix
 
-Open.
+After a committed end, `status` compares the master's last report with the unit count of the log. `run` has status 3 if
+units are missing.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,10 @@ that descriptor, so a restarted one reads end-of-file. Nothing stores the bytes 
 
 ## Fix
 
-Open.
+The launcher stores what it forwards in run/master_input, which is mirrored. Every later master of the launch reads it
+from the beginning, and gets the end of the file only where the first one would have.
 
 ## Cost
 
-Unknown.
+Up to 64 MiB are stored on each holder. A later master that needs more than is stored waits, with a message in its
+agent's log.

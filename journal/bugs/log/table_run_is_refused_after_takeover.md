@@ -22,8 +22,8 @@ IsExtendedTableJob compares it.
 
 ## Fix
 
-Open.
+Both comparisons omit directory_identity.
 
 ## Cost
 
-Unknown.
+None measured.

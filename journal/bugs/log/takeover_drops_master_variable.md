@@ -19,8 +19,9 @@ HolderSlot::AdjustCommand starts the master with those of an ssh login. Nothing 
 
 ## Fix
 
-Open.
+The origin stores its variables, except those of its session, in run/master_variables (mode 0600). The file is mirrored,
+applied to every master, and removed when the job stops.
 
 ## Cost
 
-Unknown.
+The replicas' hosts get the values of the variables.

@@ -20,8 +20,9 @@ unnoticed.
 
 ## Fix
 
-Open.
+A data file that a master of the revision has read, and that is missing on the host of a later one, is a difference.
+That master is refused, and another holder is tried.
 
 ## Cost
 
-Unknown.
+A resume after the removal of such a file needs --accept-changes.

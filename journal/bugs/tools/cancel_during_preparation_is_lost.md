@@ -19,8 +19,9 @@ PrepareLaunch in run.cc writes the plan only after options.prepare.
 
 ## Fix
 
-Open.
+`cancel` waits while a launcher holds the directory's lock and has not started the job, and then cancels it. After 60 s
+it has status 1.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ job.json.
 
 ## Fix
 
-Open.
+`init` refuses a --job directory that has files other than the configuration, unless it is a job directory.
 
 ## Cost
 
-Unknown.
+`init --job .` in a directory with other files has status 2.

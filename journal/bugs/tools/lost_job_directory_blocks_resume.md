@@ -21,8 +21,8 @@ job id until that launch overwrites it, and the replicas have all the job's file
 
 ## Fix
 
-Open.
+A new job directory takes the job id from run_id.json, which the other hosts accept.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ uncommitted command of a job without replicas for queued.
 
 ## Fix
 
-Open.
+`pause` and `exclude` refuse an MPI job with status 2, as `cancel --drain` does.
 
 ## Cost
 
-Unknown.
+None measured.

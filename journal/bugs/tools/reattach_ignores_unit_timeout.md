@@ -18,8 +18,8 @@ compares only config.text with the live plan.
 
 ## Fix
 
-Open.
+`run` refuses to reattach if --unit-timeout is given and differs from that of the running job.
 
 ## Cost
 
-Unknown.
+None measured.

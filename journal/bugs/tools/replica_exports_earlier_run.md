@@ -21,8 +21,8 @@ FindResultDirectory in result_log/reader/log_location.cc takes any run if the pa
 
 ## Fix
 
-Open.
+A replica registers its directory when it starts, and removes the links of other runs for that path.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ registers the holder only under that one.
 
 ## Fix
 
-Open.
+job.json also has the path as the user gave it, and replicas register under both.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -3,6 +3,7 @@
 #include "launcher/agent/allocation_task.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_query.h"
+#include "launcher/takeover/master_inputs.h"
 
 namespace metacomm {
 namespace {
@@ -40,6 +41,16 @@ CommandAction DefineSupervisor(CLI::App& command) {
   return [directory] { return RunSupervisor(*directory, nullptr); };
 }
 
+CommandAction DefineForwardInput(CLI::App& command) {
+  const auto directory = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("directory", *directory)->required();
+  return [directory] {
+    RunInputForwarder(*directory);
+    return 0;
+  };
+}
+
 CommandAction DefineAllocationTask(CLI::App& command) {
   const auto program = std::make_shared<CommandLine>();
   const auto share = std::make_shared<AllocationShare>();
@@ -56,6 +67,8 @@ CommandAction DefineAllocationTask(CLI::App& command) {
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",
                                           DefineAllocationTask);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
+const CommandRegistration kForwardInput("forward-input", "Copy standard input to the master",
+                                        DefineForwardInput);
 const CommandRegistration kQueryHolders("query-holders", "Answer a query about the replicas on this host",
                                         DefineQueryHolders);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);

@@ -75,6 +75,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
                     "--unit-timeout does not reach the manual hosts of --job; set unit_timeout in the "
                     "configuration, and repeat `metacomm init`");
       }
+      options.overrides_unit_timeout = true;
       options.config.settings.unit_timeout = ParseDuration(arguments->unit_timeout);
       if (*options.config.settings.unit_timeout < kMinUnitTimeout)
         throw Error(ErrorCode::kInvalidArgument,

@@ -23,8 +23,17 @@ std::shared_ptr<std::string> AddDirectoryOption(CLI::App& command) {
   return directory;
 }
 
+// No process of an MPI job reads steering commands.
+void RefuseMpiJob(const Path& directory, std::string_view command_name) {
+  CheckOutputDirectory(directory);
+  if (ReadJobStatus(directory).mode == JobMode::kMpi)
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} applies to ensembles, and this is an MPI job", command_name));
+}
+
 CommandAction DefineChange(CLI::App& command, Kind kind, const char* confirmation) {
   return [directory = AddDirectoryOption(command), kind, confirmation] {
+    if (kind == Kind::kPause) RefuseMpiJob(*directory, "pause");
     SubmitCommand(*directory, {kind});
     std::puts(confirmation);
     return 0;
@@ -56,8 +65,7 @@ bool IsDrained(const JobStatus& status, double time) {
 
 // Pauses the job until its running units are saved, and then requests the cancellation.
 void DrainJob(const Path& directory) {
-  if (ReadJobStatus(directory).mode == JobMode::kMpi)
-    throw Error(ErrorCode::kInvalidArgument, "--drain applies to ensembles, and this is an MPI job");
+  RefuseMpiJob(directory, "--drain");
   const bool was_paused = ReadRequestedSteering(directory).is_paused;
   SubmitCommand(directory, {Kind::kPause});
   std::puts("Waiting for the running units. If this command is interrupted, the job stays paused.");
@@ -97,6 +105,7 @@ CommandAction DefineExclude(CLI::App& command) {
   command.add_option("hosts", arguments->patterns, "Host names, or ranges such as n[001-004]")->required();
   command.add_flag("--undo", arguments->is_undone, "Use these hosts again");
   return [directory, arguments] {
+    if (!arguments->is_undone) RefuseMpiJob(*directory, "exclude");
     SteeringCommand change{arguments->is_undone ? Kind::kInclude : Kind::kExclude};
     for (const std::string& pattern : arguments->patterns) {
       for (const std::string& host : ExpandHostPattern(pattern)) change.hosts.insert(host);

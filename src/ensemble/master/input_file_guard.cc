@@ -135,6 +135,11 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
         if (removed_path_.empty()) removed_path_ = file.path;
         monitor_.RecordRemoval(record.site, file.path);
       }
+      // Whichever host has had the file, the master's program might go on with its defaults.
+      if (record.site.empty() && file.kind == ObservedFile::Kind::kData &&
+          inputs.IsRemoved({.host = context_.host, .is_master_site = true}, file))
+        differences.insert(
+            fmt::format("{}, which a master has read, is missing on host {}", file.path, context_.host));
       if (!inputs.IsChanged(record, file)) continue;
       differences.insert(
           DescribeChangedFile(file, context_.host, Observer::GetInstance().working_directory()));

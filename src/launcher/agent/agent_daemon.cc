@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
@@ -16,6 +17,7 @@
 #include "base/checksum.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/node_agent.h"
+#include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -63,15 +65,6 @@ class SocketPath {
   FileDescriptor directory_;
   sockaddr_un address_{AF_UNIX};
 };
-
-FileDescriptor TakeStandardInput(const Path& directory) {
-  const Path path = ResolvePinnedPath(directory / kStandardInputFifo);
-  // Opened without blocking: if the launcher has gone, the master reads the end of the file.
-  FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (fifo) SetNonBlocking(fifo.get(), false);
-  unlink(path.c_str());
-  return fifo;
-}
 
 // Removes the pinned code of earlier launches, and returns the directory for that of `session`.
 Path PrepareCodeDirectory(const Path& directory, uint64_t session) {
@@ -307,12 +300,34 @@ class AgentDaemon {
   std::map<Path, SupervisorThread> supervisor_threads_;
 };
 
+// Creates the directory with mode 0700. It may be below /tmp or a scratch directory, where anyone can take
+// its name.
+void ClaimPrivateDirectory(const Path& directory) {
+  std::filesystem::create_directories(directory.parent_path());
+  if (mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST)
+    ThrowSystemError("cannot create " + directory.string());
+  const auto get_owner = [](const Path& path) {
+    struct stat status{};
+    if (lstat(path.c_str(), &status) != 0) ThrowSystemError("cannot read " + path.string());
+    return status.st_uid;
+  };
+  // A file server may map this user to another id, which a new file shows.
+  const uid_t owner = get_owner(directory);
+  if (owner != geteuid() && owner != get_owner(TemporaryDirectory(directory).path())) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("{} belongs to user {}; give the site another `directory`", directory.string(), owner));
+  }
+  CreatePrivateDirectory(directory);
+}
+
 // Returns the canonical path.
 Path PinAgentDirectory(const AgentOptions& options) {
   if (options.output_run_id != 0) {
     PinOutputDirectory(options.directory, options.output_run_id);
     return options.directory;
   }
+  ClaimPrivateDirectory(options.directory);
   std::filesystem::create_directories(options.directory / kLogsDirectory);
   CreatePrivateDirectory(options.directory / kRunDirectory);
   Path directory = std::filesystem::canonical(options.directory);

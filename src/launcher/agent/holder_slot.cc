@@ -5,6 +5,7 @@
 #include "base/files/pinned_directory.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
+#include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -22,7 +23,9 @@ HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const J
       log_directory_(std::move(log_directory)),
       callbacks_(std::move(callbacks)),
       run_(options.run) {
-  if (has_takeover_ && index_ == kOriginHolder) StartHolder();
+  if (index_ != kOriginHolder) return;
+  StoreMasterVariables(options.directory, {options.plan.host, job.origin_host});
+  if (has_takeover_) StartHolder();
 }
 
 ProcessContext HolderSlot::MakeContext() const {
@@ -94,6 +97,25 @@ void HolderSlot::AdjustCommand(ProcessRole role, SpawnOptions& options) const {
   options.working_directory = holder_->master_command().working_directory;
 }
 
+void HolderSlot::AddMasterInputs(SpawnOptions& options) {
+  const Path directory = GetOutputDirectory();
+  for (std::string& variable : ReadMasterVariables(directory)) {
+    const std::string prefix = variable.substr(0, variable.find('=') + 1);
+    if (std::ranges::none_of(options.variables,
+                             [&](const std::string& other) { return other.starts_with(prefix); }))
+      options.variables.push_back(std::move(variable));
+  }
+  const int fifo = index_ == kOriginHolder ? options_.master_input : -1;
+  if (std::exchange(has_started_master_, true) || fifo < 0)
+    replayed_input_ = ReplayStandardInput(directory, fifo);
+  options.input = replayed_input_ ? replayed_input_.get() : fifo;
+}
+
+void HolderSlot::AnnounceStop(const std::optional<JobOutcome>& outcome) {
+  if (holder_) holder_->AnnounceStop(outcome);
+  if (outcome) RemoveMasterVariables(GetOutputDirectory());
+}
+
 void HolderSlot::AttachRecord(ProcessRecord& record) {
   record_ = &record;
   record.SetHolderMemory(memory_);
@@ -104,6 +126,7 @@ void HolderSlot::AttachRecord(ProcessRecord& record) {
 void HolderSlot::DetachRecord() {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   record_ = nullptr;
+  replayed_input_ = {};
   if (holder_) holder_->SetRecord(nullptr);
 }
 

@@ -22,6 +22,10 @@ class HolderSlot {
   void PrepareStart(ProcessState& state);
   // Replaces the command and the working directory if the role is not the planned one.
   void AdjustCommand(ProcessRole role, SpawnOptions& options) const;
+  // Gives a master the variables and the standard input of the launch's first one.
+  void AddMasterInputs(SpawnOptions& options);
+  // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
+  void AnnounceStop(const std::optional<JobOutcome>& outcome);
   void AttachRecord(ProcessRecord& record);
   // Call before the record is destroyed.
   void DetachRecord();
@@ -57,6 +61,8 @@ class HolderSlot {
   std::optional<LogHolder> holder_;
   std::optional<EndCommitter> end_committer_;
   Incarnation ended_incarnation_ = 0;
+  bool has_started_master_ = false;
+  FileDescriptor replayed_input_;  // Of the running master.
   Timer end_timer_{loop_};
 };
 

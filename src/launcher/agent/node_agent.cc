@@ -131,7 +131,10 @@ SiteClient::Callbacks NodeAgent::MakeGatewayCallbacks() {
 }
 
 void NodeAgent::FollowSite() {
-  site_monitor_->AdvanceTime(GetMonotonicTime(), !HasStaleMaster());
+  const bool expects_master = std::ranges::any_of(holder_slots_, [](HolderSlot* slot) {
+    return slot->holder() != nullptr && slot->holder()->state().has_live_master;
+  });
+  site_monitor_->AdvanceTime(GetMonotonicTime(), !HasStaleMaster(), expects_master);
   const std::optional<RunState> end = site_monitor_->GetFinalState();
   for (const auto& process : processes_) {
     ProcessState& state = process->state;
@@ -288,6 +291,7 @@ void NodeAgent::StartProcess(Process& process) {
     }
     SpawnOptions options = MakeSpawnOptions(options_, job_, *process.range, state,
                                             process.holder_slot ? &*process.holder_slot : nullptr);
+    if (state.role == ProcessRole::kMaster) process.holder_slot.value().AddMasterInputs(options);
     FileDescriptor record_file;
     if (state.role == ProcessRole::kWorker) AppendWords(options.variables, worker_variables_);
     if (IsRank(state.role) || IsService(state.role)) {
@@ -495,9 +499,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
   SetJobMode(directive.mode);
   if (directive.stop_stage <= directive_.stop_stage) return;
   directive_.stop_stage = directive.stop_stage;
-  for (HolderSlot* slot : holder_slots_) {
-    if (slot->holder() != nullptr) slot->holder()->AnnounceStop(directive.outcome);
-  }
+  for (HolderSlot* slot : holder_slots_) slot->AnnounceStop(directive.outcome);
   allocations_.SetDirective(directive_);
   for (const auto& process : processes_) {
     const ProcessState& state = process->state;
@@ -540,7 +542,12 @@ void NodeAgent::SetOutputPaused(bool is_paused) {
 
 bool NodeAgent::IsStopped() const {
   if (directive_.stop_stage < StopStage::kTerminating || !running_processes_.empty() ||
-      allocations_.HasRunningSrun())
+      allocations_.HasRunningSrun() ||
+      std::ranges::any_of(
+          holder_slots_,
+          [](HolderSlot* slot) {
+            return slot->holder() != nullptr && slot->holder()->IsAwaitingStopConfirmation();
+          }))
     return false;
   return !site_client_ || !site_client_->HasUnacknowledgedExits() ||
          GetMonotonicTime() > last_exit_time_ + 100ms;

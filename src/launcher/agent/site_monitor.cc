@@ -33,7 +33,7 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
   end_time_ = clock_.GetTime();
 }
 
-void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters) {
+void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_master) {
   clock_.Update(now);
   const TimePoint time = clock_.GetTime();
   size_t connected_count = 0;
@@ -41,7 +41,7 @@ void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters) {
     Gateway& gateway = gateways_[index];
     if (connected_count >= regular_count_) gateway.unneeded_time = time;
     if (!gateway.state) continue;
-    ++connected_count;
+    if (gateway.state->has_master || !expects_master) ++connected_count;
     const bool has_master = counts_masters && gateway.state->has_master;
     // A spare also starts after the end of the run, if its host has missed that.
     if (index < regular_count_ || has_master) gateway_time_ = time;

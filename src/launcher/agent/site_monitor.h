@@ -18,7 +18,8 @@ class SiteMonitor {
   void HandleRunState(size_t gateway_index, const RunState& state);
   void HandleDisconnection(size_t gateway_index) { gateways_.at(gateway_index).state.reset(); }
   // Call every kUpdateInterval. Unless `counts_masters`, a gateway's master may be a stale one on this host.
-  void AdvanceTime(TimePoint now, bool counts_masters = true);
+  // With `expects_master`, this host hears a master, so a gateway that has none is of no use.
+  void AdvanceTime(TimePoint now, bool counts_masters = true, bool expects_master = false);
 
   // Whether too few of the gateways before this spare have answered for a while. Each spare waits longer than
   // the one before it, so one loss starts one spare.

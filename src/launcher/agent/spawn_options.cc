@@ -59,7 +59,6 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
   if (state.role == ProcessRole::kMaster) {
     METACOMM_CHECK(holder_slot != nullptr);
     options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + holder_slot->GetOutputDirectory().string());
-    if (range.role == ProcessRole::kMaster) options.input = agent.master_input;
   }
   if (IsRank(state.role)) {
     const uint32_t thread_count = job.sites[job.GetSiteIndex(agent.plan.site)].cores_per_worker;

@@ -59,6 +59,16 @@ workers = {}
 }
 
 std::string InitializeJob(const Path& config_path, const Path& job_directory) {
+  std::error_code is_missing;
+  if (!std::filesystem::exists(job_directory / kJobFile)) {
+    for (const Path& path : std::filesystem::directory_iterator(job_directory, is_missing)) {
+      if (std::filesystem::equivalent(path, config_path, is_missing)) continue;
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("--job {} has other files, such as {}; expected a job directory or a new directory",
+                      job_directory.string(), path.filename().string()));
+    }
+  }
   std::string report;
   if (!std::filesystem::exists(config_path)) {
     ReplaceFile(config_path, FormatConfigTemplate(GetProcessorCount()));

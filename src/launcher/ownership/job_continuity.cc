@@ -93,7 +93,7 @@ std::set<HolderIndex> ListNeededHolders(const Path& output_directory, size_t rep
 void CheckReplicasAreKept(const Path& output_directory, const Config& stored, const Config& config) {
   const LogDirectory log = GetLogDirectory(output_directory);
   const SteeringState steering = ReadRequestedSteering(output_directory);
-  const bool is_latest = HasLog(output_directory) && (log.HasLatestMarker() || steering.end);
+  const bool is_latest = HasLog(output_directory) && log.IsKnownLatest();
   if (is_latest || steering.is_recovery_requested || !HasStartedRun(output_directory)) return;
   const SiteConfig &stored_site = stored.sites[stored.master_site], &site = config.sites[config.master_site];
   const bool has_same_directories =
@@ -139,6 +139,8 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
   const Path own_directory = output_directory / kJobDirectory;
   config.settings.origin_directory = output_directory;
   if (!HasJob(output_directory) || !fs::exists(own_directory / kConfigFile)) {
+    // The job directory may have been lost, and other hosts accept only the run's job id.
+    config.settings.job_id = ReadRunFile(output_directory).value_or(RunFile()).job_id;
     if (!job_directory.empty() || HasJob(output_directory))
       KeepStoredIndices(ReadJobDescription(job_directory.empty() ? own_directory : job_directory), config);
     return;

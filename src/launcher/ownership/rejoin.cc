@@ -1,5 +1,7 @@
 #include "launcher/ownership/rejoin.h"
 
+#include <set>
+
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/job_continuity.h"
 #include "launcher/takeover/file_mirror.h"
@@ -16,7 +18,7 @@ constexpr Duration kElectionMargin = 5s;
 
 struct ProbeResult {
   std::map<HolderIndex, HolderReport> reports;
-  std::map<HolderIndex, ErrorCode> errors;
+  std::set<HolderIndex> closed_holders;
   std::optional<LaunchPlan> plan;  // As the master's holder has sent it.
 
   bool IsRunLive() const {
@@ -42,9 +44,9 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
                         {.on_frame = handle_frame,
                          .on_traffic = [](const auto&) {},
                          .on_closed =
-                             [&](const auto& peer, ErrorCode code) {
+                             [&](const auto& peer, const Error&) {
                                result.reports.erase(peer.index);
-                               result.errors[peer.index] = code;
+                               result.closed_holders.insert(peer.index);
                              }});
   loop.StartPeriodicTimer(Leadership::kReportInterval, [&] { network.HandleTimer(); });
   network.HandleTimer();
@@ -52,8 +54,9 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
   const Duration election_timeout =
       LivenessTiming(context.job.reissue_timeout).holder_timeout + kElectionMargin;
   for (std::unique_lock lock(loop.mutex()); !result.plan; loop.RunOnce(lock, Leadership::kReportInterval)) {
-    size_t answer_count = result.errors.size();
-    for (const auto& [index, report] : result.reports) answer_count += result.errors.contains(index) ? 0 : 1;
+    size_t answer_count = result.closed_holders.size();
+    for (const auto& [index, report] : result.reports)
+      answer_count += result.closed_holders.contains(index) ? 0 : 1;
     const Duration elapsed = GetMonotonicTime() - start_time;
     if (result.IsRunLive() ? elapsed > election_timeout
                            : answer_count == context.job.CountActiveReplicas() || elapsed > kAnswerTimeout) {

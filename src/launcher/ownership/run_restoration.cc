@@ -7,6 +7,7 @@
 
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/placement.h"
+#include "launcher/plan/launch_plan.h"
 #include "launcher/ssh/site_access.h"
 #include "launcher/takeover/holder_query.h"
 #include "wire/directory_layout.h"
@@ -35,6 +36,16 @@ std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query
   answer = QueryHolderHosts(site, site.hosts, query);
   if (!answer.runs.empty() || answer.error.empty()) return answer.runs;
   throw Error(ErrorCode::kInvalidArgument, "--adopt cannot list the runs on " + answer.error);
+}
+
+// The argument of a table run is a checksum, which also covers the times of files. Its master compares the
+// tables.
+bool IsOtherExperiment(const HeldRun& run, const CommandLine& command) {
+  const CommandLine& held_command = run.master_command;
+  if (held_command.empty() ||
+      (held_command.front() == kMetacommCommand && command.front() == kMetacommCommand))
+    return false;
+  return !std::ranges::equal(std::span(held_command).subspan(1), std::span(command).subspan(1));
 }
 
 }  // namespace
@@ -67,7 +78,10 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
                       !run.awaits_origin);
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
-  if (latest == runs.end() || !(own_run || request.adopts_run || latest->awaits_origin)) return;
+  if (latest == runs.end()) return;
+  const bool is_repeated =
+      latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));
+  if (!own_run && !request.adopts_run && !is_repeated) return;
   if (!request.adopts_run) {
     LogMessage(fmt::format("{} is restored from the replicas, which have results of its run",
                            output_directory.string()));

@@ -3,11 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <csignal>
-#include <thread>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -94,23 +91,6 @@ void Console::ShowTakeover(const JobStatus& status, TimePoint now) {
 
 void Console::ClearProgress() {
   if (std::exchange(is_progress_visible_, false)) WriteAll(STDERR_FILENO, "\r\x1b[K");
-}
-
-void ForwardStandardInput(const Path& output_directory) {
-  const Path path = output_directory / kStandardInputFifo;
-  unlink(path.c_str());
-  if (mkfifo(path.c_str(), 0600) != 0) ThrowSystemError("cannot create " + path.string());
-  signal(SIGTTIN, SIG_IGN);  // In the background, reading from the terminal then fails instead of stopping.
-  std::thread([fifo = OpenFile(path, O_RDWR)] {
-    char buffer[4096];
-    for (ssize_t size = 0; (size = read(STDIN_FILENO, buffer, sizeof buffer)) > 0;) {
-      WriteAll(fifo.get(), {buffer, static_cast<size_t>(size)});
-    }
-    // Closing would discard the contents if the agent has not opened the FIFO yet.
-    for (int unread_size = 0; ioctl(fifo.get(), FIONREAD, &unread_size) == 0 && unread_size > 0;) {
-      std::this_thread::sleep_for(20ms);
-    }
-  }).detach();
 }
 
 }  // namespace metacomm

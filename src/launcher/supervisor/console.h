@@ -45,7 +45,4 @@ class Console {
   TimePoint next_progress_time_;
 };
 
-// Creates the FIFO from which rank 0 reads, and copies standard input to it from a background thread.
-void ForwardStandardInput(const Path& output_directory);
-
 }  // namespace metacomm

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/quantity.h"
@@ -14,6 +15,7 @@
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/replica_session.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 
@@ -38,6 +40,76 @@ bool LacksServingMaster(const Path& directory) {
   if (!IsRunning(directory)) return true;
   const JobState state = ReadJobStatus(directory).state;
   return HasEnded(state) || (state == JobState::kStarting && !ReadHolderState(directory).has_seen_master);
+}
+
+// The replicas of a copy are those of the original.
+bool HasTakeover(const Path& directory) {
+  return std::filesystem::exists(directory / kTakeoverFile) && !FindOriginalDirectory(directory);
+}
+
+// Defers the signals that would end a command while its entry is in a queue.
+class DeferredSignals {
+ public:
+  DeferredSignals() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int number : kNumbers) sigaddset(&signals, number);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+  }
+  DeferredSignals(const DeferredSignals&) = delete;
+  ~DeferredSignals() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+  bool HasPendingSignal() const {
+    sigset_t signals;
+    sigpending(&signals);
+    return std::ranges::any_of(kNumbers, [&](int number) {
+      struct sigaction action{};
+      sigaction(number, nullptr, &action);
+      return sigismember(&signals, number) == 1 && sigismember(&previous_mask_, number) == 0 &&
+             action.sa_handler != SIG_IGN;
+    });
+  }
+
+ private:
+  static constexpr std::array kNumbers = {SIGINT, SIGTERM, SIGHUP};
+  sigset_t previous_mask_{};
+};
+
+// For the command `id` in the queue of an origin that no master reads. Returns true once a master on another
+// host has committed it, or if the job is known to be stopped.
+bool SubmitThroughReplicas(const Path& output_directory, uint64_t id, Duration timeout,
+                           const DeferredSignals& signals) {
+  ReplicaSession session(output_directory);
+  const CommandTransfer transfer{ListReplicaCommands(output_directory), id};
+  if (session.HasActiveHolder()) {
+    session.SendTransfer(transfer);
+    WaitUntil(timeout, [&] {
+      return signals.HasPendingSignal() || !session.SendTransfer({.awaited_id = id}) ||
+             session.is_committed();
+    });
+    if (!session.is_committed()) session.SendTransfer({.awaited_id = id, .is_withdrawal = true});
+    return session.is_committed();
+  }
+  if (!session.IsJobStopped() && !GetLogDirectory(output_directory).IsKnownLatest()) return false;
+  if (session.SendTransfer(transfer) || SendCommandsOverSsh(output_directory)) return true;
+  WriteAll(
+      STDERR_FILENO,
+      "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "
+      "is lost if this directory is lost before the job runs\n");
+  return true;
+}
+
+// The processes of a host that is cut off stop without the others.
+void CheckJobHasStopped(const Path& directory) {
+  const LogDirectory log = GetLogDirectory(directory);
+  if (!HasTakeover(directory) || WaitUntil(kMasterCancelTimeout, [&] {
+        return log.IsKnownLatest() || log.ReadCommittedSteering().is_cancelled ||
+               ReplicaSession(directory).IsJobStopped();
+      }))
+    return;
+  throw Error(ErrorCode::kSystem,
+              "the job does not run on this host, but its replicas have not confirmed that it has stopped; "
+              "cancel it on a replica's host");
 }
 
 }  // namespace
@@ -66,16 +138,20 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
           " is a replica's copy of a job that is not running; give this command in the output "
           "directory. If that is lost, restore it first with `metacomm run --adopt`");
   if (is_replica && !IsRunning(holder_directory)) throw Error(refusal);
-  // The replicas are those of the original.
-  const bool has_takeover =
-      std::filesystem::exists(holder_directory / kTakeoverFile) && !FindOriginalDirectory(holder_directory);
+  const bool has_takeover = HasTakeover(holder_directory);
+  const DeferredSignals signals;
   const LogDirectory log = GetLogDirectory(holder_directory);
   const JobDescription job = ReadJobDescription(holder_directory / kJobDirectory);
   const Duration timeout = has_takeover
                                ? kCommitTimeout + 2 * LivenessTiming(job.reissue_timeout).holder_timeout
                                : kSoleHolderTimeout;
   const auto wait_for_commit = [&](const std::function<bool()>& is_committed) {
-    return WaitUntil(timeout, [&] { return is_committed() || LacksServingMaster(holder_directory); });
+    return WaitUntil(timeout,
+                     [&] {
+                       return signals.HasPendingSignal() || is_committed() ||
+                              LacksServingMaster(holder_directory);
+                     }) &&
+           !signals.HasPendingSignal();
   };
   // The master's agent commits a file's digest once a majority of the voters have the file.
   if (has_takeover && !wait_for_commit([&] {
@@ -93,20 +169,18 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
   const auto is_committed = [&] { return log.ReadCommittedSteering().command_ids.contains(id); };
   const bool is_in_time = wait_for_commit(is_committed);
   if (is_committed() || (!has_takeover && !is_replica)) return;
-  if (is_in_time && !is_replica) {
-    if (SendCommandsToReplicas(holder_directory)) return;
-    WriteAll(
-        STDERR_FILENO,
-        "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "
-        "is lost if this directory is lost before the job runs\n");
+  // Only a launch in this directory needs its files.
+  if (is_in_time && !is_replica &&
+      (command.kind == SteeringCommand::Kind::kSetFiles ||
+       SubmitThroughReplicas(holder_directory, id, timeout, signals)))
     return;
-  }
   // Otherwise it could undo a command that another holder confirms later.
   log.RemoveCommands([id](const SteeringCommand& queued) { return queued.id == id; });
-  if (is_in_time) throw Error(refusal);
+  if (is_in_time && is_replica) throw Error(refusal);
   throw Error(ErrorCode::kSystem,
               fmt::format("no master has committed this command within {}, so it may or may not take effect; "
-                          "repeat it when `metacomm status` no longer shows a stalled or starting job",
+                          "repeat it when `metacomm status` no longer shows a stalled or starting job, and "
+                          "the replicas' hosts answer",
                           FormatDuration(timeout)));
 }
 
@@ -118,6 +192,13 @@ void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomp
 }
 
 bool CancelJob(const Path& output_directory) {
+  // A launcher may be preparing the job.
+  if (!WaitUntil(kStopTimeout, [&] {
+        return IsRunning(output_directory) || !FindLockHolder(output_directory / kLauncherLock);
+      })) {
+    throw Error(ErrorCode::kSystem,
+                "`metacomm run` is still preparing the job; interrupt it, or repeat this command later");
+  }
   CheckOutputDirectory(output_directory);
   // A replica that was started manually outlives a cancelled run.
   const auto has_stopped = [&] {
@@ -126,7 +207,10 @@ bool CancelJob(const Path& output_directory) {
            (holder.session == 0 && holder.IsStandby() && holder.outcome);
   };
   if (has_stopped()) {
-    if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) return false;
+    if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) {
+      CheckJobHasStopped(output_directory);
+      return false;
+    }
     if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {
       throw Error(ErrorCode::kInvalidArgument, "the job has no supervisor; cancel it on host " + owner->host);
     }
@@ -146,6 +230,7 @@ bool CancelJob(const Path& output_directory) {
   });
   if (!is_stopped) throw Error(ErrorCode::kSystem, "the job has not stopped; cancel it on the master's host");
   RemoveCancellations(output_directory);
+  if (!is_mpi) CheckJobHasStopped(output_directory);
   return true;
 }
 

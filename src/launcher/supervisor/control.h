@@ -11,15 +11,17 @@ bool WaitUntil(Duration timeout, const std::function<bool()>& condition);
 // Throws kInvalidArgument if `path` is not the output directory of a job.
 void CheckOutputDirectory(const Path& path);
 
-// Returns once `command` is committed or, if no master serves the job, durably queued for the next one.
-// `holder_directory` is that of any holder. Throws kInvalidArgument for a replica of a stopped job, and
-// kSystem if a running job does not commit the command in time; it may then have taken effect or not.
+// Returns once `command` is committed or, if the job is known to have no master, durably queued for the next
+// one. `holder_directory` is that of any holder. Throws kInvalidArgument for a replica of a stopped job, and
+// kSystem if a job that may be running does not commit the command in time; it may then have taken effect or
+// not.
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command);
 
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
 void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes);
 
-// Stops the job and waits until its processes have exited. Returns false if it was not running.
+// Stops the job and waits until its processes have exited. Returns false if it was not running. Throws
+// kSystem if it may go on elsewhere.
 bool CancelJob(const Path& output_directory);
 
 }  // namespace metacomm

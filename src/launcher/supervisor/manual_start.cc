@@ -19,6 +19,7 @@
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
+#include "launcher/takeover/master_inputs.h"
 #include "status/status_text.h"
 #include "wire/directory_layout.h"
 
@@ -69,7 +70,7 @@ class ForegroundRun {
       plans_[index].master_command = GetMasterCommand();
       agents_.emplace_back(
           loop_,
-          NodeAgentOptions{plans_[index], run_, job_directory_, directory_, STDIN_FILENO, true,
+          NodeAgentOptions{plans_[index], run_, job_directory_, directory_, master_input_.get(), true,
                            code_directory_.path(), true, 0, host_deadline_},
           NodeAgent::Callbacks{[this, index](const ProcessState& state) {
                                  has_released_worker_ |= state.is_released;
@@ -116,6 +117,9 @@ class ForegroundRun {
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});
     std::filesystem::remove(directory_ / kHolderStateFile);
+    RemoveMasterInputs(directory_);
+    ForwardStandardInput(directory_);
+    master_input_ = TakeStandardInput(directory_);
     status_writer_.emplace(status_directory_ = directory_);
   }
 
@@ -235,6 +239,7 @@ class ForegroundRun {
   std::optional<OutputDirectoryLock> launcher_lock_;
   std::unique_ptr<ProcessLock> supervisor_lock_;
   std::optional<StatusWriter> status_writer_;
+  FileDescriptor master_input_;
   std::list<NodeAgent> agents_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
+#include "base/text.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
@@ -24,6 +25,7 @@
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/master_inputs.h"
 #include "status/status_text.h"
 #include "wire/directory_layout.h"
 
@@ -56,6 +58,17 @@ void CheckPinnedCode(const Path& directory, const LaunchPlan& plan) {
                           directory.string(), fmt::join(changed_paths, "; ")));
 }
 
+void CheckUnitTimeout(const RunOptions& options) {
+  const Path& directory = options.output_directory;
+  if (!options.overrides_unit_timeout ||
+      ReadJobDescription(directory / kJobDirectory).unit_timeout == options.config.settings.unit_timeout)
+    return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("--unit-timeout differs from that of the job that is running in {0}; omit it to "
+                          "reattach, or end the job with `metacomm cancel {0}` and repeat this command",
+                          directory.string()));
+}
+
 LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   ContinueJob(directory, options.job_directory, options.adopts_run, options.config);
@@ -63,13 +76,19 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
   QueueLaunch(directory, options.accepts_changes, options.recomputes);
-  for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile, kTakeoverFile})
+  for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile})
     std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {
     std::error_code is_missing;
     std::filesystem::rename(directory / name, directory / (name + std::string(".1")), is_missing);
   }
   const PreparedJob prepared = PrepareJobDirectory(directory / kJobDirectory, options.config, reservation);
+  // Its existence tells commands that another holder may have gone on, also if this launch fails.
+  if (prepared.job.replica_hosts.empty()) {
+    std::filesystem::remove(directory / kTakeoverFile);
+  } else if (std::filesystem::exists(directory / kTakeoverFile)) {
+    WriteStatusFile(directory / kTakeoverFile, TakeoverStatus{.reason = "no master has opened the log"});
+  }
   if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
@@ -90,6 +109,15 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
   WriteLaunchPlan(directory, plan);
   return plan;
+}
+
+// Returns the working directory as the user's shell names it.
+Path GetLogicalWorkingDirectory() {
+  const Path path = GetEnvironmentVariable("PWD");
+  std::error_code is_missing;
+  return path.is_absolute() && std::filesystem::equivalent(path, ".", is_missing)
+             ? path
+             : std::filesystem::current_path();
 }
 
 // The foreground process of a run. The job does not depend on it.
@@ -124,12 +152,13 @@ class Launcher {
     }
     if (!live_plan) {
       PrepareLaunch(options_, reservation_);
+      RemoveMasterInputs(directory_);
       if (!options_.should_stop) ForwardStandardInput(directory_);
+    } else {
+      CheckPinnedCode(directory_, *live_plan);
+      CheckUnitTimeout(options_);
     }
-    if (live_plan) CheckPinnedCode(directory_, *live_plan);
-    console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
-                                 : options_.is_quiet  ? ConsoleLevel::kOutput
-                                                      : ConsoleLevel::kProgress);
+    OpenConsole();
     if (IsExtension(live_plan, options_)) {
       console_->PrintMessage(fmt::format("added {} to the job that is running in {}",
                                          ExtendRun(options_, *live_plan, reservation_, options_.prepare),
@@ -159,6 +188,7 @@ class Launcher {
     }
     loop_.Run();
     console_->FinishOutput();
+    if (run_status_.message == kMissingResultsMessage && interruption_count_ == 0) FetchMissingResults();
     if (const std::optional<std::string> loss = DescribeDirectoryLoss(directory_, lock_)) {
       console_->PrintMessage(*loss);
       return kExitInterrupted;
@@ -179,6 +209,35 @@ class Launcher {
                         ? ""
                         : "; the program's output is in " + (directory_ / kStandardOutputFile).string()));
     return true;
+  }
+
+  void OpenConsole() {
+    console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
+                                 : options_.is_quiet  ? ConsoleLevel::kOutput
+                                                      : ConsoleLevel::kProgress);
+  }
+
+  // A master copies the replicas' log at its start.
+  void FetchMissingResults() {
+    if (!options_.additional_lock_name.empty() ||
+        !WaitUntil(kAgentExitTimeout, [&] { return !FindLivePlan(directory_); }))
+      return;
+    console_->PrintMessage(fmt::format("{}; resuming it to copy them", kMissingResultsMessage));
+    RunOptions options = options_;
+    options.accepts_changes = options.recomputes = options.adopts_run = false;
+    try {
+      PrepareLaunch(options, reservation_);
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kDiskFull) throw;
+      run_status_ = {};
+      return;
+    }
+    OpenConsole();
+    has_ended_ = false;
+    supervisor_exit_.reset();
+    supervisor_child_ = StartSupervisor(directory_);
+    loop_.Run();
+    console_->FinishOutput();
   }
 
   void PollJob() {
@@ -231,9 +290,12 @@ class Launcher {
                                            directory_.string());
       return kExitInterrupted;
     }
-    const int exit_status = *run_status_.exit_status;
     const JobStatus status = ReadJobStatus(directory_);
     const bool is_ensemble = status.mode == JobMode::kEnsemble;
+    // The limit may have been raised after the last result.
+    const bool needs_more_units =
+        *run_status_.exit_status <= kExitFailure && status.state == JobState::kInterrupted;
+    const int exit_status = needs_more_units ? kExitInterrupted : *run_status_.exit_status;
     if (is_ensemble && exit_status != kExitInvalidUsage &&
         !(options_.is_quiet && exit_status == kExitSuccess)) {
       console_->PrintMessage(fmt::format("{} after {}: {}", GetStatusName(status.state),
@@ -306,6 +368,8 @@ int RunJob(RunOptions options) {
       path, is_additional
                 ? fmt::format("{}/{}{}", kRunDirectory, options.additional_lock_name, kLockExtension)
                 : kLauncherLock);
+  options.config.settings.origin_alias =
+      (GetLogicalWorkingDirectory() / options.output_directory).lexically_normal();
   options.output_directory = directory.path();
   return Launcher(options, directory.lock()).Run(is_additional ? live_plan : FindLivePlan(directory.path()));
 }

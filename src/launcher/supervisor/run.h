@@ -21,8 +21,9 @@ struct RunOptions : LaunchRequest {
   bool accepts_changes = false;  // A resume that differs continues as the next revision.
   bool recomputes = false;       // With accepts_changes: the outcomes of earlier revisions are discarded.
   bool adopts_run = false;       // --adopt.
-  bool is_quiet = false;         // No progress and no summary of a successful run.
-  bool is_mpiexec = false;       // The ranks need not call the library, and the exit status is a rank's.
+  bool overrides_unit_timeout = false;  // config.settings has the value of --unit-timeout.
+  bool is_quiet = false;                // No progress and no summary of a successful run.
+  bool is_mpiexec = false;  // The ranks need not call the library, and the exit status is a rank's.
 };
 
 // Returns LaunchPlan::program_checksum.

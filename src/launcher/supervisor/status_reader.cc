@@ -37,11 +37,25 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
   }
 }
 
-// Readers of the log apply a `metacomm limit` that no master has seen.
-void ApplyQueuedLimit(const Path& output_directory, JobStatus& status) {
+// Whether the log has a `metacomm limit` that no master has seen: a queued one, which readers apply, or one
+// that was committed with the end of the run.
+bool HasUnreportedLimit(const Path& output_directory, const JobStatus& status) {
+  const LogDirectory log = GetLogDirectory(output_directory);
+  if (std::ranges::count(log.ListCommands(), SteeringCommand::Kind::kLimit, &SteeringCommand::kind) != 0)
+    return true;
+  if (!log.ReadCommittedSteering().end) return false;
+  try {
+    const ResultReader reader(output_directory);
+    const LogState& state = reader.state();
+    return state.job && state.addition_position == 0 && state.job->unit_count != status.unit_count;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+void ApplyUnreportedLimit(const Path& output_directory, JobStatus& status) {
   if (status.state == JobState::kRefused || status.state == JobState::kError ||
-      std::ranges::count(GetLogDirectory(output_directory).ListCommands(), SteeringCommand::Kind::kLimit,
-                         &SteeringCommand::kind) == 0)
+      !HasUnreportedLimit(output_directory, status))
     return;
   ReadCountsFromLog(output_directory, status);
   if (status.unit_count > 0 && status.saved_count + status.failed_count == status.unit_count) {
@@ -50,6 +64,11 @@ void ApplyQueuedLimit(const Path& output_directory, JobStatus& status) {
   } else if (status.state != JobState::kCancelled) {
     status.state = JobState::kInterrupted;
   }
+}
+
+bool MayHaveGoneOnElsewhere(const Path& output_directory) {
+  return std::filesystem::exists(output_directory / kTakeoverFile) &&
+         !GetLogDirectory(output_directory).IsKnownLatest();
 }
 
 TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescription& job, bool has_ended) {
@@ -100,13 +119,20 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   status = DeriveJobStatus(job, std::move(status), run, is_supervised, master_time);
   status.output_directory = std::filesystem::absolute(output_directory);
   status.excluded_hosts = ReadRequestedSteering(output_directory).excluded_hosts;
+  if (run.message == kMissingResultsMessage) status.state = JobState::kInterrupted;
   if (status.state == JobState::kInterrupted || status.state == JobState::kCancelled ||
       status.state == JobState::kError) {
     ReadCountsFromLog(output_directory, status);
   }
-  if (HasEnded(status.state)) ApplyQueuedLimit(output_directory, status);
+  if (HasEnded(status.state)) ApplyUnreportedLimit(output_directory, status);
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
+  if (status.state == JobState::kInterrupted && MayHaveGoneOnElsewhere(output_directory)) {
+    status.is_current = false;
+    status.takeover.reason = "the job is not running here";
+    status.warnings.emplace_back(
+        "the job was not stopped here, and may have gone on elsewhere; ask on a replica's host");
+  }
   // The master may have been lost before its first status was mirrored.
   const HolderState holder = ReadHolderState(output_directory);
   const bool has_report = status.incarnation != 0 && status.updated_at >= status.started_at.value_or(0);

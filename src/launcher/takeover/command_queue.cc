@@ -4,7 +4,6 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
 #include "launcher/takeover/holder_directory.h"
-#include "launcher/takeover/holder_network.h"
 #include "launcher/takeover/holder_query.h"
 #include "wire/directory_layout.h"
 
@@ -13,7 +12,6 @@ namespace {
 
 using Kind = SteeringCommand::Kind;
 
-constexpr Duration kAnswerTimeout = 2s;
 // They follow the time in microseconds, so that two hosts do not choose one id.
 constexpr int kRandomIdBitCount = 10;
 
@@ -36,32 +34,6 @@ void ImportControlFile(const Path& holder_directory, bool has_settings) {
     GetPosixFileSystem().SyncDirectory(holder_directory);
 }
 
-// Returns whether an agent has confirmed that its holder has stored `commands`.
-bool SendToAgents(const ProcessContext& context, const SharedBytes& commands) {
-  EventLoop loop;
-  bool is_stored = false;
-  std::set<HolderIndex> contacted_holders, finished_holders;
-  const auto handle_frame = [&](HolderNetwork::Peer& peer, FrameType type, const SharedBytes&) {
-    if (contacted_holders.insert(peer.index).second)
-      peer.connection->Send(FrameType::kCommands, {}, commands);
-    if (type != FrameType::kCommandsStored) return;
-    is_stored = true;
-    finished_holders.insert(peer.index);
-  };
-  HolderNetwork network(
-      loop, context, kOriginHolder,
-      {.on_frame = handle_frame,
-       .on_traffic = [](const auto&) {},
-       .on_closed = [&](const auto& peer, ErrorCode) { finished_holders.insert(peer.index); }});
-  network.HandleTimer();
-  const TimePoint deadline = GetMonotonicTime() + kAnswerTimeout;
-  for (std::unique_lock lock(loop.mutex());
-       finished_holders.size() < context.job.CountActiveReplicas() && GetMonotonicTime() < deadline;) {
-    loop.RunOnce(lock, 10ms);
-  }
-  return is_stored;
-}
-
 }  // namespace
 
 uint64_t QueueCommand(const Path& holder_directory, SteeringCommand command) {
@@ -77,28 +49,32 @@ void RemoveCancellations(const Path& holder_directory) {
   });
 }
 
-bool SendCommandsToReplicas(const Path& output_directory) {
-  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
-  if (!run_file) return false;
+bool ApplyCommandTransfer(const Path& holder_directory, const CommandTransfer& transfer) {
+  const LogDirectory log = GetLogDirectory(holder_directory);
+  for (const SteeringCommand& command : transfer.commands) log.QueueCommand(command);
+  if (transfer.is_withdrawal)
+    log.RemoveCommands([&](const SteeringCommand& command) { return command.id == transfer.awaited_id; });
+  return log.ReadCommittedSteering().command_ids.contains(transfer.awaited_id);
+}
+
+std::vector<SteeringCommand> ListReplicaCommands(const Path& output_directory) {
   std::vector<SteeringCommand> queue = GetLogDirectory(output_directory).ListCommands();
-  // The others concern only a launch in this directory.
   std::erase_if(queue, [](const SteeringCommand& command) {
     return command.kind == Kind::kLaunch || command.kind == Kind::kCancel || command.kind == Kind::kRecover ||
            command.kind == Kind::kSetFiles;
   });
-  const Path job_directory = output_directory / kJobDirectory;
-  if (SendToAgents({.job = ReadJobDescription(job_directory),
-                    .secret = ReadFile(job_directory / kSecretFile),
-                    .host = GetHostName(),
-                    .run = run_file->run},
-                   Serialize(queue))) {
-    return true;
-  }
-  const Config config = LoadStoredConfig(job_directory);
+  return queue;
+}
+
+bool SendCommandsOverSsh(const Path& output_directory) {
+  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
+  const Config config = LoadStoredConfig(output_directory / kJobDirectory);
   const SiteConfig& site = config.sites[config.master_site];
-  if (site.launcher == LauncherKind::kManual) return false;
+  if (!run_file || site.launcher == LauncherKind::kManual) return false;
   return QueryHolderHosts(site, config.replica_hosts,
-                          {.job_id = config.settings.job_id, .run_id = run_file->run.id, .commands = queue})
+                          {.job_id = config.settings.job_id,
+                           .run_id = run_file->run.id,
+                           .commands = ListReplicaCommands(output_directory)})
       .has_queued_commands;
 }
 

@@ -17,8 +17,22 @@ void ImportReplicaControlFile(const Path& holder_directory);
 // A cancellation applies only to the launch in which it was requested.
 void RemoveCancellations(const Path& holder_directory);
 
-// Copies the queue of `output_directory` to the replicas, for use while no agent runs there: to those that
-// run, over their ports, and otherwise over ssh. Returns whether any has stored it.
-bool SendCommandsToReplicas(const Path& output_directory);
+// The body of a kCommands frame, which a kCommandsStored frame answers with the result of
+// ApplyCommandTransfer.
+struct CommandTransfer {
+  std::vector<SteeringCommand> commands;
+  uint64_t awaited_id = 0;
+  bool is_withdrawal = false;  // The awaited command is to be removed from the queue.
+  METACOMM_FIELDS(commands, awaited_id, is_withdrawal)
+};
+
+// Changes the queue of a holder, and returns whether the awaited command is committed.
+bool ApplyCommandTransfer(const Path& holder_directory, const CommandTransfer& transfer);
+
+// Returns the queue of `output_directory`, without the commands that concern only a launch there.
+std::vector<SteeringCommand> ListReplicaCommands(const Path& output_directory);
+
+// Copies those to the replicas of a stopped job over ssh. Returns whether any has stored them.
+bool SendCommandsOverSsh(const Path& output_directory);
 
 }  // namespace metacomm

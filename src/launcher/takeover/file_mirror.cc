@@ -6,8 +6,10 @@
 #include <future>
 
 #include "base/checksum.h"
+#include "base/files/status_file.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
+#include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -16,8 +18,9 @@ namespace {
 constexpr size_t kPartSize = size_t{4} << 20;
 constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
-constexpr std::array kMirroredFiles = {kTableFile,     kLaunchPlanFile,    kMasterStatusFile, kProcessesFile,
-                                       kRunStatusFile, kStatusHistoryFile, kMasterCommandFile};
+constexpr std::array kMirroredFiles = {
+    kTableFile,         kLaunchPlanFile,      kMasterStatusFile, kProcessesFile,       kRunStatusFile,
+    kStatusHistoryFile, kMasterVariablesFile, kMasterInputFile,  kMasterInputSizeFile, kMasterCommandFile};
 
 // The log has their digests. The launch plan names the sites that were added.
 constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, kFirstCallFile};
@@ -25,6 +28,9 @@ constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, kFirstCallFi
 constexpr std::string_view kCallDirectory = "calls";
 
 bool IsCallFile(const std::string& name) { return Path(name).parent_path() == kCallDirectory; }
+
+// The supervisor and `status` must learn of a takeover also on a full disk.
+bool IsStatusFile(const std::string& name) { return name == kHolderStateFile || name.ends_with(".json"); }
 
 // Followed in its frame by the bytes of the part.
 struct FilePart {
@@ -185,16 +191,19 @@ void FileMirror::StoreFile(const std::string& name, const std::string& contents)
     struct stat status{};
     const bool is_private_table = name == kTableFile && (stat((directory_ / name).c_str(), &status) != 0 ||
                                                          (status.st_mode & S_IROTH) == 0);
-    // A script at the origin compares its call again whenever the file is replaced.
-    if (!IsCallFile(name) || ReadFileIfExists(directory_ / name) != contents)
+    if (IsStatusFile(name)) {
+      StoreStatusFile(directory_ / name, contents, false);
+    } else if (!IsCallFile(name) || ReadFileIfExists(directory_ / name) != contents) {
+      // A script at the origin compares its call again whenever the file is replaced.
       ReplaceFile(
           directory_ / name, contents,
           {.is_durable = is_input,
            .is_private = name.starts_with("run/") || name.ends_with(".function") || is_private_table});
+    }
     failed_writes_.erase(name);
   } catch (const std::exception& error) {
-    if (!is_input) return;  // The next version replaces it.
     failed_writes_[name] = contents;
+    if (IsStatusFile(name)) return;
     const std::lock_guard lock(mutex_);
     store_error_ = name + " could not be stored: " + error.what();
   }
@@ -205,7 +214,8 @@ void FileMirror::RetryFailedWrites() {
   for (const auto& [name, contents] : std::exchange(failed_writes_, {})) StoreFile(name, contents);
   next_retry_time_ = GetMonotonicTime() + kRetryInterval;
   const std::lock_guard lock(mutex_);
-  if (failed_writes_.empty()) store_error_.clear();
+  if (std::ranges::all_of(failed_writes_, [](const auto& write) { return IsStatusFile(write.first); }))
+    store_error_.clear();
 }
 
 std::string FileMirror::GetStoreError() {

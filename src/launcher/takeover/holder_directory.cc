@@ -4,6 +4,7 @@
 
 #include "launcher/config/job_files.h"
 #include "launcher/takeover/command_queue.h"
+#include "launcher/takeover/master_inputs.h"
 #include "result_log/storage/log_directory.h"
 #include "status/takeover_status.h"
 #include "wire/directory_layout.h"
@@ -19,7 +20,12 @@ constexpr double kMaxLiveAgeSeconds = 3;
 template <typename T>
 std::optional<T> ReadSerializedFile(const Path& path) {
   try {
-    return Deserialize<T>(SharedBytes::Copy(AsBytes(ReadFile(path))));
+    // StoreStatusFile may have padded it.
+    const SharedBytes contents = SharedBytes::Copy(AsBytes(ReadFile(path)));
+    ByteReader reader(contents);
+    T value;
+    ReadValue(reader, contents, value);
+    return value;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -93,6 +99,7 @@ Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, cons
   ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
   ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
   for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+  RemoveMasterInputs(directory);
   ReplaceFile(directory / kTakeoverFile, FormatJson(TakeoverStatus()), {.is_durable = false});
   RemoveCancellations(directory);
   ImportReplicaControlFile(directory);

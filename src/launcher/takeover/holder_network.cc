@@ -54,13 +54,13 @@ void HolderNetwork::Listen() {
 Connection::Handlers HolderNetwork::MakeHandlers(Peers::iterator peer) {
   return {.on_frame = [this, peer](FrameType type,
                                    const SharedBytes& frame) { callbacks_.on_frame(*peer, type, frame); },
-          .on_closed = [this, peer](const Error& error) { ClosePeer(peer, error.code()); }};
+          .on_closed = [this, peer](const Error& error) { ClosePeer(peer, error); }};
 }
 
-void HolderNetwork::ClosePeer(Peers::iterator peer, ErrorCode code) {
+void HolderNetwork::ClosePeer(Peers::iterator peer, const Error& error) {
   const Peer closed_peer = std::move(*peer);
   peers_.erase(peer);
-  callbacks_.on_closed(closed_peer, code);
+  callbacks_.on_closed(closed_peer, error);
 }
 
 void HolderNetwork::HandleTimer() {
@@ -71,7 +71,7 @@ void HolderNetwork::HandleTimer() {
       peer->silent_count = 0;
       callbacks_.on_traffic(*peer);
     } else if (++peer->silent_count >= kSilenceTimerCount) {
-      ClosePeer(peer, ErrorCode::kSystem);
+      ClosePeer(peer, Error(ErrorCode::kSystem, "no answer"));
     }
   }
   if (timer_count_++ % kDialTimerCount != 0) return;

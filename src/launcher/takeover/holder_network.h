@@ -28,7 +28,7 @@ class HolderNetwork {
   struct Callbacks {
     std::function<void(Peer&, FrameType, const SharedBytes&)> on_frame;
     std::function<void(const Peer&)> on_traffic;
-    std::function<void(const Peer&, ErrorCode)> on_closed;  // Also after a failed dial.
+    std::function<void(const Peer&, const Error&)> on_closed;  // Also after a failed dial.
   };
 
   // `context` has the job, the secret and the host.
@@ -51,7 +51,7 @@ class HolderNetwork {
 
   void Listen();
   Connection::Handlers MakeHandlers(Peers::iterator peer);
-  void ClosePeer(Peers::iterator peer, ErrorCode code);
+  void ClosePeer(Peers::iterator peer, const Error& error);
 
   EventLoop& loop_;
   const std::vector<SocketAddress> replicas_;

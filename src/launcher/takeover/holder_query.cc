@@ -1,6 +1,7 @@
 #include "launcher/takeover/holder_query.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <future>
 #include <iostream>
@@ -83,6 +84,8 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
   std::error_code is_missing;
   for (const Path& holder : fs::directory_iterator(directory / kHoldersDirectory, is_missing)) {
     if (run.origin_directory.empty()) run.origin_directory = ReadOriginDirectory(holder);
+    if (const std::optional<MasterCommand> master = ReadMasterCommand(holder))
+      run.master_command = master->command;
     const HolderState state = ReadHolderState(holder);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;
@@ -131,10 +134,15 @@ void AnswerHolderQuery(const Path& site_directory) {
   std::error_code is_missing;
   for (const Path& directory : fs::directory_iterator(site_directory, is_missing)) {
     try {
+      // Another user's directory must not supply a job.
+      struct stat status{};
+      if (lstat(directory.c_str(), &status) != 0 ||
+          (status.st_uid != geteuid() && status.st_mode != (S_IFDIR | 0700)))
+        continue;
       if (access((directory / kReplicasDirectory).c_str(), R_OK) == 0)
         AnswerForDirectory(directory, query, answer);
     } catch (const std::exception& error) {
-      LogMessage(error.what());  // The directory may be another user's, or a damaged one of another run.
+      LogMessage(error.what());  // The directory may be a damaged one of another run.
     }
   }
   WriteAll(STDOUT_FILENO, std::string(kAnswerMarker).append(AsText(Serialize(answer))));

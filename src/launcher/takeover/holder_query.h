@@ -23,10 +23,11 @@ struct HeldRun {
   uint64_t job_id = 0;
   JobFiles job_files;
   std::string origin_directory;
+  CommandLine master_command;  // Empty if the latest launch has not sent it.
   bool is_live = false;
   // The run has gone on or has stopped without its output directory, which may so lack saved results.
   bool awaits_origin = false;
-  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, is_live, awaits_origin)
+  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, master_command, is_live, awaits_origin)
 };
 
 struct HolderAnswer {

@@ -55,7 +55,7 @@ void Leadership::HandleReport(const HolderReport& report) {
   // A new origin resumes the run whose end a manually started replica still reports.
   const bool is_of_earlier_launch = own_.index == kOriginHolder && own_.session == 0 &&
                                     !own_.has_seen_master && report.phase != HolderPhase::kStopping;
-  if (report.notice && !outcome_ && !is_of_earlier_launch) AcceptNotice(*report.notice);
+  if (report.notice && !own_.notice && !is_of_earlier_launch) AcceptNotice(*report.notice);
 }
 
 void Leadership::AcceptNotice(const OutcomeNotice& notice) {
@@ -130,7 +130,13 @@ bool Leadership::HandleMasterExit(MasterExit exit, MasterFault fault, const std:
 
 void Leadership::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   own_.phase = HolderPhase::kStopping;
-  if (outcome && !outcome_) AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position});
+  if (!outcome || outcome_) return;
+  // Only the master's holder knows the end of the log that has every result.
+  if (outcome->exit_status <= kExitFailure && !is_master_ && own_.has_seen_master) {
+    outcome_ = own_.index == kOriginHolder ? JobOutcome{kExitInterrupted, kMissingResultsMessage} : *outcome;
+  } else {
+    AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position});
+  }
 }
 
 std::map<HolderIndex, const HolderReport*> Leadership::GetHolders() const {
@@ -159,6 +165,13 @@ const HolderReport* Leadership::FindMaster() const {
     if (holder->IsMaster() && (master == nullptr || get_rank(*holder) > get_rank(*master))) master = holder;
   }
   return master;
+}
+
+bool Leadership::IsStopConfirmed() const {
+  return own_.notice && std::ranges::any_of(peers_, [&](const auto& peer) {
+           const HolderReport& report = peer.second.report;
+           return report.is_voter && report.notice && report.epoch <= own_.epoch;
+         });
 }
 
 bool Leadership::IsSuperseded() const {

@@ -115,6 +115,8 @@ class Leadership {
   bool IsLiveMaster(const HolderReport& holder) const;
   // This holder and those that it hears, by index.
   std::map<HolderIndex, const HolderReport*> GetHolders() const;
+  // Whether another voter stops with this holder, and has promised nothing to a later master.
+  bool IsStopConfirmed() const;
   // Whether this is an origin, and a later one has joined the job.
   bool IsSuperseded() const;
   // As it is committed, or as a holder has announced it. A later master clears it.

@@ -13,6 +13,7 @@ namespace metacomm {
 namespace {
 
 constexpr uint64_t kStatusTimerCount = 500ms / Leadership::kReportInterval;
+constexpr Duration kStopConfirmationTimeout = 2s;
 
 struct MasterOutput {
   int stream = 0;
@@ -39,7 +40,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
                 .on_traffic =
                     [this](const auto& peer) { leadership_.HandleTraffic(peer.index, peer.GetStartTime()); },
                 .on_closed =
-                    [this](const auto& peer, ErrorCode) {
+                    [this](const auto& peer, const Error&) {
                       leadership_.HandleUnreachable(peer.index, peer.GetStartTime());
                       if (task_ == Task::kNone) UpdateState();
                     }}),
@@ -139,8 +140,10 @@ void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   if (leadership_.report().phase == HolderPhase::kStopping) return;
   leadership_.AnnounceStop(outcome);
   if (outcome && task_ == Task::kMaster && state_.master_index == options_.index &&
-      memory_.synced_epoch != 0 && memory_.synced_epoch == memory_.promised_epoch)
-    mirror_.RunTask([this] { GetLogDirectory(options_.directory).CreateLatestMarker(); }, [] {});
+      memory_.synced_epoch != 0 && memory_.synced_epoch == memory_.promised_epoch) {
+    awaits_stop_confirmation_ = true;
+    confirmation_deadline_ = GetMonotonicTime() + kStopConfirmationTimeout;
+  }
   UpdateState();
   SendReports();
   network_.ForEachPeer([](HolderNetwork::Peer& peer) { peer.connection->Flush(); });
@@ -154,14 +157,7 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
     leadership_.HandleReport(*peer.report);
     return UpdateState();
   }
-  if (type == FrameType::kCommands) {
-    const auto queue_commands = [this, commands = Deserialize<std::vector<SteeringCommand>>(frame)] {
-      for (const SteeringCommand& command : commands)
-        GetLogDirectory(options_.directory).QueueCommand(command);
-    };
-    return mirror_.RunTask(queue_commands,
-                           [this, index = peer.index] { SendFrame(index, FrameType::kCommandsStored, {}); });
-  }
+  if (type == FrameType::kCommands) return HandleCommands(peer.index, Deserialize<CommandTransfer>(frame));
   if (!peer.report || !leadership_.IsSameSession(*peer.report)) return;
   if (type == FrameType::kMirroredFile) {
     mirror_.HandleFrame(peer, frame, peer.index == state_.master_index && !state_.outcome);
@@ -174,6 +170,15 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   } else if (type == FrameType::kInputReply) {
     input_mirror_.HandleReply(frame);
   }
+}
+
+void LogHolder::HandleCommands(HolderIndex sender, const CommandTransfer& transfer) {
+  const auto is_committed = std::make_shared<bool>();
+  mirror_.RunTask(
+      [this, transfer, is_committed] { *is_committed = ApplyCommandTransfer(options_.directory, transfer); },
+      [this, sender, is_committed] {
+        SendFrame(sender, FrameType::kCommandsStored, Serialize(*is_committed));
+      });
 }
 
 void LogHolder::UpdateState() {
@@ -196,6 +201,12 @@ void LogHolder::UpdateState() {
   if (leadership_.IsSuperseded() && !leadership_.IsMaster())
     state_.outcome = {kExitInterrupted, kSupersededMessage};
   UpdateOriginMarker();
+  // A master that is cut off may have a successor.
+  if (awaits_stop_confirmation_ && leadership_.IsStopConfirmed()) {
+    awaits_stop_confirmation_ = false;
+    confirmation_deadline_ = {};
+    mirror_.RunTask([this] { GetLogDirectory(options_.directory).CreateLatestMarker(); }, [] {});
+  }
   // An agent that is restarted does not know the master yet, and its supervisor must not change its mode.
   if (written_state_ != state_ && (state_.master_index || state_.outcome)) {
     written_state_ = state_;
@@ -247,6 +258,17 @@ void LogHolder::SendReports() {
       [&](HolderNetwork::Peer& peer) { peer.connection->Send(FrameType::kHolderReport, report); });
 }
 
+// Repeated, because /tmp is cleaned of old files.
+void LogHolder::RegisterDirectory() const {
+  const JobDescription& job = options_.context.job;
+  // A manually started host has a job directory without a path.
+  const std::string path = origin_command_ ? origin_command_->output_directory : job.origin_directory;
+  if (!state_.IsReplica() || path.empty()) return;
+  RegisterHolderDirectory(path, options_.directory);
+  if (path == job.origin_directory && !job.origin_alias.empty())
+    RegisterHolderDirectory(job.origin_alias, options_.directory);
+}
+
 void LogHolder::AdoptOriginCommand() {
   if (mirror_.received_command().empty() || !leadership_.report().has_seen_master) return;
   // The supervisor of a replica needs its HolderState, which is written before any received file.
@@ -255,14 +277,13 @@ void LogHolder::AdoptOriginCommand() {
     callbacks_.on_supervisor_needed(options_.directory);
   if (options_.index == kOriginHolder) return;
   const auto command = Deserialize<MasterCommand>(SharedBytes::Copy(AsBytes(mirror_.received_command())));
-  // Repeated, because /tmp is cleaned of old files.
-  RegisterHolderDirectory(command.output_directory, options_.directory);
   if (origin_command_ && Serialize(*origin_command_) == Serialize(command)) return;
   if (options_.master_command.command.empty() || !options_.master_command.output_directory.empty())
     options_.master_command = command;
   if (origin_command_ && origin_command_->output_directory != command.output_directory)
     UnregisterHolderDirectory(origin_command_->output_directory, options_.directory);
   origin_command_ = command;
+  RegisterDirectory();
   callbacks_.on_master_command(options_.master_command);
 }
 
@@ -314,6 +335,7 @@ void LogHolder::HandleTimer() {
   known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
   leadership_.SetFileDigests(mirror_.file_digests());
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
+  if (is_status_due) RegisterDirectory();
   if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
     AdoptOriginCommand();
     leadership_.SetIneligibility(DescribeIneligibility());

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "launcher/takeover/command_queue.h"
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/input_mirror.h"
@@ -54,6 +55,9 @@ class LogHolder {
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
 
+  // The agent should stay a moment longer, to learn whether the job has stopped with this holder's log.
+  bool IsAwaitingStopConfirmation() const { return GetMonotonicTime() < confirmation_deadline_; }
+
  private:
   void HandleTimer();
   void HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame);
@@ -62,9 +66,11 @@ class LogHolder {
   bool SendFrame(HolderIndex index, FrameType type, const SharedBytes& frame);
   void UpdateState();
   void UpdateRecord();
+  void HandleCommands(HolderIndex sender, const CommandTransfer& transfer);
   void UpdateOriginMarker();
   void SendReports();
   void SendFilesNow();
+  void RegisterDirectory() const;
   void AdoptOriginCommand();
   std::string DescribeIneligibility();
   Task SelectTask() const;
@@ -87,6 +93,8 @@ class LogHolder {
   std::optional<bool> awaits_origin_;  // Whether kAwaitsOriginFile exists, once this agent has decided that.
   std::set<std::pair<std::string, uint64_t>> known_digests_;  // Of the versions of files that it has had.
   FileDigests proposed_digests_;
+  bool awaits_stop_confirmation_ = false;
+  TimePoint confirmation_deadline_;
   uint64_t timer_count_ = 0;
 };
 

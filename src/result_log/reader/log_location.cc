@@ -8,6 +8,7 @@
 
 #include "base/checksum.h"
 #include "base/files/process_lock.h"
+#include "base/text.h"
 #include "result_log/storage/log_directory.h"
 #include "status/takeover_status.h"
 #include "wire/directory_layout.h"
@@ -20,12 +21,17 @@ namespace fs = std::filesystem;
 using Path = fs::path;
 
 // In /tmp whatever TMPDIR is, because it must be local to the host and equal for all of the user's sessions.
-// Returns an empty path if another user has taken the name.
+// If another user has taken the name, it is in the home directory. Returns an empty path if there is none.
 Path GetRegistryDirectory(const Path& output_directory, bool creates) {
-  const Path root = fmt::format("/tmp/metacomm-holders-{}", geteuid());
+  Path root = fmt::format("/tmp/metacomm-holders-{}", geteuid());
   if (creates) mkdir(root.c_str(), 0700);
   struct stat status{};
-  if (lstat(root.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) return {};
+  if (lstat(root.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) || status.st_uid != geteuid()) {
+    const std::string home = GetEnvironmentVariable("HOME");
+    if (home.empty()) return {};
+    root = Path(home) / (".metacomm-holders-" + GetHostName());
+    if (creates) mkdir(root.c_str(), 0700);
+  }
   std::error_code ignored;
   const Path path = fs::weakly_canonical(fs::absolute(output_directory, ignored), ignored) / "";
   return root / fmt::format("{:016x}", ComputeChecksum(AsBytes(path.native())));
@@ -58,7 +64,7 @@ CopyState ReadCopyState(const std::string& directory) {
     if (status.has_serving_master) return CopyState::kBehind;
   }
   const LogDirectory log(GetPosixFileSystem(), directory + "/" + kResultLogDirectory);
-  return log.HasLatestMarker() || log.ReadCommittedSteering().end ? CopyState::kCurrent : CopyState::kUnknown;
+  return log.IsKnownLatest() ? CopyState::kCurrent : CopyState::kUnknown;
 }
 
 // Makes sure that a reader does not take an outdated copy of the log, in a holder's directory, for the
@@ -127,7 +133,19 @@ void RegisterHolderDirectory(const Path& output_directory, const Path& holder_di
   if (registry.empty()) return;
   std::error_code ignored;
   fs::create_directory(registry, ignored);
-  fs::create_directory_symlink(holder_directory, registry / GetLinkName(holder_directory), ignored);
+  const auto get_run_id = [](const Path& directory) {
+    try {
+      return ReadRunFile(directory).value_or(RunFile()).run.id;
+    } catch (const Error&) {
+      return uint64_t{0};
+    }
+  };
+  const Path link = registry / GetLinkName(holder_directory);
+  for (const Path& other : fs::directory_iterator(registry, ignored)) {
+    if (!fs::is_symlink(link, ignored) && get_run_id(other) != get_run_id(holder_directory))
+      fs::remove(other, ignored);
+  }
+  fs::create_directory_symlink(holder_directory, link, ignored);
 }
 
 void UnregisterHolderDirectory(const Path& output_directory, const Path& holder_directory) {

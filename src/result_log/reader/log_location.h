@@ -21,8 +21,8 @@ std::string FindResultDirectory(const std::string& path);
 std::vector<std::filesystem::path> ListLocalHolders(const std::filesystem::path& path);
 bool IsOutputDirectory(const std::filesystem::path& path);
 
-// Adds `holder_directory` to the result of ListLocalHolders(output_directory), or removes it. Errors are
-// ignored.
+// Adds `holder_directory` to the result of ListLocalHolders(output_directory), in the place of the holders of
+// other runs, or removes it. Errors are ignored.
 void RegisterHolderDirectory(const std::filesystem::path& output_directory,
                              const std::filesystem::path& holder_directory);
 void UnregisterHolderDirectory(const std::filesystem::path& output_directory,

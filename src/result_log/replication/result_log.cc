@@ -255,7 +255,8 @@ std::string ResultLog::DescribeWait() const {
   }
   std::string advice = NeedsRecovery()
                            ? "most copies of the result log are empty, so saved results may be lost; restore "
-                             "them, or run `metacomm recover` and start the job again to go on without them"
+                             "them, or list their hosts in the configuration again. If they are gone for "
+                             "good, run `metacomm recover` and start the job again to go on without them"
                            : "";
   if (names.empty()) return advice;
   return fmt::format("the result log is waiting for {}{}{}{}", fmt::join(names, " and "),

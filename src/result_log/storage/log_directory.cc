@@ -25,8 +25,10 @@ struct FileBody {
 };
 
 // Returns nullopt if the file is missing or damaged.
-std::optional<FileBody> ReadFileBody(FileSystem& file_system, const std::string& path) {
-  const auto contents = ReadFileIfExists(path, file_system);
+std::optional<FileBody> ReadFileBody(FileSystem& file_system, const std::string& path,
+                                     size_t size_limit = SIZE_MAX) {
+  auto contents = ReadFileIfExists(path, file_system);
+  if (contents && contents->size() > size_limit) contents->resize(size_limit);
   if (!contents || contents->size() < kFileMagic.size() + sizeof kLogFormatVersion + kChecksumSize ||
       !contents->starts_with(kFileMagic) || !HasValidChecksum(AsBytes(*contents))) {
     return std::nullopt;
@@ -75,8 +77,11 @@ std::unique_ptr<File> LogDirectory::OpenCommitFile(OpenMode mode) const {
 CommitPoint LogDirectory::ReadCommitPoint() const {
   // A read that overlaps the writer's update may see a mixture of two versions.
   constexpr int kMaxReadCount = 100;
+  // The writer does not truncate a file that damage has made longer.
+  constexpr size_t kFileSize =
+      kFileMagic.size() + sizeof kLogFormatVersion + 3 * sizeof(uint64_t) + kChecksumSize;
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
-    const auto body = ReadFileBody(file_system_, path_ + "/commit");
+    const auto body = ReadFileBody(file_system_, path_ + "/commit", kFileSize);
     if (!body || body->bytes.size() != 3 * sizeof(uint64_t)) continue;
     ByteReader reader(body->bytes);
     return {reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>()};

@@ -76,6 +76,8 @@ class LogDirectory {
   // The marker says that no other holder has a saved record that this one lacks, because the run is new or
   // was stopped here. It lasts until the holder joins an epoch.
   bool HasLatestMarker() const;
+  // Whether it has that marker, or a committed end.
+  bool IsKnownLatest() const { return HasLatestMarker() || ReadCommittedSteering().end; }
   void CreateLatestMarker() const;
   void RemoveLatestMarker() const;
 

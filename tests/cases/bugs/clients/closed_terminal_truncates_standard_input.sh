@@ -4,7 +4,6 @@
 # command to reattach.
 # Expected: rank 0 reads all 100,000 tasks, or the job has a nonzero status.
 # CONTROL=1 leaves the terminal open.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

@@ -5,7 +5,6 @@
 # resumed.
 # Expected: the agent refuses the directory or uses another. No saved result has the other user's number.
 # CONTROL=1 leaves the name free after the purge.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 # As with sshd, a remote command does not inherit the PATH of the client.

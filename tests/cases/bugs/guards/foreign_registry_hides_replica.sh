@@ -3,7 +3,6 @@
 # master's host is then lost, and a replica takes over.
 # Expected: both find the job there, or `status` has warned, before the loss, that they will not.
 # CONTROL=1 leaves the directory to the job's user.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 # enter_host gives each host its own home directory, and disks/HOST/registry as /tmp/metacomm-holders-UID.

@@ -4,7 +4,6 @@
 # 022.
 # Expected: another user reads neither the results, nor the table, nor the shared input.
 # CONTROL=1 gives remote commands the umask 077.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 marker=EXAMPLE-MARKER-c09a33

@@ -3,7 +3,6 @@
 # runs `metacomm status` on a login node that has no replica.
 # Expected: the state `running`, or is_current false, or a warning like that of `export`: the job may have gone on elsewhere.
 # CONTROL=1 asks on a replica's host.
-# Expected failure: open
 source "$(dirname "$0")/users_common.sh"
 
 cc -O2 "$cases_directory/takeover/enter_host.c" -o enter_host || report_setup_error "enter_host.c does not compile"

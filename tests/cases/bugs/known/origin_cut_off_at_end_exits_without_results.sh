@@ -3,7 +3,6 @@
 # ends a few seconds later. The origin's command has been running all the time.
 # Expected: the command ends with status 0, and the output directory has the replicas' results.
 # CONTROL=1 ends the cut before the end of the job.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

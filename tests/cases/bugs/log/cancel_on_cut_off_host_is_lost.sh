@@ -2,7 +2,6 @@
 # The host of the output directory is cut off, and the user runs `metacomm cancel` there. The partition then ends.
 # Expected: cancel has status 1, as pause has there, or the job stops at the latest when the partition has ended.
 # CONTROL=1 has no partition.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 use_remote_shell

@@ -4,7 +4,6 @@
 # host, with status 0. The origin's network returns.
 # Expected: the job ends with 800 units, as the latest command says.
 # CONTROL=1 leaves out the first command.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 use_remote_shell

@@ -3,7 +3,6 @@
 # Expected: `run` has status 0 only if the output directory has every result. Otherwise it waits for space, or has status 3
 #   and says that the directory lacks results, as it does at a site without spares.
 # CONTROL=1 uses a disk that is large enough.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 row_count=60

@@ -3,7 +3,6 @@
 # then freed.
 # Expected: once there is space, `run` ends: with status 0 and every result in the output directory, or with status 3.
 # CONTROL=1 leaves the disk alone.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 row_count=150

@@ -3,7 +3,6 @@
 # the results there.
 # Expected: the export warns that the job may have gone on elsewhere, as it does if the origin was killed.
 # CONTROL=1 kills the origin's processes instead.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 use_remote_shell

@@ -3,7 +3,6 @@
 # job is resumed.
 # Expected: once the master has saved more results, an export has them.
 # CONTROL=1 overwrites the file with zeros of its own length.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # replicas. The replicas' hosts reach every host.
 # Expected: results are saved again within a few times reissue_timeout, through a takeover or a spare gateway.
 # CONTROL=1 also cuts the master's host off from the replicas.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_settings

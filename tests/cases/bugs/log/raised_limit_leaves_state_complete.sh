@@ -3,7 +3,6 @@
 # mc_run_ensemble. The user runs `limit --undo`.
 # Expected: `status` shows that 200 units are needed, as it does if the command comes after the program's exit.
 # CONTROL=1 gives the command after the program's exit.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # settings.txt`, and has a default of 3. The master is killed once in the second round.
 # Expected: the job has the 8 rounds of its standard input, or ends with a nonzero status.
 # CONTROL=1 does not kill the master. USES_RETRY=1 retries a unit instead.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

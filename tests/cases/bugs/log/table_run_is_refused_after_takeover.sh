@@ -4,7 +4,6 @@
 # repeats it there. The paths and the contents of all files are equal on every host.
 # Expected: the rows are added, and the origin rejoins.
 # CONTROL=1 runs every command in one shared working directory.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_settings

@@ -3,7 +3,6 @@
 # and a replica takes over.
 # Expected: the job has 8 rounds, or ends with a nonzero status, or `status` says that takeover is unavailable.
 # CONTROL=1 leaves the first master alone.
-# Expected failure: open
 source "$(dirname "$0")/settings_common.sh"
 
 export ROUND_COUNT=8

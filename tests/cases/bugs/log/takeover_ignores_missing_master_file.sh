@@ -3,7 +3,6 @@
 # replica takes over.
 # Expected: the job has the 8 rounds of its settings, or ends with a nonzero status.
 # CONTROL=1 leaves the first master alone.
-# Expected failure: open
 source "$(dirname "$0")/settings_common.sh"
 
 echo 8 > disks/127.0.0.1/home/settings.txt

@@ -3,7 +3,6 @@
 # results. Meanwhile the user gives `metacomm cancel`. Copying large shared inputs opens the same window.
 # Expected: `run` ends with status 3 and starts no member, or `cancel` has another status than 0.
 # CONTROL=1 cancels when the job has started.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 > table.csv

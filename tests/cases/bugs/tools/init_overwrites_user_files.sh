@@ -2,7 +2,6 @@
 # The user gives `metacomm init --job .` in the project's directory, where the model has its own config.toml.
 # Expected: a refusal, or the model's file is unchanged.
 # CONTROL=1 names a new directory.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 echo 'manning_n = 0.035' > config.toml

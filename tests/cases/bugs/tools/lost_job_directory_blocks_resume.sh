@@ -3,7 +3,6 @@
 # The log and run_id.json are intact, and the user repeats the command.
 # Expected: status 0, or a refusal that names job/ and a remedy.
 # CONTROL=1 keeps job/.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

@@ -2,7 +2,6 @@
 # The user gives `metacomm pause` for a running MPI job. `exclude` behaves alike.
 # Expected: a refusal, as `cancel --drain` gives for an MPI job, or the state `paused`.
 # CONTROL=1 runs an ensemble.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > program.c <<'SOURCE'

@@ -2,7 +2,6 @@
 # A member hangs, and the terminal of `run` was closed. The user repeats the command with --unit-timeout 1s.
 # Expected: the member fails and the job ends with status 1, or the command is refused with status 2.
 # CONTROL=1 cancels the job first.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' seconds 0 600 > table.csv

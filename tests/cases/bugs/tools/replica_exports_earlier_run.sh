@@ -4,7 +4,6 @@
 # the results on a replica's host, as after the first run.
 # Expected: the results of the second run, or a refusal.
 # CONTROL=1 has no first run.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

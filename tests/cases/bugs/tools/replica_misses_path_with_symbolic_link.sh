@@ -3,7 +3,6 @@
 # dies, and the user gives the original path to `status` and `export` on a replica's host.
 # Expected: both find the job.
 # CONTROL=1 makes ~/data a directory.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

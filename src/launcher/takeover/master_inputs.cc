@@ -1,0 +1,177 @@
+#include "launcher/takeover/master_inputs.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/text.h"
+#include "ensemble/context/environment.h"
+#include "launcher/process/child_process.h"
+#include "launcher/process/output_pipe.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+namespace {
+
+// Each holder keeps the stored input in memory.
+constexpr size_t kMaximumStoredSize = size_t{64} << 20;
+constexpr int kReadAheadSize = 1 << 20;
+constexpr int kPollMilliseconds = 50;
+constexpr Duration kAgentStartTimeout = 10min;
+
+void StoreInputSize(const Path& directory, size_t size) {
+  try {
+    ReplaceFile(directory / kMasterInputSizeFile, std::to_string(size), {.is_durable = false});
+  } catch (const Error& error) {
+    LogMessage(error.what());
+  }
+}
+
+// Closing the FIFO would discard its contents until the agent has opened and removed it. After that, a
+// descriptor without read access shows when the agent has ended.
+FileDescriptor WaitForReader(FileDescriptor fifo) {
+  const TimePoint deadline = GetMonotonicTime() + kAgentStartTimeout;
+  for (struct stat status{};
+       fstat(fifo.get(), &status) == 0 && status.st_nlink > 0 && GetMonotonicTime() < deadline;)
+    std::this_thread::sleep_for(2ms);
+  FileDescriptor writer(open(fmt::format("/proc/self/fd/{}", fifo.get()).c_str(), O_WRONLY | O_CLOEXEC));
+  return writer ? std::move(writer) : std::move(fifo);
+}
+
+void CopyStandardInput(const Path& directory, FileDescriptor fifo) {
+  const FileDescriptor copy(open(ResolvePinnedPath(directory / kMasterInputFile).c_str(),
+                                 O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const FileDescriptor writer = WaitForReader(std::move(fifo));
+  size_t total_size = 0;
+  bool is_stored = true;
+  char buffer[4096];
+  while (true) {
+    std::array<pollfd, 2> events = {{{writer.get(), 0, 0}, {STDIN_FILENO, POLLIN, 0}}};
+    if (poll(events.data(), events.size(), -1) < 0) continue;
+    if (events[0].revents != 0) return;
+    const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
+    if (size <= 0) break;
+    const std::string_view text(buffer, size);
+    is_stored = is_stored && total_size < kMaximumStoredSize && WriteAll(copy.get(), text);
+    total_size += size;
+    WriteAll(writer.get(), text);
+  }
+  if (is_stored) StoreInputSize(directory, total_size);
+}
+
+// Follows the stored input until it is complete, or `output` has no reader. Reading from `fifo` lets the
+// launcher store more. A master that needs more than is stored waits, since an early end could change
+// results.
+void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const FileDescriptor& output) {
+  char buffer[65536];
+  off_t offset = 0;
+  for (bool has_fifo_ended = false, has_warned = false;;) {
+    const FileDescriptor file(
+        open(ResolvePinnedPath(directory / kMasterInputFile).c_str(), O_RDONLY | O_CLOEXEC));
+    for (ssize_t size = 0; (size = pread(file.get(), buffer, sizeof buffer, offset)) > 0; offset += size) {
+      if (!WriteAll(output.get(), {buffer, static_cast<size_t>(size)})) return;
+    }
+    if (ReadFileIfExists(directory / kMasterInputSizeFile) == std::to_string(offset) || (!file && !fifo))
+      return;
+    const bool is_exhausted = has_fifo_ended || offset >= static_cast<off_t>(kMaximumStoredSize);
+    if (offset > 0 && (is_exhausted || !fifo) && !std::exchange(has_warned, true)) {
+      LogMessage(
+          fmt::format("only {} bytes of standard input are stored; if the master waits for more, cancel the "
+                      "job and repeat its command",
+                      offset));
+    }
+    std::array<pollfd, 2> events = {{{output.get(), 0, 0}, {is_exhausted ? -1 : fifo.get(), POLLIN, 0}}};
+    poll(events.data(), events.size(), kPollMilliseconds);
+    if (events[0].revents != 0) return;
+    has_fifo_ended |= events[1].revents != 0 && read(fifo.get(), buffer, sizeof buffer) <= 0;
+  }
+}
+
+}  // namespace
+
+void RemoveMasterInputs(const Path& holder_directory) {
+  for (const char* name : {kMasterVariablesFile, kMasterInputSizeFile, kMasterInputFile})
+    std::filesystem::remove(holder_directory / name);
+}
+
+void ForwardStandardInput(const Path& output_directory) {
+  const Path path = output_directory / kStandardInputFifo;
+  unlink(path.c_str());
+  if (mkfifo(path.c_str(), 0600) != 0) ThrowSystemError("cannot create " + path.string());
+  signal(SIGTTIN, SIG_IGN);  // In the background, reading from the terminal then fails instead of stopping.
+  FileDescriptor fifo = OpenFile(path, O_RDWR);
+  fcntl(fifo.get(), F_SETPIPE_SZ, kReadAheadSize);
+  if (struct stat status{}; fstat(STDIN_FILENO, &status) != 0 || S_ISCHR(status.st_mode))
+    return std::thread(CopyStandardInput, output_directory, std::move(fifo)).detach();
+  SpawnProcess({.command = {GetExecutablePath(), "forward-input", output_directory},
+                .input = STDIN_FILENO,
+                .output = fifo.get(),
+                .is_daemon = true});
+}
+
+void RunInputForwarder(const Path& output_directory) {
+  CloseInheritedDescriptors();
+  signal(SIGPIPE, SIG_IGN);
+  PinDirectory(output_directory);
+  CopyStandardInput(output_directory, FileDescriptor(STDOUT_FILENO));
+}
+
+FileDescriptor TakeStandardInput(const Path& output_directory) {
+  const Path path = ResolvePinnedPath(output_directory / kStandardInputFifo);
+  // Opened without blocking: if the launcher has gone, the master reads the end of the file.
+  FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (fifo) SetNonBlocking(fifo.get(), false);
+  unlink(path.c_str());
+  return fifo;
+}
+
+FileDescriptor ReplayStandardInput(const Path& holder_directory, int fifo) {
+  Pipe pipe;
+  FileDescriptor source(fifo < 0 ? -1 : fcntl(fifo, F_DUPFD_CLOEXEC, 0));
+  std::thread([holder_directory, source = std::move(source), output = std::move(pipe.write_end)] {
+    try {
+      FeedStoredInput(holder_directory, source, output);
+    } catch (const Error& error) {
+      LogMessage(error.what());
+      pollfd event{output.get(), 0, 0};
+      poll(&event, 1, -1);
+    }
+  }).detach();
+  return std::move(pipe.read_end);
+}
+
+void StoreMasterVariables(const Path& output_directory, const std::vector<std::string>& host_names) {
+  if (ReadFileIfExists(output_directory / kMasterVariablesFile)) return;
+  std::string entries;
+  for (char** variable = environ; *variable != nullptr; ++variable) entries.append(*variable).push_back('\0');
+  const Fingerprint described = DescribeVariables(entries, GetHostName());
+  std::string contents;
+  for (const std::string_view entry : SplitText(entries, '\0')) {
+    if (entry.starts_with("LD_")) continue;  // The dynamic loader's variables name libraries of this host.
+    const size_t equals = entry.find('=');
+    if (described.contains('$' + std::string(entry.substr(0, equals))) && equals != std::string_view::npos &&
+        std::ranges::count(host_names, entry.substr(equals + 1)) == 0)
+      contents.append(entry).push_back('\0');
+  }
+  ReplaceFile(output_directory / kMasterVariablesFile, contents, {.is_durable = false, .is_private = true});
+}
+
+void RemoveMasterVariables(const Path& holder_directory) {
+  unlink(ResolvePinnedPath(holder_directory / kMasterVariablesFile).c_str());
+}
+
+std::vector<std::string> ReadMasterVariables(const Path& holder_directory) {
+  const std::string entries = ReadFileIfExists(holder_directory / kMasterVariablesFile).value_or("");
+  std::vector<std::string> variables;
+  for (const std::string_view entry : SplitText(entries, '\0')) {
+    if (!entry.empty()) variables.emplace_back(entry);
+  }
+  return variables;
+}
+
+}  // namespace metacomm
