@@ -6,7 +6,9 @@ import sqlite3
 import subprocess
 import sys
 
+import psutil
 import pytest
+from harness import wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
 from table_support import format_numbered_table, list_column, run_table, start_table
 
@@ -264,6 +266,60 @@ def test_members_may_share_a_database_in_wal_mode(workspace, is_written):
             workspace, format_numbered_table(row_count), sys.executable, "-c", script, options=["--append"]
         )
         assert list_column(job, "stdout") == [f"{x}\n" for x in range(row_count)]
+
+
+def test_member_that_takes_sigterm_with_sigwait_runs_again(workspace):
+    pids = workspace.write_file("pids", "")
+    script = f"""if True:
+        import os, signal
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        with open("{pids}", "a") as file:
+            is_first_attempt = file.tell() == 0
+            print(os.getpid(), file=file)
+        if is_first_attempt:
+            signal.sigwait([signal.SIGTERM])
+        print("truncated" if is_first_attempt else "complete", {{x}})
+    """
+    job = start_table(workspace, format_numbered_table(1), sys.executable, "-c", script)
+    psutil.Process(int(wait_until(pids.read_text))).terminate()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["complete 0\n"]
+
+
+def test_edit_of_a_file_that_stays_open_ends_the_run(workspace):
+    source = """
+    #include <fcntl.h>
+    #include <metacomm.h>
+    #include <stdio.h>
+    #include <unistd.h>
+    static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+      static int descriptor = -1;
+      char text[32] = "1";
+      for (int index = 0; unit_id == 0 && index < 300; ++index) {
+        sprintf(text, "gauges/%d", index);
+        close(open(text, O_RDONLY));
+      }
+      if (unit_id == 0) return 0;
+      if (descriptor < 0) descriptor = open("rain", O_RDONLY);
+      while (unit_id >= 3 && access("gate", F_OK) != 0) usleep(10000);
+      return pread(descriptor, result, 1, 0) != 1;
+    }
+    int main(void) {
+      mc_ensemble ensemble = {.unit_count = 6, .result_type = MPI_INT, .compute_result = compute_result};
+      return mc_run_ensemble(&ensemble);
+    }
+    """
+    for index in range(300):
+        workspace.write_file(f"gauges/{index}", "1")
+    rain = workspace.write_file("rain", "1")
+    model = workspace.compile_program(workspace.write_file("model.c", source))
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], order="id")
+    job = workspace.start_job(model, configuration=configuration)
+    job.wait_for_saved_count(2)
+    rain.write_text("2")
+    workspace.write_file("gate", "")
+    job.wait_for_exit(2)
+    assert "file rain (" in job.read_output()
 
 
 def test_mpi_program_is_not_traced(workspace):

@@ -24,7 +24,7 @@ not report a signal that reaches the worker's own process.
 
 The worker's handler calls the program's, discards the running unit's result, and drains. If a unit has replaced that
 handler, the observer reports the signal, with the same effect (test_result_after_a_handled_sigterm_is_not_saved). Not
-covered: a handler that a unit installs in an unobserved worker, and `sigwait`.
+covered: a handler that a unit installs in an unobserved worker, and `signalfd`.
 
 ## Cost
 

@@ -43,6 +43,7 @@ enum class Operation : uint8_t {
   kVfork,
   kClone,
   kKill,
+  kWaitForSignal,
   kSetParentDeathSignal,
   kLimitProcessorTime,  // The argument is the new limit, or null.
   kTrace,

@@ -65,6 +65,7 @@ struct Tracee {
   InterruptedCall interrupted_call;
   bool is_step_launcher = false;  // Its exit status tells of a signal to the step, unless it got one itself.
   PathRedirection redirection;
+  uint64_t signal_information_address = 0;  // While it is in sigwait(3), which takes a signal without a stop.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
@@ -205,7 +206,8 @@ class Tracer {
 
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
-                             tracee.interrupted_call.is_writing() || tracee.redirection.is_active();
+                             tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
+                             tracee.signal_information_address != 0;
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -333,15 +335,9 @@ class Tracer {
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
       HandleStep(thread_id, tracee);
-    } else if (event == 0 && IsRankThread(thread_id)) {
-      if (signal_number == SIGTERM && IsFromOutside(thread_id)) page_.was_rank_terminated = true;
-    } else if (event == 0 && (IsTerminationSignal(signal_number) || IsWarningSignal(signal_number)) &&
-               IsFromOutside(thread_id)) {
-      tracee.outside_signal = signal_number;
-      if (IsTerminationSignal(signal_number)) page_.outside_signal = signal_number;
-    } else if (event == 0 && IsTerminationSignal(signal_number)) {
-      // Any thread of srun may take the signal.
-      for (auto& [id, other] : tracees_) other.is_step_launcher &= !IsThreadOf(id, thread_id);
+    } else if (siginfo_t signal{};
+               event == 0 && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) == 0) {
+      RecordSignal(thread_id, tracee, signal);
     }
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
@@ -430,6 +426,9 @@ class Tracer {
         return;
       case Operation::kKill:
         return RecordKill(static_cast<pid_t>(arguments[call.argument_index]));
+      case Operation::kWaitForSignal:
+        tracee.signal_information_address = arguments[call.argument_index];
+        return;
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
       case Operation::kLimitProcessorTime:
@@ -524,6 +523,10 @@ class Tracer {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
       const auto result = static_cast<int>(stop.number_or_result);
+      const uint64_t address = std::exchange(tracee.signal_information_address, 0);
+      if (siginfo_t signal{};
+          address != 0 && result > 0 && ReadTraceeMemory(thread_id, address, &signal, sizeof signal))
+        RecordSignal(thread_id, tracee, signal);
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
         interruption_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
                                     ReadProcessLink(thread_id, "exe").native(), std::strerror(-result));
@@ -617,9 +620,23 @@ class Tracer {
     if (is_known) tracees_[target_id].is_killed_by_job = true;
   }
 
-  bool IsFromOutside(pid_t thread_id) const {
-    siginfo_t signal{};
-    if (ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) != 0 || signal.si_code > SI_USER) return false;
+  void RecordSignal(pid_t thread_id, Tracee& tracee, const siginfo_t& signal) {
+    const int number = signal.si_signo;
+    if (!IsTerminationSignal(number) && !IsWarningSignal(number)) return;
+    const bool is_from_outside = IsFromOutside(thread_id, signal);
+    if (IsRankThread(thread_id)) {
+      if (number == SIGTERM && is_from_outside) page_.was_rank_terminated = true;
+    } else if (is_from_outside) {
+      tracee.outside_signal = number;
+      if (IsTerminationSignal(number)) page_.outside_signal = number;
+    } else if (IsTerminationSignal(number)) {
+      // Any thread of srun may take the signal.
+      for (auto& [id, other] : tracees_) other.is_step_launcher &= !IsThreadOf(id, thread_id);
+    }
+  }
+
+  bool IsFromOutside(pid_t thread_id, const siginfo_t& signal) const {
+    if (signal.si_code > SI_USER) return false;
     // In a container's PID namespace, a sender outside it has the id 0.
     if (ReadProcessLink(thread_id, "ns/pid") != ReadProcessLink(getpid(), "ns/pid"))
       return signal.si_pid == 0;

@@ -13,7 +13,7 @@ namespace {
 
 using Kind = ObservedFile::Kind;
 
-constexpr size_t kMaxInputCount = 256;
+constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
 // A client that has waited for this worker's results finds it idle. Busy workers check less often.
 constexpr Duration kMinIdleTime = 100us, kBusyCheckInterval = 10ms;
 
@@ -21,18 +21,25 @@ constexpr Duration kMinIdleTime = 100us, kBusyCheckInterval = 10ms;
 
 void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   std::optional<std::set<std::string>> open_files;
+  const auto is_open = [&](const std::string& path) {
+    if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
+    std::error_code error;
+    return open_files->contains(std::filesystem::canonical(path, error));
+  };
   for (const ObservedFile& file : files) {
     if (file.kind == Kind::kOutput && inputs_.erase(file.path) > 0) open_paths_.erase(file.path);
     if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
     if (const auto input = inputs_.find(file.path); input != inputs_.end()) {
       if (input->second.digest == file.digest) input->second.stamp = file.stamp;
-    } else if (inputs_.size() < kMaxInputCount) {
-      inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number};
-      if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
-      std::error_code error;
-      if (open_files->contains(std::filesystem::canonical(file.path, error))) open_paths_.insert(file.path);
+    } else {
+      if (is_open(file.path)) open_paths_.insert(file.path);
+      if (inputs_.size() < kMaxInputCount || open_paths_.contains(file.path))
+        inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number};
     }
   }
+  if (open_files && inputs_.size() > kMaxInputCount)
+    std::erase_if(open_paths_,
+                  [&](const std::string& path) { return !is_open(path) && inputs_.erase(path) > 0; });
   if (!inputs_.empty()) report_time_ = GetMonotonicTime();
 }
 
