@@ -118,16 +118,25 @@ def get_frequency_name(index: Any) -> str | None:
     raise TypeError(f"the frequency {index.freq!r} of the index is not supported; set its freq to None")
 
 
-def get_dtype_name(dtype: Any) -> str:
-    """Raises TypeError unless the name gives `dtype` again."""
+def has_fixed_offset(times: Any, zone: Any) -> bool:
+    """Whether `zone` has the fixed offset of `times`, at those times and in the other seasons."""
+    samples = [times, *(times[:1] + datetime.timedelta(days=days) for days in (91, 182, 273))]
+    return all(item.tz_convert(zone).tz_localize(None).equals(item.tz_localize(None)) for item in samples)
+
+
+def get_dtype_name(values: Any) -> str:
+    """Raises TypeError unless the name gives the dtype of `values` again, apart from a fixed zone's name."""
     import pandas
 
+    dtype = values.dtype
+    offset = dtype.tz.utcoffset(None) if isinstance(dtype, pandas.DatetimeTZDtype) else None
     with contextlib.suppress(TypeError, ValueError):
         parsed = pandas.api.types.pandas_dtype(str(dtype))
-        zones = [getattr(item, "tz", None) for item in (dtype, parsed)]
         # pandas compares time zones by name, and a fixed one may be named after one with summer time.
-        if str(parsed) == str(dtype) and len({zone and zone.utcoffset(None) for zone in zones}) == 1:
+        if str(parsed) == str(dtype) and (offset is None or has_fixed_offset(values, parsed.tz)):
             return str(dtype)
+    if offset is not None:
+        return str(pandas.DatetimeTZDtype(dtype.unit, datetime.timezone(offset)))
     raise TypeError(f"the dtype {dtype} is not supported; use astype, or tz_convert with a zone of zoneinfo")
 
 
@@ -156,7 +165,7 @@ def split_pandas_value(value: Any) -> tuple[Tag, Any] | None:
     if value_type is pandas.Categorical:
         return ("Categorical",), (value.codes, value.categories, bool(value.ordered))
     if isinstance(value, pandas.api.extensions.ExtensionArray):
-        return ("pandas array", get_dtype_name(value.dtype)), numpy.asarray(value.astype(object), object)
+        return ("pandas array", get_dtype_name(value)), numpy.asarray(value.astype(object), object)
     return None
 
 
@@ -184,12 +193,18 @@ def split_xarray_value(value: Any) -> tuple[Tag, Any] | None:
         return None
     if any(index.nlevels > 1 for index in value.indexes.values()):
         raise TypeError("a DataArray with a MultiIndex is not supported; use its method unstack")
-    if names := value.xindexes.keys() - set(value.dims):
-        raise TypeError(f"the index of the coordinate {names.pop()!r} is not supported; use drop_indexes")
+    # rename_vars and rename_dims leave an index on a coordinate that is not a dimension.
+    index_names = [name for name in value.xindexes if name not in value.dims]
     coordinates = {
         name: (part.dims, get_xarray_data(part), part.attrs) for name, part in value.coords.items()
     }
-    return ("DataArray",), (get_xarray_data(value), coordinates, value.dims, value.name, value.attrs)
+    return ("DataArray", *index_names), (
+        get_xarray_data(value),
+        coordinates,
+        value.dims,
+        value.name,
+        value.attrs,
+    )
 
 
 def split_value(value: Any) -> tuple[Tag, Any] | None:
@@ -221,10 +236,6 @@ def join_numpy_value(name: str, parts: Any, dtype_name: str = "", fill_text: str
             return join_objects(*parts[1:]).reshape(parts[0])
         case "0-d array":
             return numpy.array(parts)
-        case "DataArray":
-            import xarray
-
-            return xarray.DataArray(*parts)
     return join_pandas_value(name, parts, dtype_name)
 
 
@@ -262,6 +273,24 @@ def join_pandas_value(name: str, parts: Any, parameter: str) -> Any:
     return value
 
 
+def join_data_array(parts: Any, index_names: Tag) -> Any:
+    import xarray
+
+    array = xarray.DataArray(*parts)
+    for name in index_names:
+        array = array.set_xindex(name)
+    return array
+
+
+def remove_index_names(schema: Any) -> Any:
+    """Returns the schema by which a run of release 0.3.0 knows the same packed values."""
+    if not isinstance(schema, tuple):
+        return schema
+    if len(schema) == 3 and schema[0] == "adapted" and schema[2][0] == "DataArray":
+        schema = *schema[:2], ("DataArray",)
+    return tuple(map(remove_index_names, schema))
+
+
 def join_value(tag: Tag, parts: Any) -> Any:
     """The inverse of split_value."""
     match tag[0]:
@@ -284,4 +313,6 @@ def join_value(tag: Tag, parts: Any) -> Any:
             return time.replace(tzinfo=zoneinfo.ZoneInfo(tag[1])) if tag[1] else time
         case "timedelta":
             return datetime.timedelta(microseconds=parts)
+        case "DataArray":
+            return join_data_array(parts, tag[1:])
     return join_numpy_value(tag[0], parts, *tag[1:])

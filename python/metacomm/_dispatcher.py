@@ -114,7 +114,7 @@ class Dispatcher:
             )
 
     def is_idle(self) -> bool:
-        return not (self.futures or self.new_calls or self.session.job.is_running())
+        return not self.new_calls and all(future.done() for future in list(self.futures.values()))
 
     def wake_thread(self) -> None:
         if not self.is_woken and self.thread.ident:

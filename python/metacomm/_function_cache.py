@@ -1,24 +1,20 @@
 """Packs a function again unless the pickle of all that it reaches is unchanged."""
 
-import contextlib
-import gc
 import hashlib
 import os
-import pickle
 import sys
 import types
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
-from ._function.definitions import list_closure_variables, list_module_variables, list_used_attributes
-from ._function.digests import CACHED_FUNCTION_TYPE, PICKLE_PROTOCOL
+from ._function.definitions import list_module_variables, list_used_attributes
+from ._function.digests import CACHED_FUNCTION_TYPE
 from ._function.modules import FileCache
 from ._function.packing import FunctionPacker, PackedFunction
 from ._function.pickler import DefinitionPickler
 from ._function.process_state import JobState
 
 MAX_ENTRY_COUNT = 16
-MAX_HASHED_BUFFER_SIZE = 1 << 16
 
 
 class StatePickler(DefinitionPickler):
@@ -38,7 +34,7 @@ class StatePickler(DefinitionPickler):
 def list_indirect_state(packer: FunctionPacker) -> tuple[list[Any], list[Any]]:
     """Returns what the function's own pickle lacks: values, and objects that count by their identity."""
     modules, references = packer.modules, packer.references
-    variables = [*list_module_variables(modules, references), *list_closure_variables(modules, references)]
+    variables = list_module_variables(modules, references)
     values: list[Any] = [(variable.name, variable.value) for variable in variables]
     for function in references.reflected_namespaces.values():
         values += [item for item in function.__globals__.items() if item[0] in references.strings]
@@ -48,24 +44,6 @@ def list_indirect_state(packer: FunctionPacker) -> tuple[list[Any], list[Any]]:
     for _, _, value, is_definition in list_used_attributes(modules, references):
         objects += [getattr(value, "__code__", None)] if is_definition else []
     return values, objects
-
-
-def compute_memoized_digest(functions: list[Any]) -> bytes:
-    """Of the mutable results that functools.cache keeps for `functions`, apart from their large arrays."""
-    digest = hashlib.sha256()
-    for function in functions:
-        results = [item for item in gc.get_referents(function) if item is not vars(function)]
-        if function.cache_parameters()["maxsize"] is None:
-            results = [result for cache in results if type(cache) is dict for result in cache.values()]
-        for result in results:
-            if not callable(result) and (type(result).__hash__ is None or hasattr(result, "__dict__")):
-                with contextlib.suppress(Exception):
-                    digest.update(pickle.dumps(result, PICKLE_PROTOCOL, buffer_callback=is_small_buffer))
-    return digest.digest()
-
-
-def is_small_buffer(buffer: pickle.PickleBuffer) -> bool:
-    return memoryview(buffer).nbytes <= MAX_HASHED_BUFFER_SIZE
 
 
 class CacheEntry(NamedTuple):
@@ -91,10 +69,10 @@ class FunctionCache:
 
     def pack_function(
         self, function: Callable[..., Any], definitions: tuple[Any, ...] = ()
-    ) -> tuple[PackedFunction, bytes]:
+    ) -> tuple[PackedFunction, list[Any]]:
         """`definitions` travel too. An unchanged function gives the same object again.
 
-        Also returns the digest of the memoized results, which do not travel.
+        Also returns the functions with functools.cache that it uses, whose results do not travel.
         """
         # Iteration over os.environ would take longer than the rest of a call.
         environment: Mapping[Any, Any] = getattr(os.environ, "_data", os.environ)
@@ -111,7 +89,7 @@ class FunctionCache:
                 self.entries[key] = entry
             if len(self.entries) > MAX_ENTRY_COUNT:
                 del self.entries[next(iter(self.entries))]
-        return entry.packed_function, compute_memoized_digest(entry.cached_functions)
+        return entry.packed_function, entry.cached_functions
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         packer = FunctionPacker(function, self.file_cache, self.job_state, definitions)

@@ -1,11 +1,13 @@
-"""The values without a typed form: a Pool's arguments, results and exceptions, and checkpoints."""
+"""The values without a typed form: a Pool's arguments, results and exceptions."""
 
 import base64
 import contextlib
 import datetime
 import enum
 import functools
+import inspect
 import io
+import numbers
 import operator
 import pickle
 import sys
@@ -15,10 +17,11 @@ from typing import Any
 
 from ._function import cloudpickle
 from ._function.definitions import WorkerObject
-from ._function.digests import CACHED_FUNCTION_TYPE, PICKLE_PROTOCOL, is_importable, is_script_definition
+from ._function.digests import DEFINITION_TYPES, PICKLE_PROTOCOL, is_importable, is_script_definition
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
+from ._function.unit_variables import list_unit_variables
 from ._values import BYTES
 from .errors import RemoteTraceback
 
@@ -26,9 +29,8 @@ PICKLED_SCHEMA = ("pickled", BYTES)
 EXCEPTION_PREFIX = "\npickled exception: "
 # With a part of the traceback, it fits the 16 KiB that the library keeps of a message.
 MAX_EXCEPTION_LENGTH = 10000
-DEFINITION_TYPES = (type, types.FunctionType, CACHED_FUNCTION_TYPE)
 # Their hashes, and so their order in a set, differ between processes, but their repr does not.
-SORTED_ITEM_TYPES = (str, bytes, tuple, enum.Enum, PurePath, datetime.date)
+SORTED_ITEM_TYPES = (str, bytes, enum.Enum, PurePath, datetime.date)
 
 
 @functools.cache
@@ -40,16 +42,26 @@ def is_own_module(name: str) -> bool:
 class ValuePickler(DefinitionPickler):
     """Refers to the script's functions and classes by name, so that the receiver uses its own."""
 
+    sends_script_variables = False
+
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, DEFINITION_TYPES) and is_script_definition(value):
             return NotImplemented
         return super().reducer_override(value)
 
 
+class CopyingPickler(ValuePickler):
+    """Sends the script's functions by value, with the unit's values of their global variables."""
+
+    copies_variables = True
+
+    def reducer_override(self, value: Any) -> Any:
+        base = ValuePickler if isinstance(value, type) else DefinitionPickler
+        return base.reducer_override(self, value)
+
+
 class ArgumentPickler(ValuePickler):
     """Lists the functions and classes that must travel with the arguments, with their global variables."""
-
-    sends_script_variables = False
 
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
@@ -71,6 +83,13 @@ class ArgumentPickler(ValuePickler):
         return super().reducer_override(value)
 
 
+def is_sortable(item: Any) -> bool:
+    """Another object may have an address in its repr, or refer to the set that it is in."""
+    if isinstance(item, tuple):
+        return all(part is None or isinstance(part, numbers.Number) or is_sortable(part) for part in item)
+    return isinstance(item, SORTED_ITEM_TYPES)
+
+
 class SetSortingPickler(ArgumentPickler):
     """It is slower, since only persistent_id sees a set."""
 
@@ -79,11 +98,11 @@ class SetSortingPickler(ArgumentPickler):
         self.sets: dict[int, tuple[Any, WorkerObject]] = {}  # By the id of the first, which keeps it in use.
 
     def persistent_id(self, value: Any) -> WorkerObject | None:
-        if type(value) not in (set, frozenset) or not all(
-            isinstance(item, SORTED_ITEM_TYPES) for item in value
-        ):
+        if type(value) not in (set, frozenset) or not all(map(is_sortable, value)):
             return None
-        return self.sets.setdefault(id(value), (value, WorkerObject(type(value), sorted(value, key=repr))))[1]
+        # In a cycle, pickle would give the constructor a list that is still empty.
+        items = tuple(sorted(value, key=repr))
+        return self.sets.setdefault(id(value), (value, WorkerObject(type(value), items)))[1]
 
 
 class LegacyArgumentPickler(pickle.Pickler):
@@ -119,7 +138,10 @@ def pickle_arguments(values: Any, is_legacy: bool) -> tuple[bytes, tuple[Any, ..
 
 def pickle_value(value: Any) -> bytes:
     """On a worker. load_pickle is the inverse."""
-    ValuePickler(file := io.BytesIO(), source_finder.sources).dump(value)
+    (pickler := ValuePickler(file := io.BytesIO(), source_finder.sources)).dump(value)
+    variables = list_unit_variables(pickler.functions) if pickler.functions else ()
+    if any(variable.digest != variable.get_call_digest() for variable in variables):
+        CopyingPickler(file := io.BytesIO(), source_finder.sources).dump(value)
     return file.getvalue()
 
 
@@ -127,8 +149,17 @@ def make_exception(kind: type[BaseException], arguments: tuple[Any, ...], attrib
     """Does not call __init__, whose parameters may differ from the attribute `args`."""
     error = kind.__new__(kind, *arguments)
     error.args = arguments
-    vars(error).update(attributes)
+    for name, value in attributes.items():
+        with contextlib.suppress(AttributeError):  # __new__ has set a read-only one.
+            BaseException.__setattr__(error, name, value)
     return error
+
+
+def get_exception_attributes(error: BaseException) -> dict[str, Any]:
+    """Includes those in slots, such as errno."""
+    slots = inspect.getmembers(type(error), inspect.ismemberdescriptor)
+    values = {name: getattr(error, name, None) for name, _ in slots if not name.startswith("__")}
+    return {name: value for name, value in values.items() if value is not None} | vars(error)
 
 
 def shorten_value(value: Any, length: int) -> Any:
@@ -149,7 +180,10 @@ def format_exception_line(error: BaseException) -> str:
             copy: Any = error
             if length:
                 arguments = tuple(shorten_value(value, length) for value in error.args)
-                attributes = {name: shorten_value(value, length) for name, value in vars(error).items()}
+                attributes = {
+                    name: shorten_value(value, length)
+                    for name, value in get_exception_attributes(error).items()
+                }
                 copy = WorkerObject(make_exception, type(error), arguments, attributes)
             text = base64.b64encode(data := pickle_value(copy))
             # pickle calls __init__ with `args`, which a message that __init__ has formatted would repeat.

@@ -5,6 +5,7 @@ import faulthandler
 import os
 import sys
 
+from ._job import HASH_SEED_VARIABLE
 from ._library import ERROR_UNIT_FAILED, SUCCESS, library
 
 # An idle Pool releases its hosts after this time. Its next call starts the job again.
@@ -14,6 +15,8 @@ IDLE_SECONDS = float(os.environ.get("METACOMM_POOL_IDLE_SECONDS", "600"))
 def run_rank() -> int:
     faulthandler.enable()
     if os.environ["METACOMM_RANK"] != "0":
+        if not HASH_SEED_VARIABLE.keys() <= os.environ.keys():  # A site's command_prefix has removed it.
+            os.execve(sys.executable, sys.orig_argv, HASH_SEED_VARIABLE | dict(os.environ))
         from ._worker import run_worker
 
         run_worker(runs_script=False)

@@ -1,9 +1,9 @@
 """Repeats a saved unit in a copy of the script's process, to find settings that the workers lack."""
 
-import collections
 import contextlib
 import fcntl
 import json
+import math
 import multiprocessing.connection
 import os
 import signal
@@ -27,37 +27,6 @@ POLL_SECONDS = 0.1
 LONG_UNIT_SECONDS = 5
 # It lists the functions for which that has been done.
 CHECKED_FUNCTIONS_FILE = "checked_functions"
-
-
-class CheckSchedule:
-    """Selects the first call of each of a Pool's functions, and after it the calls 1, 2, 4, 8, ...
-
-    The calls that are made while a check is pending do not count.
-    """
-
-    def __init__(self) -> None:
-        self.call_counts: collections.Counter[Any] = collections.Counter()  # Of the checked functions.
-        self.pending_keys: set[Any] = set()
-
-    def count_call(self, key: Any) -> bool:
-        """Returns whether to check it."""
-        if key in self.pending_keys:
-            return False
-        if self.is_first(key) or (self.call_counts[key] + 1).bit_count() == 1:
-            return True
-        self.call_counts[key] += 1
-        return False
-
-    def is_first(self, key: Any) -> bool:
-        return key not in self.call_counts
-
-    def begin_check(self, key: Any) -> None:
-        self.pending_keys.add(key)
-
-    def end_check(self, key: Any, has_passed: bool) -> None:
-        if has_passed:
-            self.call_counts[key] += 0 if self.is_first(key) else 1
-        self.pending_keys.discard(key)
 
 
 @contextlib.contextmanager
@@ -128,10 +97,15 @@ class ScriptCheck:
     """Keeps the script's state as of a call, in a forked child, until `close`."""
 
     def __init__(
-        self, session: Session, function: Callable[..., Any], call: PackedCall, is_first: bool
+        self,
+        session: Session,
+        function: Callable[..., Any],
+        call: PackedCall,
+        max_unit_seconds: float = math.inf,
     ) -> None:
-        """Unless `is_first`, a long unit is not repeated."""
-        self.session, self.call, self.is_first = session, call, is_first
+        """A unit that took longer than `max_unit_seconds` is not repeated."""
+        start_time = time.monotonic()
+        self.session, self.call, self.max_unit_seconds = session, call, max_unit_seconds
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
         self.has_passed = False
@@ -146,6 +120,7 @@ class ScriptCheck:
         except BaseException:
             self.close()
             raise
+        self.elapsed_seconds = time.monotonic() - start_time  # By which it has delayed the script.
 
     def execute_row(
         self, row: bytearray, is_interrupted: Callable[[], bool], is_repetition: bool, unit_seconds: float
@@ -170,13 +145,18 @@ class ScriptCheck:
             self.has_passed = True
             return
         path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
-        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
+        identity = self.call.header["code_digests"], self.call.header["command_line"]
+        line = compute_digest(json.dumps(identity, sort_keys=True).encode()) + "\n"
+        start_time = time.monotonic()
         try:
             verdict, row = self.session.send_call(
                 "begin_check", self.call, unit_id=unit_id, row_index=row_index
             )
-            is_long = verdict.get("unit_seconds", 0) >= LONG_UNIT_SECONDS
-            if is_long and (not self.is_first or (path.exists() and line in path.read_text())):
+            unit_seconds = verdict.get("unit_seconds", 0)
+            is_long = unit_seconds >= LONG_UNIT_SECONDS
+            if unit_seconds > self.max_unit_seconds or (
+                is_long and path.exists() and line in path.read_text()
+            ):
                 verdict, is_long = {"has_unit": True}, False
             while "unit_seconds" in verdict:
                 verdict, row = self.session.client.send_request(
@@ -184,6 +164,7 @@ class ScriptCheck:
                 )
         except Error:  # The call itself reports or repairs an unreadable log.
             return
+        self.elapsed_seconds += time.monotonic() - start_time
         if verdict["has_unit"]:
             self.close()
         if is_interrupted():

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, TypedDict
 
 from . import _worker
+from ._adapters import remove_index_names
 from ._columns import Column
 from ._function.packing import PackedFunction
 from ._function.process_state import JobState
@@ -170,19 +171,22 @@ class Session:
     def describe_call(
         self, function: PackedFunction, columns: list[Column], is_table: bool = False
     ) -> PackedCall:
+        schemas = ("record", tuple((column.name, column.schema) for column in columns)), self.shared_schema
+        input_schema, shared_schema = remove_index_names(schemas) if self.has_legacy_digests else schemas
         header = {
             "row_count": columns[0].row_count,
             "is_table": is_table,
             "code_digests": function.digests,
             "has_legacy_digests": self.has_legacy_digests,
             "function_name": function.name,
+            "command_line": function.command_line,
             "has_variable_values": any(function.environment.values()),
             "has_undigested_variables": any(
                 f"environment variable {name}" not in function.digests for name in function.environment
             ),
             "options": {
-                "input_schema": ("record", tuple((column.name, column.schema) for column in columns)),
-                "shared_schema": self.shared_schema,
+                "input_schema": input_schema,
+                "shared_schema": shared_schema,
                 **self.result_options,
             },
         }

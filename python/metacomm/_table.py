@@ -108,7 +108,7 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
         store_table_index(session.output_directory, table)
         if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
             session.job.options += ["--appended-row-count", str(columns[0].row_count)]
-        with closing(ScriptCheck(session, function, call, is_first=True)) as check:
+        with closing(ScriptCheck(session, function, call)) as check:
             wait_for_rows(session, check, columns[0].row_count, is_replaced or session.must_start)
     results = Results(session.output_directory)
     if results.failed_count:

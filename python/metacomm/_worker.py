@@ -3,16 +3,13 @@
 import ctypes
 import errno
 import json
-import os
 import sys
 import traceback
 from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
 from ._function.loading import load_pickle
-from ._function.process_state import read_initial_environment
 from ._function.unpacking import unpack_function
-from ._job import HASH_SEED_VARIABLE
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
 from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
@@ -25,7 +22,6 @@ HOST_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT)
 MAX_SCHEMA_LENGTH = 1 << 20
 
 is_worker = False
-initial_directory = os.readlink("/proc/self/cwd")
 
 
 def report_exception(error: BaseException, is_returned: bool) -> None:
@@ -114,18 +110,8 @@ class Worker:
             report_exception(error, is_returned=not self.call_arguments[0]["is_table"])
 
 
-def fix_hash_seed() -> None:
-    """Starts this program again if it lacks the variable, as on another host or under `metacomm run`."""
-    if not HASH_SEED_VARIABLE.keys() <= (environment := read_initial_environment()).keys():
-        # The script may have changed the directory. Python has made its path absolute.
-        path, relative_path = getattr(sys.modules["__main__"], "__file__", ""), "/" + sys.argv[0]
-        os.chdir(path.removesuffix(relative_path) if path.endswith(relative_path) else initial_directory)
-        os.execve(sys.executable, sys.orig_argv, HASH_SEED_VARIABLE | environment)
-
-
 def run_worker(runs_script: bool) -> NoReturn:
     global is_worker
-    fix_hash_seed()
     is_worker = True
     # The library ends the process without finalizing the interpreter.
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]

@@ -15,12 +15,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._adapters import get_type_name
+from ._check_schedule import CheckSchedule, hash_memoized_results
 from ._columns import Column, pack_column
 from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_argument_column
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
-from ._script_check import CheckSchedule, ScriptCheck
+from ._script_check import ScriptCheck
 from ._session import Options, Session
 
 if TYPE_CHECKING:
@@ -190,11 +191,11 @@ class Pool(concurrent.futures.Executor):
             self._check_open()
             if not self._session.is_open:
                 # A notebook's cell that is run again has replaced its Pool without closing it.
-                earlier_pool = open_pools.get(self.output_directory)
+                earlier_pool = open_pools.get(self.output_directory.resolve())
                 if earlier_pool and earlier_pool._dispatcher.is_idle():
                     earlier_pool._close(Closing.FINISH)
                 self._session.open()
-                open_pools[self.output_directory] = self
+                open_pools[self.output_directory.resolve()] = self
         return self._session.has_legacy_digests
 
     def _check_open(self) -> None:
@@ -206,20 +207,21 @@ class Pool(concurrent.futures.Executor):
     ) -> None:
         self._check_open()
         self._session.check_shared_inputs()
-        packed_function, memoized_digest = self._session.functions.pack_function(function, definitions)
+        packed_function, cached_functions = self._session.functions.pack_function(function, definitions)
         check_call_size(packed_function, rows)
-        key, schedule = (get_function_key(function), memoized_digest), self._check_schedule
-        if schedule.count_call(key):
+        key, schedule = get_function_key(function), self._check_schedule
+        memoized_results = hash_memoized_results(cached_functions)
+        if max_unit_seconds := schedule.count_call(key, memoized_results):
             column = make_argument_column([rows]) if kind == CallKind.SUBMITTED else rows
             call = self._session.describe_call(packed_function, [column])
             self._dispatcher.open_pool(call, kind)
-            check = future._script_check = ScriptCheck(self._session, function, call, schedule.is_first(key))
-            schedule.begin_check(key)
+            check = future._script_check = ScriptCheck(self._session, function, call, max_unit_seconds)
+            schedule.begin_check(key, memoized_results)
 
             def end_check(future: Any) -> None:
                 check.close()
                 del future._script_check
-                schedule.end_check(key, check.has_passed)
+                schedule.end_check(key, check)
 
             future.add_done_callback(end_check)
         self._dispatcher.add_call(future, packed_function, rows, kind)

@@ -47,10 +47,12 @@ def wrap_plainly(function):
 def multiply(factor):
     def decorate(function):
         @functools.wraps(function)
-        def call(new_factor=None):
-            nonlocal factor
-            factor = new_factor or factor
+        def call():
             return factor * function()
+        def set_factor(new_factor):
+            nonlocal factor
+            factor = new_factor
+        call.set_factor = set_factor
         return call
     return decorate
 
@@ -165,7 +167,8 @@ SCRIPT = """
         "basin.Channel.width = value", "MainChannel.width = value", "basin.Gauge.offset = value",
         "basin.Channel.depth = property(lambda self, value=value: value)",
         "basin.Channel.__call__ = lambda self, value=value: value", "patch_length(value)",
-        "basin.get_slope.__defaults__ = (value,)", "basin.set_stage(value)", "basin.get_product(value)",
+        "basin.get_slope.__defaults__ = (value,)", "basin.set_stage(value)",
+        "basin.get_product.set_factor(value)",
         "basin.ALIASED = value", "basin.FORMATTED = value", "basin.LOOKED_UP = value",
         "basin.__private = value", "basin.Soil.CLAY.conductivity = value",
         "set_variable('SCENARIO', value)", "set_variable('BASIN', value)", "set_variable('stage', value)",

@@ -204,3 +204,24 @@ def test_fields_keep_lists_of_texts_and_dates_and_the_resolution_of_each_unit(ru
         with pytest.raises(metacomm.UnitsFailedError, match="different labels"):
             metacomm.map(lambda index: arrays, {"index": [0]}, output="stacked", workers=1)
     """)
+
+
+def test_shared_inputs_keep_renamed_indexes_and_fixed_time_zones(run_script):
+    run_script("""
+        import datetime, pandas, xarray
+
+        dataset = xarray.Dataset({"flow": ("x", [1.0, 2.0])}, {"x": [7, 8]})
+        zones = [datetime.timezone(datetime.timedelta(hours=hours), name)
+                 for hours, name in ((-5, "EST"), (1, "CET"), (-6, "CST"), (3, "EST"))]
+        shared = {
+            "arrays": [dataset.rename_vars(x="gauge").flow, dataset.rename_dims(x="gauge").flow],
+            "indexes": [pandas.date_range("2020-01", periods=2, tz=zone) for zone in zones],
+        }
+
+        def describe_inputs(item, arrays, indexes):
+            times = [(index + pandas.Timedelta(days=item))[0].isoformat() for index in indexes]
+            return float(arrays[0].sel(gauge=8)), float(arrays[1].sel(x=7)), times
+
+        with metacomm.Pool(workers=1, shared=shared) as pool:
+            assert pool.map(describe_inputs, [0, 180]) == [describe_inputs(day, **shared) for day in (0, 180)]
+    """)

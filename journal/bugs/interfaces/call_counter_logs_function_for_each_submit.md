@@ -21,8 +21,9 @@ CallMatcher::MakeRequest logs the definition whenever its checksum changes.
 
 ## Fix
 
-Open.
+A decorator's caches, flags and counters no longer travel. Each worker has its own, as in release 0.3.0.
 
 ## Cost
 
-Unknown.
+A setting in a closure travels only if it is a scalar that the function itself never assigns. The script's check must
+find any other.

@@ -19,8 +19,9 @@ initial value wins.
 
 ## Fix
 
-Open.
+A checkpoint restores the global variables that its lambdas and local functions reach. An object that came with the call
+is changed in place, so its aliases stay valid. `tests/python/test_python_pickling.py` has other instances.
 
 ## Cost
 
-Unknown.
+Such a checkpoint is pickled twice, and its variables are hashed.

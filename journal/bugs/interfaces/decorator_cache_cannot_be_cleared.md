@@ -20,8 +20,9 @@ dict into the cell. Its other references, here cache_clear, still have the impor
 
 ## Fix
 
-Open.
+A decorator's caches, flags and counters no longer travel. Each worker has its own, as in release 0.3.0.
 
 ## Cost
 
-Unknown.
+A setting in a closure travels only if it is a scalar that the function itself never assigns. The script's check must
+find any other.

@@ -19,8 +19,8 @@ only each member's value. The script repeats only unit 0.
 
 ## Fix
 
-Open.
+The digest of an Enum has the same attributes of its members as its pickle.
 
 ## Cost
 
-Unknown.
+A directory of an earlier release keeps its digests, which lack them.

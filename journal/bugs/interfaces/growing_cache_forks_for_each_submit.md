@@ -21,8 +21,9 @@ every call is a first call, with a forked ScriptCheck that lives until its resul
 
 ## Fix
 
-Open.
+Only a change of a memoized result that an earlier call has seen requires a check. A new result gets an optional one,
+within a time budget (`_check_schedule.py`). A function has at most 8 pending checks.
 
 ## Cost
 
-Unknown.
+Only the first 16 results of each cache are compared.

@@ -19,8 +19,9 @@ does not log it. But it leaves closure variables out of the digests. The script 
 
 ## Fix
 
-Open.
+A decorator's caches, flags and counters no longer travel. Each worker has its own, as in release 0.3.0.
 
 ## Cost
 
-Unknown.
+A setting in a closure travels only if it is a scalar that the function itself never assigns. The script's check must
+find any other.

@@ -19,8 +19,9 @@ list is still empty, and pickle's memo keeps this inner, empty set. The script's
 
 ## Fix
 
-Open.
+The sorted items are a tuple, which pickle writes in full again inside a cycle. A set whose tuples contain other objects
+than plain values is not sorted. `tests/python/test_python_pickling.py` has other instances.
 
 ## Cost
 
-Unknown.
+None measured.

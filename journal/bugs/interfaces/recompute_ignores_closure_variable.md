@@ -19,8 +19,9 @@ FunctionPacker.pack sends closure variables but omits them from the digests, so 
 
 ## Fix
 
-Open.
+A scalar in a closure that only a setter assigns is treated as a variable of its module: it travels, and has a digest.
+No other closure variable of a module's function travels.
 
 ## Cost
 
-Unknown.
+None measured.

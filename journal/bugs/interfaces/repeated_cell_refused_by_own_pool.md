@@ -19,8 +19,8 @@ Dispatcher.is_idle is false while the job runs, which it does for ten minutes af
 
 ## Fix
 
-Open.
+A new Pool closes this process's earlier one for the directory if that has no unfinished call, even while its job runs.
 
 ## Cost
 
-Unknown.
+The job starts again for the next new call.

@@ -18,8 +18,10 @@ set_function_state (_function/loading.py) adds a result's variables to the scrip
 
 ## Fix
 
-Open.
+If a unit has changed a global variable that a returned function reaches, the result's functions get copies of their
+variables. Otherwise they use the script's. A result adds no variable to the script.
+`tests/python/test_python_pickling.py` has other instances.
 
 ## Cost
 
-Unknown.
+The worker hashes those variables for each such result.

@@ -20,8 +20,9 @@ script's check repeats only unit 0; if the setting affects that one, the run is 
 
 ## Fix
 
-Open.
+A decorator's caches, flags and counters no longer travel. Each worker has its own, as in release 0.3.0.
 
 ## Cost
 
-Unknown.
+A setting in a closure travels only if it is a scalar that the function itself never assigns. The script's check must
+find any other.

@@ -19,8 +19,9 @@ name parse_args.
 
 ## Fix
 
-Open.
+`parse_args` no longer gives `sys.argv` a digest. The script's check decides; for such a function it repeats a long unit
+too whenever the command line is new.
 
 ## Cost
 
-Unknown.
+A changed argument that the function parses itself is found only if it changes the repeated unit, as in release 0.3.0.

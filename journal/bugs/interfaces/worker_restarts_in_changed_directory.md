@@ -19,8 +19,8 @@ import of metacomm for the initial one.
 
 ## Fix
 
-Open.
+A worker never starts the user's script again.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -18,8 +18,8 @@ fix_hash_seed (_worker.py) calls execve inside metacomm.map, so the script runs 
 
 ## Fix
 
-Open.
+A worker never starts the user's script again.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -18,9 +18,8 @@ Observed: status 0, and each worker's results have another order, so that an arr
 
 ## Fix
 
-A worker without `PYTHONHASHSEED` starts its program again with it, also under `metacomm run`. The script at rank 0
-keeps its own seed, so its check refuses results that depend on the order.
+The script's check also repeats a long unit, and refuses a result that depends on the order.
 
 ## Cost
 
-Under `metacomm run`, workers execute the script's top level twice unless `PYTHONHASHSEED` is set.
+None measured.

@@ -21,8 +21,8 @@ python/metacomm/pool.py starts a ScriptCheck only for the first call of each cod
 ## Fix
 
 Memoized results still do not travel, so the call is refused. The script's own check is repeated whenever a mutable
-memoized result has changed, and for the calls 1, 2, 4, 8, ... after a function's first.
+memoized result has changed, and, within a time budget, for a function's calls 2, 4, 8, ...
 
 ## Cost
 
-About log2(n) executions in the script's process for n calls, if a unit takes under 5 s.
+One execution in the script's process for each change. The budget of the others is 0.5 s plus 5% of the Pool's time.

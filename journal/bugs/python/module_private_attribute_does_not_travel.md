@@ -21,7 +21,7 @@ import NAME as alias` inside a function.
 ## Fix
 
 Mangled and private names, aliases of `from ... import`, names in `attrgetter` and format strings, attributes of Enum
-members, the script's patches of methods and properties, and plain data in the closures of decorators now travel.
+members, the script's patches of methods and properties, and scalars that a decorator's setter assigns now travel.
 `tests/python/test_python_differential.py` has other instances.
 
 ## Cost

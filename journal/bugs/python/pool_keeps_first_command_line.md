@@ -20,9 +20,9 @@ process state.
 ## Fix
 
 A call whose pickle differs from an earlier one's with equal digests is executed with its own pickle; digests only match
-the calls of earlier scripts. In a new output directory, `sys.argv` also has a digest if the code uses argparse, or if
+the calls of earlier scripts. In a new output directory, `sys.argv` also has a digest if
 the script has changed it since it created the Pool. `tests/python/test_python_differential.py` has other instances.
 
 ## Cost
 
-A function that calls `parse_args` is now refused after a change of the script's arguments.
+None measured.

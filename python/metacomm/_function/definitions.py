@@ -1,11 +1,12 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
 import contextlib
+import dis
 import enum
 import functools
 import importlib.machinery
 import inspect
-import marshal
+import numbers
 import re
 import sys
 import types
@@ -107,22 +108,49 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
+        if is_definition and isinstance(value, FUNCTION_TYPES) and not references.is_legacy:
+            yield from list_closure_settings(modules, owner, name)
 
 
-def list_closure_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
-    """Yields the plain data in the closures of the used functions and of their decorators."""
-    for owner, name, value, is_definition in list_used_attributes(modules, references):
-        if not is_definition or not isinstance(value, FUNCTION_TYPES):
-            continue
-        wrappers = list_wrappers(value)
-        for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
-            if getattr(function, "__globals__", {}).get("__name__") not in modules.sources:
-                continue
-            for index, cell in enumerate(function.__closure__ or ()):
-                with contextlib.suppress(ValueError):  # The cell is empty, or has other objects.
-                    marshal.dumps(cell.cell_contents)
-                    worker_cell = WorkerObject(get_cell, owner, name, depth, index)
-                    yield Variable(name, worker_cell, id(cell), "cell_contents", cell.cell_contents)
+@functools.cache
+def find_nonlocal_names(code: types.CodeType) -> frozenset[str]:
+    """Returns the variables of its closure that `code` or a function in it assigns."""
+    names = {item.argval for item in dis.get_instructions(code) if item.opname == "STORE_DEREF"}
+    names.update(*(find_nonlocal_names(item) for item in code.co_consts if isinstance(item, types.CodeType)))
+    return frozenset(names.intersection(code.co_freevars))
+
+
+def list_cells(function: Any) -> Iterator[tuple[int, types.CellType, Any]]:
+    """Yields the index, the cell and the value of each variable of a closure."""
+    for index, cell in enumerate(getattr(function, "__closure__", None) or ()):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            yield index, cell, cell.cell_contents
+
+
+def list_closure_settings(modules: ModuleSet, owner: Any, name: str) -> Iterator[Variable]:
+    """Yields the scalars in the closures of a function and its decorators that only a setter assigns.
+
+    What a call of the function itself changes, such as a counter, a flag or a cache, belongs to one process.
+    """
+    wrappers = list_wrappers(vars(owner)[name])
+    callees = [function for function in wrappers if isinstance(function, types.FunctionType)]
+    for function in callees:
+        values = [value for _, _, value in list_cells(function) if isinstance(value, types.FunctionType)]
+        callees += [value for value in values if value not in callees]
+    for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
+        source = modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))
+        for index, cell, value in list_cells(function):
+            key = function.__code__.co_freevars[index]
+            if (
+                source
+                and isinstance(value, (numbers.Number, str, types.NoneType))
+                and any(key in find_nonlocal_names(code) for code in list_source_code(*source))
+                and not any(key in find_nonlocal_names(callee.__code__) for callee in callees)
+            ):
+                worker_cell = WorkerObject(get_cell, owner, name, depth, index)
+                yield Variable(
+                    f"{owner.__name__}.{name}.{key}", worker_cell, id(cell), "cell_contents", value
+                )
 
 
 @functools.cache

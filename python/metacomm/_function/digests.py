@@ -2,6 +2,7 @@
 
 import dataclasses
 import dis
+import enum
 import functools
 import hashlib
 import sys
@@ -18,6 +19,7 @@ from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
 
 PICKLE_PROTOCOL = 5
 CACHED_FUNCTION_TYPE: Any = type(functools.cache(print))
+DEFINITION_TYPES = (type, types.FunctionType, CACHED_FUNCTION_TYPE)
 RANDOM_GENERATOR_TYPES = {("numpy", "Generator"), ("numpy", "RandomState"), ("random", "Random")}
 IGNORED_CLASS_ATTRIBUTES = {
     "__annotate_func__",
@@ -56,6 +58,15 @@ def is_script_definition(definition: Any) -> bool:
 
 def is_script_function(value: Any) -> bool:
     return isinstance(value, types.FunctionType) and value.__globals__ is get_namespace()
+
+
+def get_member_attributes(definition: type) -> dict[str, dict[str, Any]]:
+    """Returns those of an Enum's members apart from their values, by each member's name."""
+    members = definition.__members__.items() if issubclass(definition, enum.Enum) else ()
+    return {
+        name: {key: value for key, value in vars(member).items() if key[-1] != "_"}
+        for name, member in members
+    }
 
 
 @functools.cache
@@ -197,7 +208,10 @@ class DigestPickler(cloudpickle.CloudPickler):
         self.add_script_definition(value)
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
-            return value.__name__, value.__bases__, [(name, vars(value)[name]) for name in names]
+            attributes = [(name, vars(value)[name]) for name in names]
+            if not self.references.is_legacy:
+                attributes += get_member_attributes(value).items()
+            return value.__name__, value.__bases__, attributes
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
         if "globals" in variables:

@@ -13,6 +13,9 @@ from cloudpickle import cloudpickle as class_tracker
 
 # On a worker: the script's global variables, as the current call has brought them.
 worker_namespace: dict[str, Any] | None = None
+# On a worker: the digests of the current call, and the global variables before its first unit, by module.
+call_digests: dict[str, str] = {}
+call_variables: dict[str, dict[str, Any]] = {}
 
 
 def get_namespace(module_name: str = "__main__") -> dict[str, Any]:

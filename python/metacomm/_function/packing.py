@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .definitions import WorkerObject, check_loaded_code, list_closure_variables, list_module_variables
+from .definitions import WorkerObject, check_loaded_code, list_module_variables
 from .digests import (
     PICKLE_PROTOCOL,
     DigestPickler,
@@ -37,6 +37,7 @@ from .unpacking import FunctionPackage, get_global_namespace, make_array_view
 
 # These take the name of an attribute as a string.
 ATTRIBUTE_FUNCTION_NAMES = {"attrgetter", "methodcaller", "hasattr"}
+ARGUMENT_PARSER_NAMES = {"parse_args", "parse_known_args"}
 FORMAT_FIELD_PATTERN = re.compile(r"\{\w*\.([\w.]+)")
 
 
@@ -45,6 +46,7 @@ class PackedFunction(NamedTuple):
     digests: dict[str, str]  # Of its parts, by their descriptions.
     name: str
     environment: dict[str, str | None]  # The variables that are in `data`.
+    command_line: list[str]  # The script's arguments, if the code has a parser for them.
 
 
 def get_function_name(function: Any) -> str:
@@ -241,23 +243,21 @@ class FunctionPacker:
             FunctionPickler(file := io.BytesIO(), self.modules, unpicklable_names, array_bases).dump(value)
             return file.getvalue()
 
-        # They are not in the digests, since a decorator may count calls or measure their time.
-        cells = list_closure_variables(self.modules, references)
-        assignments = self.assignments + [(cell.owner, cell.name, cell.value) for cell in cells]
         # Also those that only the functions among the arguments use.
         script_id = id(get_namespace())
         script_variables = {
             key[1]: value for key, value in references.variables.items() if key[0] == script_id
         }
-        parts = self.function, assignments, references.script_definitions, script_variables
+        parts = self.function, self.assignments, references.script_definitions, script_variables
         package = FunctionPackage(
             pickled_function=pickle_value(parts),
             python_version=sys.version_info[:2] if references.function_names else None,
             modules=self.modules,
             process_state=self.process_state,
-            state_digest=compute_digest(pickle_value(assignments) + ascii(self.process_state).encode()),
+            state_digest=compute_digest(pickle_value(self.assignments) + ascii(self.process_state).encode()),
             script=self.script,
-            code_digest=compute_digest(ascii(sorted(self.digests.items())).encode()),
+            digests=dict(sorted(self.digests.items())),
         )
         data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)
-        return PackedFunction(data, self.digests, name, self.process_state.environment)
+        command_line = [] if ARGUMENT_PARSER_NAMES.isdisjoint(references.used_names) else sys.argv[1:]
+        return PackedFunction(data, self.digests, name, self.process_state.environment, command_line)

@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import enum
 import sys
 import types
 from collections.abc import Container
@@ -17,6 +16,7 @@ from .digests import (
     PICKLE_PROTOCOL,
     DigestPickler,
     References,
+    get_member_attributes,
     is_importable,
     is_script_function,
 )
@@ -43,12 +43,14 @@ class DefinitionPickler(cloudpickle.CloudPickler):
     """
 
     sends_script_variables = True
+    copies_variables = False  # Gives functions copies of their global variables in place of the receiver's.
 
     def __init__(self, file: Any, module_names: Container[str] = ()) -> None:
         super().__init__(file, PICKLE_PROTOCOL)
         self.module_names = module_names
         # By the id of each closure cell: that cell, which keeps its id in use, and its copy.
         self.cells: dict[int, tuple[Any, Any]] = {}
+        self.functions: list[types.FunctionType] = []  # Those that have gone by value.
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, type):
@@ -77,9 +79,7 @@ class DefinitionPickler(cloudpickle.CloudPickler):
         for name, value in vars(definition).items():
             if name[0] != "_" and any(vars(base).get(name, self) is value for base in definition.__bases__):
                 attributes[name] = value
-        for member in vars(definition)["_member_map_"].values() if issubclass(definition, enum.Enum) else ():
-            items: Any = vars(member).items()
-            member_attributes[member.name] = {name: value for name, value in items if name[-1] != "_"}
+        member_attributes.update(get_member_attributes(definition))
         return reduction
 
     def reduce_function(self, function: types.FunctionType) -> Any:
@@ -96,10 +96,11 @@ class DefinitionPickler(cloudpickle.CloudPickler):
         variables, state[1]["__globals__"] = state[1]["__globals__"], {}
         module_name = function.__globals__.get("__name__", "")
         module = sys.modules.get(module_name) if module_name in self.module_names else None
-        if is_of_script:
+        self.functions.append(function)
+        if is_of_script and not self.copies_variables:
             variables = namespace | variables if self.sends_script_variables else {}
             namespace = WorkerObject(loading.get_namespace)
-        elif module and vars(module) is function.__globals__:
+        elif module and vars(module) is function.__globals__ and not self.copies_variables:
             variables, namespace = {}, WorkerObject(loading.get_namespace, module_name)
         arguments = code, namespace, *others, cells
         return make_function, arguments, (set_state, variables, state), None, None, loading.set_function_state

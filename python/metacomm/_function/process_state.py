@@ -12,7 +12,6 @@ from .unpacking import ProcessState
 
 # Code that uses one of these may start a program, which may read any environment variable.
 CHILD_PROCESS_NAMES = {"subprocess", "system", "popen"}
-ARGUMENT_PARSER_NAMES = {"parse_args", "parse_known_args"}
 LIBRARY_PATH_PARTS = ("-packages/", os.path.join(sys.prefix, "share"), os.path.join(sys.prefix, "lib"))
 VARIABLE_REFERENCE_PATTERN = re.compile(r"\$\{?(\w+)")
 
@@ -76,8 +75,7 @@ def capture_process_state(
         digests[f"environment variable {name}"] = compute_digest(ascii(value).encode())
     if (directory := os.path.relpath(os.getcwd(), job.directory)) != os.curdir:
         digests["working directory"] = compute_digest(os.fsencode(directory))
-    reads_arguments = sys.argv != job.arguments or not ARGUMENT_PARSER_NAMES.isdisjoint(used_names)
-    if "argv" in used_names or (reads_arguments and not references.is_legacy):
+    if "argv" in used_names or (sys.argv != job.arguments and not references.is_legacy):
         digests["sys.argv"] = repr(sys.argv[1:])
     leading_count = count_leading_paths(initial_environment.get("PYTHONPATH", ""))
     other_paths = [entry for entry in sys.path[leading_count:] if not entry.startswith(sys.base_prefix)]

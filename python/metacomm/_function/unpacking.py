@@ -11,6 +11,7 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+from . import loading
 from .handles import get_parts, merge_value
 from .loading import DefinitionUnpickler, forget_script, get_namespace
 from .modules import ModuleSet, install_modules, source_finder
@@ -39,7 +40,7 @@ class FunctionPackage:
     process_state: ProcessState
     state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
-    code_digest: str = ""  # A worker unpacks a package only if it differs from the previous one.
+    digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
 
 
 def get_global_generator(module_name: str) -> Any:
@@ -112,15 +113,21 @@ def is_stateless(value: Any) -> bool:
     return kind is object or (kind.__new__ is object.__new__ and getattr(value, "__dict__", None) == {})
 
 
+def copy_container(target: Any, source: Any) -> bool:
+    """Returns False unless both are dicts, sets or lists of one type."""
+    if type(target) is not type(source) or not isinstance(target, (dict, set, list)):
+        return False
+    if isinstance(target, list):
+        target[:] = source
+    elif target is not source:
+        target.clear()
+        target.update(source)
+    return True
+
+
 def assign_variable(owner: Any, name: str, value: Any) -> None:
     """Also changes the imported container, to which a default argument or another variable may refer."""
-    imported = get_variable(owner, name)
-    if imported is not value and type(imported) is type(value):
-        if isinstance(imported, (dict, set)):
-            imported.clear()
-            imported.update(value)
-        elif isinstance(imported, list):
-            imported[:] = value
+    copy_container(get_variable(owner, name), value)
     setattr(owner, name, value)
 
 
@@ -189,4 +196,7 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     # A module that seeds them at import would give every worker the same numbers.
     for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
         sys.modules[name].seed()
+    loading.call_digests = package.digests or {}
+    module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
+    loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}
     return function

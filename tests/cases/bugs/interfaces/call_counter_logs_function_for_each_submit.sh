@@ -3,7 +3,6 @@
 # the script calls the helper before each of 40 submissions.
 # Expected: an output directory of a few MB.
 # CONTROL=1 calls the helper for all items before the first submission.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # checkpoints that state. Its worker is killed once.
 # Expected: the total 40, as without the kill.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

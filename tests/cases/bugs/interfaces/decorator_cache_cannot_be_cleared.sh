@@ -3,7 +3,6 @@
 # clears the cache, so it carries no state between rows. The script only calls metacomm.map.
 # Expected: the values of a serial loop.
 # CONTROL=1 clears the cache through the cell, with a lambda.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<PYTHON

@@ -3,7 +3,6 @@
 # user edits one member's attribute in the script, and repeats it.
 # Expected: a refusal, or the results of the edited script.
 # CONTROL=1 makes the attribute a part of the value.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

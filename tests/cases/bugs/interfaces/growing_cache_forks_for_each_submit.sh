@@ -3,7 +3,6 @@
 # that it submits. The limit of open files is 256 here, to keep the case small; the usual 1,024 needs 1,020 submissions.
 # Expected: the sum of a serial loop.
 # CONTROL=1 fills the cache before the first submission.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # The user corrects a value in the file, and repeats the script.
 # Expected: a refusal, or the results of the corrected file.
 # CONTROL=1 builds the table without the reader.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

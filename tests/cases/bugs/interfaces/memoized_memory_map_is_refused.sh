@@ -2,7 +2,6 @@
 # A module maps a grid file into memory through a memoizing decorator. The script tries one row before metacomm.map.
 # Expected: the values of a serial loop.
 # CONTROL=1 leaves out the trial.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 printf '\1\2\3' > grid.bin

@@ -2,7 +2,6 @@
 # A Pool's argument is a river network's set of links: pairs of reaches, each of which refers back to the network.
 # Expected: the values of a serial loop.
 # CONTROL=1 leaves out the reference to the network.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

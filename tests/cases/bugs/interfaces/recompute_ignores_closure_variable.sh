@@ -3,7 +3,6 @@
 # the script with recompute=True.
 # Expected: the results of the new value.
 # CONTROL=1 uses a new output directory.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # A notebook's cell has `pool = metacomm.Pool(output=...)` and a pool.map, and is run again after it has finished.
 # Expected: the saved results.
 # CONTROL=1 closes the first Pool.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # A Pool's function puts its item into a global variable, and returns a function that reads it.
 # Expected: each call's own value, or the last one's, as in a serial loop.
 # CONTROL=1 makes the variable local.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # each process. The script tries one row itself before it calls metacomm.map.
 # Expected: the values of a serial loop.
 # CONTROL=1 leaves out the trial in the script.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

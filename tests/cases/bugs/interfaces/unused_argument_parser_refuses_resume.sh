@@ -3,7 +3,6 @@
 # user repeats the script with more workers.
 # Expected: the saved results.
 # CONTROL=1 repeats the same command line.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

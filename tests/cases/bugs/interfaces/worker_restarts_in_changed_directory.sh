@@ -3,7 +3,6 @@
 # /absolute/script.py`; `python -m package.script` fails too.
 # Expected: exit status 0 and [2, 4, 6].
 # CONTROL=1 names the script by a relative path.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 mkdir data

@@ -2,7 +2,6 @@
 # Under `metacomm run -- python script.py`, the script creates a scratch directory for its process at its top level.
 # Expected: exit status 0 and [2, 4, 6].
 # CONTROL=1 sets PYTHONHASHSEED, so that no worker starts again.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -1,0 +1,149 @@
+"""Values without a typed form: functions in results and checkpoints, sets, and exceptions."""
+
+import pytest
+
+MODULE = """
+SETTINGS, offset = {"rain": 0}, 0
+
+def get_rain():
+    return SETTINGS["rain"]
+
+def make_curve(value):
+    global offset
+    offset = value
+    return lambda: offset
+"""
+
+
+def test_returned_function_keeps_the_variables_that_its_unit_has_set(workspace, run_script):
+    workspace.write_file("basin.py", MODULE)
+    run_script("""
+        import basin
+
+        scale, PARAMETERS = 0, {}
+
+        def get_scale():
+            return scale
+
+        def assign_variable(value):
+            global scale
+            scale = value
+            return lambda: get_scale()
+
+        def change_item(value):
+            PARAMETERS.update(snow=value, generator=numpy.random.default_rng(value))
+            return lambda: PARAMETERS["snow"]
+
+        with metacomm.Pool(workers=1) as pool:
+            for function in (assign_variable, change_item, basin.make_curve):
+                curves = pool.map(function, [1, 2, 3])
+                assert [curve() for curve in curves] == [1, 2, 3], function
+                if function is not change_item:  # A call must not depend on a global generator.
+                    assert pool.map(lambda curve: curve(), curves) == [1, 2, 3], function
+        assert (scale, PARAMETERS, basin.offset) == (0, {}, 0)
+    """)
+
+
+def test_checkpoint_restores_the_variables_of_its_functions_and_keeps_their_aliases(workspace, run_script):
+    workspace.write_file("basin.py", MODULE)
+    workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
+    run_script("""
+        import basin
+        from basin import SETTINGS
+
+        GRID, day = numpy.zeros(2), 0
+        OUTLET = GRID[1:]
+
+        def get_inflow():
+            return SETTINGS["rain"] + GRID[0] + day
+
+        def simulate(rate, dies=True):
+            global day
+            if (state := metacomm.load_checkpoint()) is None:
+                GRID[:], day = rate, 0
+                state = {"total": 0, "settings": SETTINGS, "get_inflow": lambda: get_inflow()}
+            first_day = day
+            while day < 20:
+                time.sleep(0.15 * (dies and rate == 2))
+                day += 1
+                state["settings"]["rain"] = rate * day
+                state["total"] += state["get_inflow"]() + basin.get_rain() + OUTLET[0]
+                metacomm.save_checkpoint(state)
+                if dies and day == 18 and not os.path.isdir("has_died"):
+                    os.mkdir("has_died")
+                    os.kill(os.getpid(), 9)
+            if first_day:
+                os.mkdir("has_continued")
+            return state["total"]
+
+        results = metacomm.map(simulate, {"rate": [2, 3]}, output="output", config="job.toml")
+        assert results["value"][:].tolist() == [simulate(rate, False) for rate in (2, 3)]
+        assert os.path.isdir("has_continued")
+    """)
+
+
+def test_state_that_a_decorator_changes_stays_in_its_process(workspace, run_script):
+    workspace.write_file(
+        "basin.py",
+        """
+import decimal, functools, time
+
+def initialize_once(function):
+    is_initialized, start_time = False, time.time()
+
+    def initialize():
+        nonlocal is_initialized
+        is_initialized, decimal.getcontext().prec = True, 1
+
+    @functools.wraps(function)
+    def call(x):
+        if not is_initialized:
+            initialize()
+        return function(x) * decimal.getcontext().prec * (start_time > 0)
+
+    return call
+
+@initialize_once
+def simulate(x):
+    return x
+""",
+    )
+    script = """
+        import basin
+
+        basin.simulate(1)
+        print(metacomm.map(basin.simulate, {"x": [0, 2]}, output="output", workers=1)["value"][:])
+    """
+    assert [run_script(script).stdout for _ in range(2)] == ["[0 2]\n"] * 2
+
+
+@pytest.mark.parametrize("set_type", ["set", "frozenset"])
+def test_set_in_a_cycle_keeps_its_items(run_script, set_type):
+    run_script(f"""
+        class Gauge(str):
+            pass
+
+        gauges = [Gauge("north"), Gauge("south")]
+        gauges[0].network = network = {set_type}(gauges)
+        with metacomm.Pool(workers=1) as pool:
+            assert pool.submit(lambda items: sorted(map(str, items)), network).result() == gauges
+    """)
+
+
+def test_exception_with_its_own_constructor_keeps_its_slots(run_script):
+    run_script("""
+        import errno
+
+        class GaugeError(OSError):
+            def __init__(self, path):
+                super().__init__(errno.ENOENT, "no such gauge", path)
+                self.site = "north"
+
+        def read_gauge(path):
+            raise GaugeError(path)
+
+        with metacomm.Pool(workers=1) as pool:
+            error = pool.submit(read_gauge, "a.csv").exception()
+        assert type(error) is GaugeError and str(error) == str(GaugeError("a.csv"))
+        assert (error.errno, error.filename, error.site) == (errno.ENOENT, "a.csv", "north")
+    """)
