@@ -1,7 +1,7 @@
 """A function sees on a worker what it would in a serial loop, or is refused."""
 
 import pytest
-from python_scripts import RUN
+from python_scripts import RUN, write_script
 
 SETTINGS = """
 import argparse
@@ -177,6 +177,18 @@ def test_workers_agree_on_the_order_of_a_set(workspace, run_script, command_pref
         orders = metacomm.map(simulate, {"index": [0, 1]}, output="output", config="job.toml")["value"]
         assert orders[0] == orders[1]
     """)
+
+
+def test_script_under_metacomm_run_has_its_workers_order_of_a_set(workspace, python):
+    workspace.environment.pop("PYTHONHASHSEED", None)
+    script = """
+        def simulate(index):
+            return " ".join({f"gauge{number}" for number in range(100)})
+
+        assert list(metacomm.map(simulate, {"index": [0, 1]})["value"][:]) == [simulate(0)] * 2
+    """
+    command = ["run", "--workers", 2, "--output", "output", "--", python, write_script(workspace, script)]
+    workspace.run_command(python, "-m", "metacomm", *command)
 
 
 def test_each_worker_has_its_own_global_generators(workspace, run_script):

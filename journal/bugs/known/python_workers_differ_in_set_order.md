@@ -18,8 +18,10 @@ Observed: status 0, and each worker's results have another order, so that an arr
 
 ## Fix
 
-The script's check also repeats a long unit, and refuses a result that depends on the order.
+A node agent sets `PYTHONHASHSEED=0` for a rank whose command names Python or a `.py` file, unless the variable is set.
+The script's check also repeats a long unit.
 
 ## Cost
 
-None measured.
+A shell script that starts Python must set the variable itself. Otherwise the check refuses a result that depends on the
+order.

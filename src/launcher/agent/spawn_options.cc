@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/system/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
@@ -10,6 +11,15 @@
 #include "wire/directory_layout.h"
 
 namespace metacomm {
+namespace {
+
+bool IsPythonCommand(const std::vector<std::string>& command) {
+  return std::ranges::any_of(command, [](const Path& word) {
+    return word.filename().string().starts_with("python") || word.extension() == ".py";
+  });
+}
+
+}  // namespace
 
 Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_t index) {
   switch (role) {
@@ -63,6 +73,9 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
   if (IsRank(state.role)) {
     const uint32_t thread_count = job.sites[job.GetSiteIndex(agent.plan.site)].cores_per_worker;
     std::ranges::move(ListThreadVariables(thread_count), std::back_inserter(options.variables));
+    // It gives a set of strings the same order in every rank.
+    if (IsPythonCommand(range.command) && std::getenv("PYTHONHASHSEED") == nullptr)
+      options.variables.emplace_back("PYTHONHASHSEED=0");
   }
   UsePinnedCode(agent, state.role, options);
   return options;

@@ -3,7 +3,6 @@
 # advises.
 # Expected: results with both fields, or a refusal that keeps the saved results.
 # CONTROL=1 changes only the value of the first field.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'
