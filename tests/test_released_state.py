@@ -21,10 +21,11 @@ def test_stored_checkpoint_is_continued(workspace):
 
 
 @pytest.mark.parametrize(("name", "saved_count"), [("finished", 3), ("interrupted", 2)])
-def test_recomputed_revision_opens_and_resumes(workspace, name, saved_count):
+@pytest.mark.parametrize("options", [[], ["--recompute"]])
+def test_recomputed_revision_opens_and_resumes(workspace, name, saved_count, options):
     stored_rows = Job(workspace, workspace.directory / name, None).export_rows("--provenance")
     assert [row["stdout"] for row in stored_rows] == ["100", "200", "300"][:saved_count]
-    job = state_runs.start_revised_run(workspace, name, 100)
+    job = state_runs.start_revised_run(workspace, name, 100, *options)
     job.wait_for_exit()
     job.verify_results()
     rows = job.export_rows("--provenance")

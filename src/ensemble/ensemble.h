@@ -7,9 +7,11 @@
 #include "datatype/type.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
+#include "result_log/state/steering.h"
 
 namespace metacomm {
 
+struct LogState;
 class UnitSource;
 struct UnitSourceMaster;
 
@@ -53,6 +55,12 @@ struct ExtendedTable {
   std::map<std::string, SharedFile> shared_files;  // Sites fetch the new ones on demand.
 };
 
+// What a master does with the outcomes of a stored job that differs from its own.
+struct ResumePlan {
+  RetryRequest retry;           // It is applied once, if it selects a unit.
+  bool forgets_inputs = false;  // A new revision keeps the outcomes of units whose inputs have changed.
+};
+
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
@@ -81,6 +89,13 @@ struct EnsembleDefinition {
   // throws kInvalidArgument for others. Without it, a resume needs equal attributes and the same unit_count.
   std::string attributes;
   std::function<std::vector<std::string>(const std::string& stored_attributes)> compare_attributes;
+  // Optional. Returns further differences, which count only if an earlier release has saved results without
+  // observing their files.
+  std::function<std::vector<std::string>(const std::string& stored_attributes)> compare_unobserved_inputs;
+  // Optional. Precedes the replacement of a stored job. Throws kInvalidArgument to refuse the run.
+  std::function<ResumePlan(const LogState& state)> plan_resume;
+  std::function<void()>
+      handle_job_commit;  // Optional. Called on the progress thread once the job is durable.
   std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.
   std::map<std::string, SharedFile> shared_files;        // By the digest of their contents, in hexadecimal.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.

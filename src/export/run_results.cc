@@ -12,14 +12,15 @@
 #include "ensemble/master/result_type_selector.h"
 #include "export/unit_blocks.h"
 #include "export/variable_union.h"
+#include "table/input/logged_table.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
-std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory) {
+std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory, UnitScope scope) {
   try {
-    auto reader = std::make_unique<ResultReader>(output_directory);
+    auto reader = std::make_unique<ResultReader>(output_directory, scope);
     WarnOfPendingRetry(output_directory, reader->state());
     if (reader->state().job) return reader;
   } catch (const Error& error) {
@@ -74,8 +75,8 @@ void WarnOfPendingRetry(const std::string& output_directory, const LogState& sta
   }
 }
 
-RunResults::RunResults(const std::string& output_directory)
-    : output_directory_(output_directory), reader_(OpenReader(output_directory)) {
+RunResults::RunResults(const std::string& output_directory, UnitScope scope)
+    : output_directory_(output_directory), reader_(OpenReader(output_directory, scope)) {
   const JobRecord& job = *state().job;
   TypePtr job_type = ParseType(job.result_type);
   if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
@@ -92,7 +93,8 @@ RunResults::RunResults(const std::string& output_directory)
   if (!is_self_describing || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
   job_layout_ = is_self_describing ? &layouts_.begin()->second : &layouts_.at(job_type->id());
   if (is_table_run) {
-    table_job_ = LoadTableJob(output_directory);
+    if (std::optional<StoredTable> table = LoadLoggedTable(output_directory, job.attributes))
+      table_job_ = std::move(table->job);
     if (!table_job_) {
       throw Error(
           ErrorCode::kNotFound,

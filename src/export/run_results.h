@@ -18,7 +18,7 @@ void WarnOfPendingRetry(const std::string& output_directory, const LogState& sta
 class RunResults {
  public:
   // Throws kInvalidArgument if the directory has no ensemble.
-  explicit RunResults(const std::string& output_directory);
+  explicit RunResults(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
 
   ResultReader& reader() { return *reader_; }
   const LogState& state() const { return reader_->state(); }

@@ -20,8 +20,8 @@ observer starts after the loader. /proc/self/maps has the real path.
 
 ## Fix
 
-Open.
+A library with a relative name is resolved through /proc/self/maps, not against the current working directory.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,8 @@ handle_result has already got. OutcomeQueue omits those only in a later master.
 
 ## Fix
 
-Open.
+A limit that hides an outcome restarts a master with handle_result, which then replays only the others.
 
 ## Cost
 
-Unknown.
+One restart of the master.

@@ -20,8 +20,8 @@ none, so LogState::attempts keeps the failures and losses of the earlier program
 
 ## Fix
 
-Open.
+A new revision clears the log's attempt counts.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -22,8 +22,8 @@ without a gap, and discards from FindDependentUnit of it. With mc_add_units, run
 
 ## Fix
 
-Open.
+A log without a new gap has every outcome from which its units were planned, so `recover` discards none.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ detected difference. The one unit that the context check repeats has no snow.
 
 ## Fix
 
-Open.
+--recompute begins a revision without any difference, unless it began the current one in the same environment.
 
 ## Cost
 
-Unknown.
+Repeating the command with another environment variable computes everything again.

@@ -20,8 +20,9 @@ RunCheckCommand in src/cli/launch/saved_result_check.cc requires an empty standa
 
 ## Fix
 
-Open.
+The refusal quotes the standard error as its cause, and names the remedies. It still counts as a failure: `! grep ERROR
+model.lst` has status 0 if that file was not saved.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,9 @@ every 4.66 h. A launch at an earlier phase than any before gets latest_id + 1, i
 
 ## Fix
 
-Open.
+A generation id is the epoch shifted by 20 bits, plus bits of the log's hash, so it grows with time and stays below
+2^63.
 
 ## Cost
 
-Unknown.
+None measured.

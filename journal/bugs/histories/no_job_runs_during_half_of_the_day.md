@@ -21,8 +21,9 @@ refuses a DiscardHistory with a generation above 2^63. (SelectOutdatedInputs als
 
 ## Fix
 
-Open.
+A generation id is the epoch shifted by 20 bits, plus bits of the log's hash, so it grows with time and stays below
+2^63.
 
 ## Cost
 
-Unknown.
+None measured.

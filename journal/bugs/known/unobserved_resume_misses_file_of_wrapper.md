@@ -19,8 +19,8 @@ resume.
 
 ## Fix
 
-Open.
+An unobserved member is presumed to read the absolute paths in its command and scripts, which a resume compares.
 
 ## Cost
 
-Unknown.
+None measured.

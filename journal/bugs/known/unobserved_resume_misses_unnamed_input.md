@@ -19,8 +19,8 @@ repeated on a resume.
 
 ## Fix
 
-Open.
+Without the observer, a resume also compares the files that the program's code names.
 
 ## Cost
 
-Unknown.
+None measured.

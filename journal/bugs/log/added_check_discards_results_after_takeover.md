@@ -20,8 +20,10 @@ results in transit. That log is the origin's outdated copy, and the master appli
 
 ## Fix
 
-Open.
+The launcher keeps the table that the log describes in table.previous/, and only proposes a TableUpdate. The master
+checks it against the recovered log, commits it, and then removes the old table and its stored inputs. It refuses an
+update that has not checked all saved results.
 
 ## Cost
 
-Unknown.
+The command must be repeated once if the output directory's log was outdated.

@@ -19,8 +19,8 @@ limit on. InstallTableJob then stores the check in table.bin, so no later run co
 
 ## Fix
 
-Open.
+The launcher and `retry` read the log with UnitScope::kAll, which ignores the limit.
 
 ## Cost
 
-Unknown.
+None measured.

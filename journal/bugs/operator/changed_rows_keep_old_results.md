@@ -20,8 +20,10 @@ finds no changed row, and replaced_row_checksum tells the master that they were 
 
 ## Fix
 
-Open.
+The launcher keeps the table that the log describes in table.previous/, and only proposes a TableUpdate. The master
+checks it against the recovered log, commits it, and then removes the old table and its stored inputs. Changed rows are
+computed only from a table with the log's row checksum.
 
 ## Cost
 
-Unknown.
+Without any copy of the old table, the run is refused until the original command has stored it again.

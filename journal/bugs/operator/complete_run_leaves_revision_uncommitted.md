@@ -19,8 +19,8 @@ that this master has appended, and no agent commits the end of this run.
 
 ## Fix
 
-Open.
+MasterCore::CheckEnd waits for the commit of all records that precede the end.
 
 ## Cost
 
-Unknown.
+None measured.

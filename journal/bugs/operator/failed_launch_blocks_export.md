@@ -20,8 +20,10 @@ logged the revision. RunResults in export/run_results.cc refuses a table.bin tha
 
 ## Fix
 
-Open.
+The launcher keeps the table that the log describes in table.previous/, and only proposes a TableUpdate. The master
+checks it against the recovered log, commits it, and then removes the old table and its stored inputs. Until then,
+readers use the old table.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -21,8 +21,8 @@ a system library, or a shared input that only failed members have read.
 
 ## Fix
 
-Open.
+--recompute begins a revision without any difference, unless it began the current one in the same environment.
 
 ## Cost
 
-Unknown.
+Repeating the command with another environment variable computes everything again.

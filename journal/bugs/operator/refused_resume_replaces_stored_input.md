@@ -20,8 +20,10 @@ shared inputs. They replace table.bin, and remove the copies that the new one do
 
 ## Fix
 
-Open.
+The launcher keeps the table that the log describes in table.previous/, and only proposes a TableUpdate. The master
+checks it against the recovered log, commits it, and then removes the old table and its stored inputs. Until then,
+readers use the old table.
 
 ## Cost
 
-Unknown.
+Both versions of a changed input are stored until the commit.

@@ -20,8 +20,8 @@ then skips the unit and marks the request as applied.
 
 ## Fix
 
-Open.
+The master applies pending retries before it records an addition. `retry` fails if an addition preceded its request.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,8 @@ shared inputs the old results have read. A run of 0.1.0 behaves alike.
 
 ## Fix
 
-Open.
+The master compares all shared inputs for as long as the revision has results of a release without the observer.
 
 ## Cost
 
-Unknown.
+None measured.

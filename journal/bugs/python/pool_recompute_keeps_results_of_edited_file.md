@@ -20,8 +20,9 @@ recompute=True also turns off the comparison in CallMatcher::MatchCalls.
 
 ## Fix
 
-Open.
+--recompute begins a revision without any difference, unless it began the current one in the same environment. It
+withdraws a Pool's logged calls.
 
 ## Cost
 
-Unknown.
+Repeating the command with another environment variable computes everything again.

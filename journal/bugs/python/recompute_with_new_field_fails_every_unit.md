@@ -20,8 +20,8 @@ new result with it before the old ones are discarded.
 
 ## Fix
 
-Open.
+The first saved result decides the structure, and does so again once no result is saved.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ or the program adds units. Confirmed by the code's own comment; the control has 
 
 ## Fix
 
-Open.
+A retry of a failure also restarts a master with handle_result.
 
 ## Cost
 
-Unknown.
+One restart of the master.

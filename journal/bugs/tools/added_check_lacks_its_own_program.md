@@ -20,8 +20,9 @@ not find a larger checker, or a larger file that it names. Its message is not sh
 
 ## Fix
 
-Open.
+The check's directory gets the staged scripts and programs, of any size, and no staged data file, which the member may
+have overwritten.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,9 @@ one that the member has overwritten, so the check reads the base file for every 
 
 ## Fix
 
-Open.
+The check's directory gets the staged scripts and programs, of any size, and no staged data file, which the member may
+have overwritten.
 
 ## Cost
 
-Unknown.
+An added check needs an absolute path for a data file that is not saved.

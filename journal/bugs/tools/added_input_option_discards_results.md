@@ -21,8 +21,9 @@ ExperimentGuard::HandleChangedInputs discards their units.
 
 ## Fix
 
-Open.
+If the members keep their earlier --input files, the new revision forgets the input hashes, and only rows whose files
+have changed run again. Otherwise the refusal says that every row runs again.
 
 ## Cost
 
-Unknown.
+None measured.

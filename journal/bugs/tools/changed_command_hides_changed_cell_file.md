@@ -19,8 +19,8 @@ FindRowsWithChangedFiles in table/member/table_resume.cc returns no row if the c
 
 ## Fix
 
-Open.
+If the command has changed, the files that the previous command's cells name are read again and compared.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ files, and nothing else compares a file that a cell names.
 
 ## Fix
 
-Open.
+A member reports each file of its cells that it reads as an ordinary input, which a resume compares.
 
 ## Cost
 
-Unknown.
+None measured.

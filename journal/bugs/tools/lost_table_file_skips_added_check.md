@@ -19,8 +19,8 @@ the previous table.bin. FindRowsWithChangedFiles is skipped in the same way.
 
 ## Fix
 
-Open.
+The job's attributes in the log have the checks that the saved results have passed.
 
 ## Cost
 
-Unknown.
+None measured.

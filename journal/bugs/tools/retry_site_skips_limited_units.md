@@ -19,8 +19,8 @@ removed them. Plain `retry` and `retry --revision` do include the hidden units.
 
 ## Fix
 
-Open.
+The launcher and `retry` read the log with UnitScope::kAll, which ignores the limit.
 
 ## Cost
 
-Unknown.
+None measured.

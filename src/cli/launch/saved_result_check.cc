@@ -6,14 +6,27 @@
 #include <atomic>
 
 #include "datatype/packed_value.h"
+#include "ensemble/identity/code_pin.h"
 #include "export/saved_files.h"
 #include "export/unit_blocks.h"
 #include "launcher/config/host.h"
 #include "launcher/process/child_process.h"
+#include "table/member/staging/checked_file.h"
 #include "table/output/array_reader.h"
 
 namespace metacomm {
 namespace {
+
+constexpr size_t kMaxErrorOutputSize = 300;
+
+// Some file systems mark every file as executable.
+bool IsCode(const InputFile& file) {
+  const SharedBytes contents = file.is_inline() ? file.contents : MapFile(file.source_path);
+  const std::string_view head = AsText(contents);
+  return HasScriptExtension(file.target) ||
+         (file.is_executable && (head.starts_with("#!") || head.starts_with("\177ELF") ||
+                                 !std::filesystem::path(file.target).has_extension()));
+}
 
 bool HasFiniteValues(const std::vector<OutputDeclaration>& declarations, const UnitOutcome& outcome) {
   for (const OutputDeclaration& declaration : declarations) {
@@ -33,8 +46,9 @@ bool HasFiniteValues(const std::vector<OutputDeclaration>& declarations, const U
   return true;
 }
 
-bool RunCheckCommand(const MemberDefinition& definition, const SavedFiles& files,
-                     const UnitOutcome& outcome) {
+// Returns nullopt if the result passes, and otherwise the command's error output.
+std::optional<std::string> RunCheckCommand(const MemberDefinition& definition, const SavedFiles& files,
+                                           const UnitOutcome& outcome) {
   const TemporaryDirectory directory;
   const auto prepare_path = [&](const std::string& file) {
     std::filesystem::create_directories((directory.path() / file).parent_path());
@@ -42,7 +56,14 @@ bool RunCheckCommand(const MemberDefinition& definition, const SavedFiles& files
   };
   for (const auto* inputs : {&definition.command_files.staged, &definition.shared_inputs}) {
     for (const InputFile& file : *inputs) {
-      if (!file.is_inline()) continue;
+      // The member may have overwritten any other file, such as the listing of an earlier run.
+      if (!IsCode(file)) continue;
+      if (!file.is_inline()) {
+        std::error_code is_staged_twice;
+        std::filesystem::create_symlink(std::filesystem::absolute(file.source_path),
+                                        prepare_path(file.target), is_staged_twice);
+        continue;
+      }
       ReplaceFile(prepare_path(file.target), AsText(file.contents), {.is_durable = false});
       if (file.is_executable)
         std::filesystem::permissions(prepare_path(file.target), std::filesystem::perms::owner_all);
@@ -61,37 +82,40 @@ bool RunCheckCommand(const MemberDefinition& definition, const SavedFiles& files
                                   .input = input.get(),
                                   .error = error.get()});
   int status = 0;
-  return waitpid(pid, &status, 0) == pid && DecodeWaitStatus(status).IsSuccess() &&
-         ReadMemoryFile(error).empty();
+  const bool is_success = waitpid(pid, &status, 0) == pid && DecodeWaitStatus(status).IsSuccess();
+  const std::string error_output = ReadMemoryFile(error);
+  if (is_success && error_output.empty()) return std::nullopt;
+  return error_output.substr(error_output.size() - std::min(error_output.size(), kMaxErrorOutputSize));
 }
 
 }  // namespace
 
-RangeSet FindRejectedResults(const MemberDefinition& definition, const std::string& output_directory,
-                             bool stops_early) {
-  RunResults results(output_directory);
-  const TableJob& previous_job = results.RequireTableJob("--check");
-  const MemberDefinition& previous = previous_job.definition;
-  const bool runs_command =
-      !definition.check_command.empty() && definition.check_command != previous.check_command;
-  const bool checks_values = definition.requires_finite_values && !previous.requires_finite_values;
+CheckOutcome CheckSavedResults(const MemberDefinition& definition, const std::string& output_directory,
+                               bool stops_early, const ResultChecks& checks) {
+  RunResults results(output_directory, UnitScope::kAll);
   const std::vector<OutputDeclaration> declarations = ParseOutputDeclarations(definition.outputs);
-  const SavedFiles files(previous_job, {});
-  RangeSet rejected_units;
+  const SavedFiles files(results.RequireTableJob("--check"), {});
+  CheckOutcome check{.checked_units = results.state().saved_units, .position = results.state().end_position};
   std::atomic<bool> has_stopped = false;
-  ProcessUnitBlocks(results, results.state().saved_units, [&](const UnitBlock& block) {
+  ProcessUnitBlocks(results, check.checked_units, [&](const UnitBlock& block) {
     RangeSet units;
+    std::string error_output;
     for (const UnitOutcome& outcome : block.outcomes) {
-      if (has_stopped || ((!checks_values || HasFiniteValues(declarations, outcome)) &&
-                          (!runs_command || RunCheckCommand(definition, files, outcome)))) {
-        continue;
-      }
+      if (has_stopped) break;
+      std::optional<std::string> rejection;
+      if (checks.requires_finite_values && !HasFiniteValues(declarations, outcome)) rejection.emplace();
+      if (!rejection && !checks.command.empty()) rejection = RunCheckCommand(definition, files, outcome);
+      if (!rejection) continue;
+      if (units.empty()) error_output = *rejection;
       units.Insert(outcome.unit_id);
       has_stopped = stops_early;
     }
-    return [&rejected_units, units] { rejected_units.Insert(units); };
+    return [&check, units, error_output] {
+      if (check.rejected_units.empty()) check.error_output = error_output;
+      check.rejected_units.Insert(units);
+    };
   });
-  return rejected_units;
+  return check;
 }
 
 }  // namespace metacomm

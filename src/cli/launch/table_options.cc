@@ -6,7 +6,6 @@
 #include "base/quantity.h"
 #include "base/system/executable.h"
 #include "cli/launch/saved_result_check.h"
-#include "ensemble/master/generations/retry_request.h"
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/row_append.h"
 #include "launcher/supervisor/supervisor.h"
@@ -180,16 +179,12 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = MakeRankProgram(*job, checkpoint);
   options.prepare = [job, program = options.program, may_append = arguments.may_append,
-                     accepts_changes = options.accepts_changes](const Path& directory) {
-    const auto retry_rows = [&](const RangeSet& rows) {
-      const RetryRequest retry{.unit_ranges = rows.ranges().ToMap(),
-                               .site_counts = CountSiteResults(directory, rows)};
-      QueueCommand(directory, {.kind = SteeringCommand::Kind::kRetry, .retry = retry});
-    };
-    const auto find_rejected_results = [&] {
-      return FindRejectedResults(job->definition, directory, !accepts_changes);
-    };
-    InstallTableJob(*job, directory, {may_append, accepts_changes, retry_rows, find_rejected_results});
+                     accepts_changes = options.accepts_changes,
+                     recomputes = options.recomputes](const Path& directory) {
+    InstallTableJob(*job, directory,
+                    {may_append, accepts_changes, recomputes,
+                     std::bind_front(CheckSavedResults, std::cref(job->definition), directory.string(),
+                                     !accepts_changes)});
     StoreInputFiles(job->definition, directory);
     // For workers that are started by hand.
     ReplaceFile(directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));

@@ -56,6 +56,21 @@ GenerationRecord ConfirmRetry(const LogState& state, RetryRequest& request) {
   return plan.generation;
 }
 
+// The master may have added units in response to `units` before it has got the request. It adds none while
+// the request is pending.
+void CheckSubmittedRetry(const LogState& state, const LogState& earlier_state, const RetryRequest& request,
+                         const RangeSet& units) {
+  if (request.may_discard_rounds) return;
+  const RangeSet skipped_units =
+      units.Intersect(PlanRetry(state, {.unit_ranges = units.ranges().ToMap()}).skipped_units)
+          .Subtract(state.generations.SelectDiscardedAfter(units, earlier_state.end_position - 1));
+  if (skipped_units.empty()) return;
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("units {} are not retried, because units were just added in response to them; add "
+                          "--yes to discard those too",
+                          FormatUnitList(skipped_units, 10)));
+}
+
 RangeSet ListSiteResults(RunResults& results, const std::string& site_name) {
   RangeSet units;
   bool is_known = std::ranges::count(results.site_names(), site_name) > 0;
@@ -77,7 +92,7 @@ RangeSet ListSiteResults(RunResults& results, const std::string& site_name) {
 
 int RunRetry(RetryArguments arguments) {
   CheckOutputDirectory(arguments.directory);
-  RunResults results(arguments.directory);
+  RunResults results(arguments.directory, UnitScope::kAll);
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
   if (arguments.unit_list || arguments.site_name) {
@@ -97,6 +112,7 @@ int RunRetry(RetryArguments arguments) {
   }
   request.site_counts = CountSiteResults(arguments.directory, units);
   SubmitCommand(arguments.directory, {.kind = SteeringCommand::Kind::kRetry, .retry = request});
+  CheckSubmittedRetry(ResultReader(arguments.directory, UnitScope::kAll).state(), state, request, units);
   fmt::print(
       "{} saved and {} failed units will run again: now if the job is running, otherwise when it is "
       "resumed.\n",

@@ -37,17 +37,22 @@ uint64_t GetLibraryLoadCount() {
   return count;
 }
 
-std::vector<std::string> ListLibraries() {
-  std::vector<std::string> paths;
+struct LoadedLibrary {
+  std::string name;
+  uint64_t address = 0;  // Of its first segment.
+};
+
+std::vector<LoadedLibrary> ListLibraries() {
+  std::vector<LoadedLibrary> libraries;
   dl_iterate_phdr(
       [](dl_phdr_info* object, size_t, void* result) {
         // The executable and the kernel's vDSO have no directory.
         if (std::string_view(object->dlpi_name).find('/') != std::string_view::npos)
-          static_cast<std::vector<std::string>*>(result)->emplace_back(object->dlpi_name);
+          static_cast<std::vector<LoadedLibrary>*>(result)->push_back({object->dlpi_name, object->dlpi_addr});
         return 0;
       },
-      &paths);
-  return paths;
+      &libraries);
+  return libraries;
 }
 
 bool IsModelLibrary(const fs::path& path) {
@@ -77,6 +82,23 @@ bool IsMappedFileDeleted(const fs::path& path) {
     if (line.ends_with(suffix)) return true;
   }
   return false;
+}
+
+// The loader has resolved a relative name against an earlier working directory.
+fs::path ResolveLibraryPath(const LoadedLibrary& library) {
+  const fs::path name = library.name;
+  std::ifstream mappings;
+  if (name.is_relative()) mappings.open("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (std::stoull(line.substr(line.find('-') + 1), nullptr, 16) <= library.address) continue;
+    const fs::path mapped_path = line.substr(std::min(line.find('/'), line.size()));
+    std::error_code error;
+    if (!fs::exists(mapped_path, error) || fs::equivalent(name, mapped_path, error)) break;
+    // The name, which may be that of a link, identifies the library in a fingerprint.
+    const fs::path sibling_path = mapped_path.parent_path() / name.filename();
+    return fs::equivalent(sibling_path, mapped_path, error) ? sibling_path : mapped_path;
+  }
+  return fs::absolute(name).lexically_normal();
 }
 
 }  // namespace
@@ -143,8 +165,8 @@ void ProcessCode::AddCommand() {
 }
 
 void ProcessCode::AddLibraries() {
-  for (const std::string& library : ListLibraries()) {
-    const fs::path path = fs::absolute(library).lexically_normal();
+  for (const LoadedLibrary& library : ListLibraries()) {
+    const fs::path path = ResolveLibraryPath(library);
     if (!IsModelLibrary(path)) continue;
     const size_t marker = path.native().rfind(kPackagesMarker);
     const std::string name = kLibraryPrefix + (marker == std::string::npos

@@ -11,11 +11,6 @@
 #include "result_log/state/completeness.h"
 
 namespace metacomm {
-namespace {
-
-constexpr const char* kRetryRestartReason = "`metacomm retry` discards outcomes that the program has handled";
-
-}  // namespace
 
 ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                  const EnsembleDescription& description, ResultLog& log,
@@ -50,15 +45,27 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     }
   }
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
+  if (ensemble.compare_unobserved_inputs && files_.HasLegacyResults())
+    std::ranges::move(ensemble.compare_unobserved_inputs(state.job->attributes),
+                      std::back_inserter(differences));
   if (!differences.empty() && !revisions_.accepts_master_changes())
     RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
+  const ResumePlan plan = PlanResume();
   BeginLaunchGeneration();
-  if (!differences.empty()) {
+  if (!differences.empty() || IsNewRecomputation()) {
     revisions_.BeginRevision();
     // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
-    if (!AddsDependentUnits() && !ensemble.recomputes_changed_inputs)
+    if (!AddsDependentUnits() && (!ensemble.recomputes_changed_inputs || plan.forgets_inputs))
       log.AppendInputs({.forgotten_units = {0, job.unit_count}});
+    // A script submits the calls again that it still needs.
+    if (ensemble.make_unit_source && state.steering.recomputes && job.round_ends.back() < job.unit_count)
+      log.AppendWithdrawal({{job.round_ends.back(), job.unit_count}});
+  } else {
+    repeats_recomputation_ = state.job && state.steering.recomputes && revisions_.accepts_master_changes();
   }
+  if (plan.retry.unit_ranges && !plan.retry.unit_ranges->empty() &&
+      !state.generations.HasAppliedRequest(plan.retry.id))
+    BeginGeneration(PlanRetry(state, plan.retry).generation);
   log.AppendJob(job);
   // It shows `metacomm limit` that units will be added.
   if (ensemble.plan_next_round && state.addition_position == 0)
@@ -68,6 +75,32 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   Observer::GetInstance().TakeReport();
   CheckMasterFiles({});
   code.PinFiles(state.generations.GetRevision());
+}
+
+ResumePlan ExperimentGuard::PlanResume() const {
+  try {
+    return ensemble_.plan_resume && log_.state().job ? ensemble_.plan_resume(log_.state()) : ResumePlan();
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInvalidArgument) throw;
+    RefuseRun(error.what());
+  }
+}
+
+// A correction may be one that no comparison shows.
+bool ExperimentGuard::IsNewRecomputation() const {
+  const LogState& state = log_.state();
+  return state.job && state.steering.recomputes && revisions_.accepts_master_changes() &&
+         !revisions_.IsRecomputedRevision(ComputeMasterEnvironmentId(context_));
+}
+
+std::string ExperimentGuard::GetResumeWarning() {
+  const uint32_t revision = log_.state().generations.GetRevision();
+  if (!repeats_recomputation_ || revisions_.has_begun_revision())
+    return contexts().checker().GetResumeWarning();
+  return fmt::format(
+      "--recompute has resumed revision {0}, which it began earlier; to compute its results again, use "
+      "`metacomm retry DIR --revision {0}`",
+      revision);
 }
 
 // Spools may have results of a history that this log lacks, as after the restoration of a backup. Their units
@@ -111,12 +144,12 @@ void ExperimentGuard::ApplyRetries() {
   for (const RetryRequest& request : std::vector(state.steering.pending_retries)) {
     const RetryPlan plan = PlanRetry(state, request);
     const RangeSet& units = plan.generation.discarded_units;
-    // A result may follow a failure of the same unit, unless units are added in response to the failure.
+    const bool has_outcomes =
+        !units.Intersect(state.saved_units).empty() || !units.Intersect(state.failed_units).empty();
     const bool changes_handled_outcomes =
-        AddsDependentUnits() ? !units.empty()
-                             : ensemble_.handle_result && !units.Intersect(state.saved_units).empty();
-    if (node_ != nullptr && changes_handled_outcomes) throw RestartRequired(kRetryRestartReason);
-    has_discarded_outcomes_ |= node_ != nullptr && ensemble_.handle_result && !units.empty();
+        AddsDependentUnits() ? !units.empty() : ensemble_.handle_result && has_outcomes;
+    if (node_ != nullptr && changes_handled_outcomes)
+      throw RestartRequired("`metacomm retry` discards outcomes that the program has handled");
     if (!plan.skipped_units.empty()) {
       LogMessage(fmt::format("{} units are not retried, because later units were added in response to them",
                              plan.skipped_units.size()));
@@ -142,6 +175,7 @@ void ExperimentGuard::ResolveSavedResults() {
     units.Erase(state.generations.SelectUnitsOfRevision(units, state.generations.GetRevision()));
     units.Insert(AssessCompleteness(state).disputed_units);
     if (!units.empty()) BeginGeneration(PlanDiscard(state, std::move(units)));
+    revisions_.RecordRecomputation(ComputeMasterEnvironmentId(context_));
   }
   for (const SiteDescription& site : context_.job.sites) {
     if (!IsSiteRetried(state.contexts, site.name)) continue;
@@ -159,6 +193,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, Ti
     contexts_->checker().HandleChangedPath(context_.job.master_site,
                                            {"the removed file " + files_.removed_path(), true});
   files_.WatchArgumentFiles(scheduler_);
+  if (ensemble_.handle_job_commit) RunWhenDurable(ensemble_.handle_job_commit);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
@@ -324,7 +359,8 @@ void ExperimentGuard::RecordAddition(const AdditionRecord& addition) {
   if (addition.end_unit <= stored_count) return;
   if (log_.state().steering.unit_limit != 0)
     RefuseRun("the program adds units, so the job can have no limit; remove it with `metacomm limit --undo`");
-  if (has_discarded_outcomes_) throw RestartRequired(kRetryRestartReason);
+  // A retry would skip the units from which these were planned.
+  ApplyRetries();
   log_.AppendAddition({addition.kind, stored_count, addition.end_unit});
 }
 

@@ -55,6 +55,8 @@ class ExperimentGuard {
   // The audit has found no change, so later masters of this input version may skip withheld inputs.
   void RecordAuditEnd();
   std::vector<std::string> ListRejections() const;
+  // Why the saved results may not be those that this launch would compute, or an empty string.
+  std::string GetResumeWarning();
   // Stores the units that the log lacks. May throw RestartRequired.
   void RecordAddition(const AdditionRecord& addition);
   void RecordExtendedTable(const ExtendedTable& table);
@@ -75,6 +77,8 @@ class ExperimentGuard {
     std::function<void()> action;
   };
 
+  ResumePlan PlanResume() const;
+  bool IsNewRecomputation() const;
   void BeginLaunchGeneration();
   void BeginGeneration(const GenerationRecord& generation);
   void HandleChangedFiles(const InputFileGuard::Comparison& comparison);
@@ -97,8 +101,8 @@ class ExperimentGuard {
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;
   std::optional<ContextService> contexts_;
-  bool has_discarded_outcomes_ = false;  // That the program may have handled.
-  InputLedger earlier_inputs_;           // As of Start; constant afterwards.
+  bool repeats_recomputation_ = false;  // --recompute resumes the revision that it has begun.
+  InputLedger earlier_inputs_;          // As of Start; constant afterwards.
 };
 
 }  // namespace metacomm

@@ -161,7 +161,7 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   if (std::exchange(initial_files_revision_, record.revision) != record.revision) {
     std::vector<ObservedFile> files = initial_files_;
     if (IsLegacyLog() && !state.generations.SelectUnitsOfRevision(state.saved_units, record.revision).empty())
-      files.push_back({ObservedFile::Kind::kUnobserved, "an earlier release has computed them"});
+      files.push_back({ObservedFile::Kind::kUnobserved, kLegacyReason});
     Comparison comparison = AddMasterFiles(std::move(files));
     if (!comparison.differences.empty()) return comparison;
   }

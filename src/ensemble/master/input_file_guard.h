@@ -38,11 +38,20 @@ class InputFileGuard {
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 
+  // Whether an earlier release has computed results of the current revision.
+  bool HasLegacyResults() const {
+    const auto reason = monitor_.unobserved_sites().find("");
+    return IsLegacyLog() || (reason != monitor_.unobserved_sites().end() && reason->second == kLegacyReason);
+  }
+
   const InputFileMonitor& monitor() const { return monitor_; }
   // Of the sites whose units are not all observed, and of the files that those may have read.
   std::vector<std::string> ListWarnings() const;
 
  private:
+  // The log has it as the reason why such results were not observed.
+  static constexpr const char* kLegacyReason = "an earlier release has computed them";
+
   // Compares the files whose digests release 0.2.0 has stored in the master's fingerprint.
   std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,

@@ -29,15 +29,16 @@ void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, boo
     kept_units.Erase(*units);
   const JobRecord& job = state.job.value();
   const RangeSet open_units = RangeSet(0, kUnitIdLimit).Subtract(kept_units);
-  const uint64_t unit_count = state.FindDependentUnit(open_units.front());
+  // A log that only lacks its end has all outcomes from which its units were planned.
+  const bool keeps_open_units = !has_new_gaps && kept_units.size() == outcome_count;
+  const uint64_t unit_count = keeps_open_units ? job.unit_count : state.FindDependentUnit(open_units.front());
   kept_units.Erase(unit_count, kUnitIdLimit);
-  if (!has_new_gaps && !has_rounds && kept_units.size() == outcome_count) return;
+  if (keeps_open_units && !has_rounds) return;
   if (kept_units.size() < outcome_count) {
     LogMessage(fmt::format("{} outcomes depended on lost records, and are computed again",
                            outcome_count - kept_units.size()));
   }
   // Gateways may hold inputs and results of later rounds, and a replica may have the record of a gap.
-  const bool keeps_open_units = !has_new_gaps && kept_units.size() == outcome_count;
   log.AppendGeneration(
       {.revision = state.generations.GetRevision(),
        .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),

@@ -140,6 +140,13 @@ void MasterCore::ApplySteering() {
   applied_command_count_ = steering.command_ids.size();
   node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
   if (is_round_open_) guard_->ApplyRetries();
+  if (const LogState& state = log_->state(); callbacks_ && ensemble_.handle_result) {
+    const RangeSet hidden_units =
+        RangeSet(steering.GetUnitLimit(), INT64_MAX).Subtract(state.withdrawn_units);
+    if (!hidden_units.Intersect(state.saved_units).empty() ||
+        !hidden_units.Intersect(state.failed_units).empty())
+      throw RestartRequired("`metacomm limit` hides outcomes that the program has handled");
+  }
   if (node_->ApplyUnitLimit() && callbacks_ && (ensemble_.handle_result || !is_round_open_))
     throw RestartRequired("`metacomm limit` has restored units");
   if (callbacks_ && ensemble_.load_extended_table &&
@@ -147,8 +154,10 @@ void MasterCore::ApplySteering() {
     callbacks_->SetRowCount(steering.appended_row_count);
 }
 
-std::optional<JobState> MasterCore::CheckEnd() const {
-  if (!log_->IsWrittenBack()) return std::nullopt;
+std::optional<JobState> MasterCore::CheckEnd() {
+  // Without a result to save, nothing else waits for the records of this master's revision and job.
+  if (!final_position_) final_position_ = log_->state().end_position;
+  if (committed_position_ < *final_position_ || !log_->IsWrittenBack()) return std::nullopt;
   if (!log_->state().steering.pending_retries.empty())
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
   RefuseDisputedResults(log_->state().contexts);

@@ -32,7 +32,7 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   [[noreturn]] void HandleChangedInputs(const InputsChanged& change) { guard_->HandleChangedInputs(change); }
   // After callbacks() has ended. Returns the final state, or nullopt while the output directory lacks
   // records.
-  std::optional<JobState> CheckEnd() const;
+  std::optional<JobState> CheckEnd();
   void AnnounceEnd(const EnsembleEnd& end);
   // Returns the final state after `exception`, or nullopt if the status belongs to another master.
   std::optional<JobState> ClassifyFailure(const std::exception& exception);
@@ -90,6 +90,7 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   std::optional<ResultTypeSelector> type_selector_;
   uint64_t open_unit_count_ = 0;
   uint64_t committed_position_ = 0;
+  std::optional<uint64_t> final_position_;  // The end of the log at the first CheckEnd.
   size_t applied_command_count_ = 0;
   bool is_round_open_ = false;
   bool is_verified_ = false;

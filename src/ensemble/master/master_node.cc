@@ -109,7 +109,9 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   BatchDecision decision = environment_.CheckContext(*batch);
   // A result's fragments stay in order, since the first one has its observation.
   if (held_batches_.contains(batch->context_id)) decision = BatchDecision::kHold;
-  if (decision == BatchDecision::kAppend && !batch->observation.empty())
+  // The files of a late duplicate do not matter. Its worker reports them again, since it is not complete.
+  const bool skips_observation = !batch->observation.empty() && state.SelectAcceptedUnits(*batch).empty();
+  if (decision == BatchDecision::kAppend && !batch->observation.empty() && !skips_observation)
     decision = environment_.CheckObservation(*batch);
   if (decision == BatchDecision::kHold && held_size_ < kMaxHeldSize) {
     held_size_ += results.tail.size();
@@ -138,8 +140,8 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   ResultLog::AppendOutcome outcome = log_.AppendBatch(encoded, *batch);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
-  const bool is_complete =
-      !outcome.has_stale_units && (!batch->fragment || state.HasOutcome(batch->units.front()));
+  const bool is_complete = !skips_observation && !outcome.has_stale_units &&
+                           (!batch->fragment || state.HasOutcome(batch->units.front()));
   // The log frees a batch before its acknowledgement, which also waits for the commit file.
   if (batch->fragment || !environment_.ReadsPayloads()) batch->payload = {};
   pending_payload_size_ += batch->payload.size();

@@ -134,7 +134,7 @@ class MasterProcess : private MasterResources, private MasterCore {
   std::string FormatStatus(JobState run_state, const std::string& message) {
     if (guard_) status_.rejected_workers = guard_->ListRejections();
     if (guard_) status_.observation_warnings = guard_->files().ListWarnings();
-    if (node_) status_.resume_warning = guard_->contexts().checker().GetResumeWarning();
+    if (node_) status_.resume_warning = guard_->GetResumeWarning();
     if (ensemble_.get_conversion_refusal_count)
       status_.conversion_refusal_count = ensemble_.get_conversion_refusal_count();
     return status_.Format(run_state, message, node_ ? &*node_ : nullptr,

@@ -33,6 +33,7 @@ void RefuseForeignFiles(const Path& directory) {
                              kProcessesFile,
                              kTakeoverFile,
                              kTableFile,
+                             kPreviousTableDirectory,
                              "table_program",
                              "member-inputs",
                              "shared-inputs"};

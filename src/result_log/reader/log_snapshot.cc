@@ -28,7 +28,8 @@ uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state) {
   return steering.GetUnitLimit();
 }
 
-LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(directory)) {
+LogSnapshot::LogSnapshot(LogDirectory directory, bool applies_limit)
+    : directory_(std::move(directory)), applies_limit_(applies_limit) {
   LogBounds bounds = ReadLogBounds(directory_);
   state_ = std::move(bounds.checkpoint.state);
   index_extent_ = bounds.checkpoint.index;
@@ -37,7 +38,7 @@ LogSnapshot::LogSnapshot(LogDirectory directory) : directory_(std::move(director
   ReplayRecords(segments, std::min(bounds.commit_position, segments.GetSize()), state_, builder);
   if (state_.end_position < bounds.commit_position) ThrowDamageError(state_.end_position);
   tail_blocks_ = builder.TakeBlocks();
-  state_.HideUnitsFrom(ReadUnitLimit(directory_, state_));
+  if (applies_limit) state_.HideUnitsFrom(ReadUnitLimit(directory_, state_));
 }
 
 const LogIndex& LogSnapshot::GetIndex() const {

@@ -19,13 +19,14 @@ LogBounds ReadLogBounds(const LogDirectory& directory);
 // Returns the limit of `state`, or one that is queued for the next master.
 uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state);
 
-// Immutable and thread-safe. It lacks the units above a limit.
+// Immutable and thread-safe. With `applies_limit`, it lacks the units above a limit.
 class LogSnapshot {
  public:
   // Throws kCorruption if saved records after the checkpoint are damaged or missing.
-  explicit LogSnapshot(LogDirectory directory);
+  explicit LogSnapshot(LogDirectory directory, bool applies_limit = true);
 
   const LogDirectory& directory() const { return directory_; }
+  bool applies_limit() const { return applies_limit_; }
   const LogState& state() const { return state_; }
   // The first call loads the index, or rebuilds it from the log if it is damaged.
   const LogIndex& GetIndex() const;
@@ -33,6 +34,7 @@ class LogSnapshot {
 
  private:
   LogDirectory directory_;
+  bool applies_limit_;
   LogState state_;
   IndexExtent index_extent_;
   std::vector<Bytes> tail_blocks_;  // The index entries after the checkpoint.

@@ -169,12 +169,12 @@ class ResultReader::Implementation {
   size_t cache_size_ = 0;
 };
 
-ResultReader::ResultReader(const std::string& output_directory)
-    : ResultReader(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory) {}
+ResultReader::ResultReader(const std::string& output_directory, UnitScope scope)
+    : ResultReader(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory, scope) {}
 
-ResultReader::ResultReader(FileSystem& file_system, const std::string& log_directory)
-    : implementation_(std::make_unique<Implementation>(
-          std::make_shared<LogSnapshot>(LogDirectory(file_system, log_directory)))) {}
+ResultReader::ResultReader(FileSystem& file_system, const std::string& log_directory, UnitScope scope)
+    : implementation_(std::make_unique<Implementation>(std::make_shared<LogSnapshot>(
+          LogDirectory(file_system, log_directory), scope == UnitScope::kBelowLimit))) {}
 
 ResultReader::ResultReader(const ResultReader& other)
     : implementation_(std::make_unique<Implementation>(other.implementation_->snapshot())) {}
@@ -182,8 +182,8 @@ ResultReader::ResultReader(const ResultReader& other)
 ResultReader::~ResultReader() = default;
 
 void ResultReader::Refresh() {
-  implementation_ = std::make_unique<Implementation>(
-      std::make_shared<LogSnapshot>(implementation_->snapshot()->directory()));
+  implementation_ = std::make_unique<Implementation>(std::make_shared<LogSnapshot>(
+      implementation_->snapshot()->directory(), implementation_->snapshot()->applies_limit()));
 }
 
 const LogState& ResultReader::state() const { return implementation_->snapshot()->state(); }

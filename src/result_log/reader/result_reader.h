@@ -17,6 +17,9 @@ struct StoredResult {
   ResultCost cost;
 };
 
+// Whether a reader shows the units that `metacomm limit` hides.
+enum class UnitScope : uint8_t { kBelowLimit, kAll };
+
 // A snapshot of the saved records of a log, which a master may be writing. Use an object on one thread at a
 // time. Everything read is checked against its checksum; damage throws kCorruption.
 class ResultReader {
@@ -25,8 +28,9 @@ class ResultReader {
   using ResultVisitor = std::function<void(uint64_t unit_id, const StoredResult& result)>;
 
   // Opens the log in `output_directory`/log. Throws kNotFound if there is none.
-  explicit ResultReader(const std::string& output_directory);
-  ResultReader(FileSystem& file_system, const std::string& log_directory);
+  explicit ResultReader(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
+  ResultReader(FileSystem& file_system, const std::string& log_directory,
+               UnitScope scope = UnitScope::kBelowLimit);
   // Cheap: the copy shares the snapshot and its index, and may be used on another thread.
   ResultReader(const ResultReader& other);
   ResultReader& operator=(const ResultReader&) = delete;

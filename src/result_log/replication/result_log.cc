@@ -199,8 +199,9 @@ uint64_t ResultLog::AppendFailure(const UnitFailure& failure) {
 }
 
 uint64_t ResultLog::AppendGeneration(GenerationRecord record) {
-  // A log that was lost or restored repeats an epoch, but not the hash of its records.
-  constexpr int kGenerationBitsPerEpoch = 40;
+  // An epoch is at least the Unix time in milliseconds, so ids stay below 2^63 until the year 2248. If the
+  // clock was set back, a restored log may repeat an epoch, but not the hash of the records that it lacks.
+  constexpr int kGenerationBitsPerEpoch = 20;
   const uint64_t offset = state().chained_hash >> (64 - kGenerationBitsPerEpoch + 1);
   const uint64_t first_id = epoch() << kGenerationBitsPerEpoch,
                  latest_id = state().generations.GetGeneration();

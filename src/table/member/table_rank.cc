@@ -12,10 +12,12 @@
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/master/prediction/input_features.h"
 #include "ensemble/observer/observer.h"
+#include "table/input/logged_table.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/stored_inputs.h"
 #include "table/member/table_resume.h"
+#include "table/member/table_update.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -71,9 +73,16 @@ int RunTableMaster(const ProcessContext& context) {
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.unit_count = job->members.row_count();
   ensemble.result_type = MakeResultType(job->definition);
-  ensemble.attributes = FormatJobAttributes(*job);
-  ensemble.compare_attributes =
-      std::bind_front(ListTableDifferences, std::cref(*job), context.output_directory);
+  ensemble.attributes = FormatLoggedAttributes(*job);
+  ensemble.compare_attributes = [&](const std::string& stored_attributes) {
+    return CompareJobAttributes(*job, stored_attributes).differences;
+  };
+  ensemble.compare_unobserved_inputs = [&](const std::string& stored_attributes) {
+    return CompareJobAttributes(*job, stored_attributes).shared_input_differences;
+  };
+  ensemble.plan_resume = std::bind_front(PlanTableResume, std::cref(*job), context.output_directory);
+  // Appended rows may replace `job` meanwhile.
+  ensemble.handle_job_commit = std::bind_front(FinishTableUpdate, job->definition, context.output_directory);
   ensemble.find_staged_digest = MakeStagedDigestFinder(*job);
   ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
@@ -101,7 +110,7 @@ int RunTableMaster(const ProcessContext& context) {
                   "table.bin was replaced by that of another run while rows were appended");
     *job = std::move(*extended_job);
     input_source.emplace(*job, context.output_directory);
-    return ExtendedTable{job->members.row_count(), FormatJobAttributes(*job),
+    return ExtendedTable{job->members.row_count(), FormatLoggedAttributes(*job),
                          job->definition.member_inputs.empty() ? 0 : ComputeInputVersion(*job),
                          ListSharedFiles(job->definition, context.output_directory)};
   };

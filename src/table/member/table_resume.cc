@@ -7,12 +7,14 @@
 #include <algorithm>
 
 #include "ensemble/identity/legacy_files.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
-#include "result_log/state/completeness.h"
 #include "table/member/pinning/pinned_files.h"
 #include "table/member/staging/cell_files.h"
 #include "table/member/staging/file_cache.h"
+#include "table/member/staging/member_inputs.h"
+#include "table/member/table_update.h"
 
 namespace metacomm {
 namespace {
@@ -22,23 +24,18 @@ constexpr std::string_view kSharedInputPrefix = "shared input ";
 // A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
 std::optional<LogState> ReadLogState(const std::string& output_directory) {
   try {
-    const ResultReader reader(output_directory);
+    const ResultReader reader(output_directory, UnitScope::kAll);
     return reader.state().job ? std::optional(reader.state()) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
-// Results of release 0.2.0 do not tell which shared inputs their members have read.
-void AddSharedInputDifferences(const LogState& state, AttributeComparison& comparison) {
-  if (state.observation_position == 0 && !state.saved_units.empty())
-    std::ranges::move(comparison.shared_input_differences, std::back_inserter(comparison.differences));
-}
-
 // A start repairs a damaged table.bin.
-std::optional<TableJob> LoadPreviousJob(const std::string& output_directory) {
+std::optional<StoredTable> LoadPreviousTable(const std::string& output_directory,
+                                             const std::optional<LogState>& state) {
   try {
-    return LoadTableJob(output_directory);
+    return LoadLoggedTable(output_directory, state ? state->job->attributes : "");
   } catch (const Error& error) {
     LogMessage(error.what());
     return std::nullopt;
@@ -59,15 +56,20 @@ void UpdateLegacyCode(const TableJob* legacy_job, const std::string& output_dire
   if (!code.paths.empty()) WriteLegacyCode(output_directory, code);
 }
 
-RangeSet FindChangedRows(const TableJob& job, const std::optional<TableJob>& previous,
-                         uint64_t stored_row_count) {
-  if (!previous || previous->members.row_count() < stored_row_count) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        "the changed rows are unknown without table.bin; run the original command once to rewrite it");
+RangeSet FindChangedRows(const TableJob& job, const TableJob* previous,
+                         const std::string& stored_attributes) {
+  const AttributeComparison comparison = CompareJobAttributes(job, stored_attributes);
+  const uint64_t row_count = comparison.stored_row_count;
+  // With replaced_row_checksum, an earlier release has queued a retry of the rows that differ from the log's.
+  if (previous == nullptr || previous->members.row_count() < row_count ||
+      (previous->replaced_row_checksum != comparison.stored_row_checksum &&
+       !CompareJobAttributes(*previous, stored_attributes).stored_row_checksum.empty())) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "the changed rows are unknown, because the output directory lacks the table of its results; "
+                "run the original command once to store it, or add --recompute");
   }
   RangeSet rows;
-  for (uint64_t row = 0; row < stored_row_count; ++row) {
+  for (uint64_t row = 0; row < row_count; ++row) {
     if (job.members.GetPackedRow(row) != previous->members.GetPackedRow(row)) rows.Insert(row);
   }
   return rows;
@@ -75,38 +77,116 @@ RangeSet FindChangedRows(const TableJob& job, const std::optional<TableJob>& pre
 
 // Returns the rows that are unchanged, but name a file that has changed since the previous start.
 RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous) {
+  // Another command may name other files too.
+  std::optional<TableJob> unchanged_job;
+  if (previous.definition.command != job.definition.command && !previous.cell_file_checksums.empty()) {
+    unchanged_job = {.working_directory = job.working_directory,
+                     .definition = previous.definition,
+                     .members = previous.members};
+    ComputeCellFileChecksums(*unchanged_job);
+  }
   RangeSet rows;
-  if (previous.definition.command != job.definition.command) return rows;
-  for (uint64_t row = 0; row < std::min(job.cell_file_checksums.size(), previous.cell_file_checksums.size());
+  for (uint64_t row = 0; row < std::min(job.members.row_count(), previous.cell_file_checksums.size());
        ++row) {
-    if (HaveDifferentCellFiles(job, previous, row) &&
+    if (HaveDifferentCellFiles(unchanged_job ? *unchanged_job : job, previous, row) &&
         job.members.GetPackedRow(row) == previous.members.GetPackedRow(row))
       rows.Insert(row);
   }
   return rows;
 }
 
-bool HasAddedChecks(const MemberDefinition& definition, const MemberDefinition& previous) {
-  return (definition.requires_finite_values && !previous.requires_finite_values) ||
-         (!definition.check_command.empty() && definition.check_command != previous.check_command);
+bool HaveSameInputOptions(const TableJob& job, const TableJob& previous) {
+  return Serialize(job.definition.member_inputs) == Serialize(previous.definition.member_inputs);
 }
 
-// Retries the results that added checks reject, and drops those that are still on their way.
-void ApplyAddedChecks(const LogState& state, const TableResumeOptions& options) {
-  RangeSet units = options.find_rejected_results();
+// Other --input options give every member another input. If it still has the earlier files, this returns the
+// rows in which those have changed.
+std::optional<RangeSet> FindRowsWithChangedInputs(const TableJob& job, const TableJob& previous) {
+  for (const MemberInputOption& input : previous.definition.member_inputs) {
+    if (std::ranges::count(job.definition.member_inputs, input.source, &MemberInputOption::source) == 0)
+      return std::nullopt;
+  }
+  RangeSet rows;
+  if (previous.input_stamps.empty()) return rows;
+  TableJob unchanged_job = previous;
+  unchanged_job.working_directory = job.working_directory;
+  try {
+    const std::vector<uint64_t> stamps = MemberInputReader(unchanged_job).ComputeAllStamps();
+    for (uint64_t row = 0; row < stamps.size(); ++row) {
+      if (stamps[row] != previous.input_stamps[row]) rows.Insert(row);
+    }
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  return rows;
+}
+
+void ApplyAddedChecks(const ResultChecks& checks, const TableResumeOptions& options, TableUpdate& update) {
+  const CheckOutcome outcome = options.check_saved_results(checks);
+  const RangeSet& units = outcome.rejected_units;
   if (!units.empty() && !options.accepts_changes) {
     throw Error(
         ErrorCode::kInvalidArgument,
-        fmt::format("the saved result of unit {} does not pass the added --check or --require-finite, or "
-                    "lacks a file that the check reads. Remove the option, or add --accept-changes to "
-                    "compute such units again",
-                    units.front()));
+        fmt::format(
+            "the saved result of unit {} does not pass the added --check or --require-finite{}. Remove "
+            "the option, or add --accept-changes to compute such units again",
+            units.front(),
+            outcome.error_output.empty()
+                ? ""
+                : fmt::format(", which has written {:?} to its standard error. That counts as a failure, "
+                              "since the check finds only its scripts and the unit's saved files: give it "
+                              "other files by absolute paths, and discard warnings with 2>/dev/null",
+                              outcome.error_output)));
   }
   if (!units.empty())
     fmt::print(stderr, "metacomm: units {} do not pass the added check, and are computed again\n",
                FormatUnitIds(units));
-  units.Insert(AssessCompleteness(state).missing_units);
-  if (!units.empty()) options.retry_rows(units);
+  update.units.Insert(units);
+  update.has_added_checks = true;
+  update.checked_units = outcome.checked_units;
+  update.checked_position = outcome.position;
+}
+
+// Refuses the differences that `options` do not allow, and plans which rows run again.
+TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const LogState& state,
+                          const std::string& output_directory, const TableResumeOptions& options) {
+  auto [row_count, row_checksum, differences, shared_input_differences] =
+      CompareJobAttributes(job, state.job->attributes);
+  if (const auto master = state.fingerprints.find(""); master != state.fingerprints.end())
+    std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
+                      std::back_inserter(differences));
+  RangeSet rows =
+      previous != nullptr ? FindRowsWithChangedFiles(job, *previous).Intersect({0, row_count}) : RangeSet();
+  // The observer reports the files of results that are still on their way.
+  if (!options.accepts_changes) rows = rows.Intersect(state.saved_units);
+  if (!rows.empty())
+    differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
+  TableUpdate update;
+  bool recomputes_all = false;
+  if (previous != nullptr && !job.definition.member_inputs.empty() && !HaveSameInputOptions(job, *previous)) {
+    const std::optional<RangeSet> changed_rows = FindRowsWithChangedInputs(job, *previous);
+    update.forgets_inputs = changed_rows.has_value();
+    recomputes_all = !changed_rows;
+    rows.Insert(changed_rows.value_or(RangeSet()).Intersect({0, row_count}));
+  }
+  if (!differences.empty() && !options.accepts_changes) {
+    throw Error(ErrorCode::kInvalidArgument,
+                FormatRefusal(differences, state.generations.GetRevision()) +
+                    (recomputes_all ? ", which computes every row again that gets other --input files"
+                     : row_checksum.empty() && rows.empty() ? ""
+                                                            : ", which computes the changed rows again"));
+  }
+  if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes)
+    RefuseAddedRows(job, output_directory, row_count);
+  if (!row_checksum.empty() && !options.recomputes) {
+    rows.Insert(FindChangedRows(job, previous, state.job->attributes));
+    update.replaced_row_checksum = row_checksum;
+  }
+  if (!rows.empty() && !options.recomputes)
+    fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
+               FormatUnitIds(rows));
+  update.units = std::move(rows);
+  return update;
 }
 
 }  // namespace
@@ -148,19 +228,6 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
   };
 }
 
-std::vector<std::string> ListTableDifferences(const TableJob& job, const std::string& output_directory,
-                                              const std::string& stored_attributes) {
-  AttributeComparison comparison = CompareJobAttributes(job, stored_attributes);
-  // Without a retry, saved results would be exported beside other parameters than their own.
-  if (!comparison.stored_row_checksum.empty() && comparison.stored_row_checksum != job.replaced_row_checksum)
-    CheckJobAttributes(job, stored_attributes);
-  if (!comparison.shared_input_differences.empty()) {
-    if (const std::optional<LogState> state = ReadLogState(output_directory))
-      AddSharedInputDifferences(*state, comparison);
-  }
-  return std::move(comparison.differences);
-}
-
 void RefuseAddedRows(const TableJob& job, const std::string& output_directory, uint64_t stored_row_count) {
   throw Error(ErrorCode::kInvalidArgument,
               fmt::format("{} has {} rows, but the run in {} has {}; add --append to run the new rows too",
@@ -187,36 +254,30 @@ bool IsExtendedTableJob(const TableJob& job, const TableJob& stored) {
 void InstallTableJob(const TableJob& job, const std::string& output_directory,
                      const TableResumeOptions& options) {
   const std::optional<LogState> state = ReadLogState(output_directory);
-  if (!state) return StoreTableJob(job, output_directory);
-  const std::optional<TableJob> previous = LoadPreviousJob(output_directory);
-  UpdateLegacyCode(previous && state->observation_position == 0 ? &*previous : nullptr, output_directory);
-  AttributeComparison comparison = CompareJobAttributes(job, state->job->attributes);
-  AddSharedInputDifferences(*state, comparison);
-  auto& [row_count, row_checksum, differences, shared_input_differences] = comparison;
-  if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
-    std::ranges::move(ListDifferences(master->second.components, DescribeTableCode(job)),
-                      std::back_inserter(differences));
-  RangeSet rows = previous ? FindRowsWithChangedFiles(job, *previous).Intersect({0, row_count}) : RangeSet();
-  // The observer reports the files of results that are still on their way.
-  if (!options.accepts_changes) rows = rows.Intersect(state->saved_units);
-  if (!rows.empty())
-    differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
-  if (!differences.empty() && !options.accepts_changes) {
-    throw Error(ErrorCode::kInvalidArgument,
-                FormatRefusal(differences, state->generations.GetRevision()) +
-                    (row_checksum.empty() && rows.empty() ? "" : ", which computes the changed rows again"));
+  const std::optional<StoredTable> stored = LoadPreviousTable(output_directory, state);
+  const TableJob* previous = stored ? &stored->job : nullptr;
+  TableUpdate update;
+  ResultChecks added_checks;
+  if (previous != nullptr)
+    added_checks = GetResultChecks(job.definition).Subtract(GetResultChecks(previous->definition));
+  if (state) {
+    UpdateLegacyCode(state->observation_position == 0 ? previous : nullptr, output_directory);
+    update = PlanRowUpdate(job, previous, *state, output_directory, options);
+    added_checks = ListAddedChecks(job, state->job->attributes).value_or(added_checks);
+    // Reading the results needs a table with the log's rows.
+    if (!added_checks.empty() && previous == nullptr) StoreTableJob(job, output_directory);
+    if (!added_checks.empty()) ApplyAddedChecks(added_checks, options, update);
+  } else {
+    update.has_added_checks = !added_checks.empty();
+    if (previous != nullptr && options.accepts_changes)
+      update.units = FindRowsWithChangedFiles(job, *previous);
   }
-  if (row_count < job.members.row_count() && !options.may_append && !options.accepts_changes)
-    RefuseAddedRows(job, output_directory, row_count);
-  if (previous && HasAddedChecks(job.definition, previous->definition)) ApplyAddedChecks(*state, options);
-  if (row_checksum.empty() && rows.empty()) return StoreTableJob(job, output_directory);
-  if (!row_checksum.empty()) rows.Insert(FindChangedRows(job, previous, row_count));
-  options.retry_rows(rows);
-  fmt::print(stderr, "metacomm: the rows of units {} have changed, and are computed again\n",
-             FormatUnitIds(rows));
-  TableJob revised_job = job;
-  revised_job.replaced_row_checksum = row_checksum;
-  StoreTableJob(revised_job, output_directory);
+  update.attributes = FormatLoggedAttributes(job);
+  update.request_id = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  if (!update.units.empty()) update.site_counts = CountSiteResults(output_directory, update.units);
+  if (stored && !stored->is_previous) KeepPreviousTable(output_directory);
+  if (stored || state) StoreTableUpdate(update, output_directory);
+  StoreTableJob(job, output_directory);
 }
 
 }  // namespace metacomm

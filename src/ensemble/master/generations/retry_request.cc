@@ -22,7 +22,7 @@ GenerationRecord PlanDiscard(const LogState& state, RangeSet units) {
 
 std::map<SiteIndex, uint64_t> CountSiteResults(const std::string& output_directory, const RangeSet& units) {
   try {
-    ResultReader reader(output_directory);
+    ResultReader reader(output_directory, UnitScope::kAll);
     const LogState& state = reader.state();
     const RangeSet other_units = state.saved_units.Subtract(units);
     const bool reads_others = 2 * other_units.size() < state.saved_units.size();

@@ -4,6 +4,15 @@
 #include <fmt/ranges.h>
 
 namespace metacomm {
+namespace {
+
+// In place of a site's name, in the FingerprintRecord of the latest revision that --recompute has begun.
+constexpr const char* kRecomputationName = "/recompute";
+constexpr const char* kEnvironmentComponent = "environment";
+// Releases up to 0.3.0 have shifted the epoch, which has 41 bits, by 16 bits instead of 20.
+constexpr uint64_t kMinGenerationId = uint64_t{1} << 59;
+
+}  // namespace
 
 RevisionChecker::RevisionChecker(const JobDescription& job, ResultLog& log, uint64_t acceptance_id,
                                  GenerationFunction begin_generation)
@@ -37,11 +46,39 @@ void RevisionChecker::RecordMaster(const Fingerprint& fingerprint) { AddComponen
 
 void RevisionChecker::BeginRevision() {
   if (std::exchange(has_begun_revision_, true)) return;
-  begin_generation_({.revision = GetRevision() + 1});
+  // Attempts with the earlier code do not count.
+  RangeSet attempted_units;
+  for (const auto& [unit_id, counts] : log_.state().attempts) {
+    if (!log_.state().HasOutcome(unit_id)) attempted_units.Insert(unit_id);
+  }
+  begin_generation_({.revision = GetRevision() + 1, .discarded_units = std::move(attempted_units)});
   LogMessage(fmt::format("continuing as revision {}", GetRevision()));
   // Code that is already in use in this start belongs to the new revision too.
   for (const auto& [site, components] : used_components_)
     log_.AppendFingerprint({site, GetRevision(), acceptance_id_, components});
+}
+
+bool RevisionChecker::IsRecomputedRevision(uint32_t environment_id) const {
+  if (const FingerprintRecord* record = FindRecord(kRecomputationName))
+    return record->components.at(kEnvironmentComponent) == std::to_string(environment_id);
+  // Release 0.3.0 has no such record. It has discarded the earlier outcomes in a generation of their own.
+  const GenerationHistory& history = log_.state().generations;
+  const RangeSet& saved_units = log_.state().saved_units;
+  return GetRevision() > 1 && history.SelectUnitsOfRevision(saved_units, GetRevision()) == saved_units &&
+         std::ranges::any_of(history.generations(), [&](const Generation& generation) {
+           const GenerationRecord& record = generation.record;
+           return record.revision == GetRevision() && record.id < kMinGenerationId &&
+                  record.request_id == 0 && !record.discarded_units.empty();
+         });
+}
+
+void RevisionChecker::RecordRecomputation(uint32_t environment_id) {
+  Fingerprint components = {{kEnvironmentComponent, std::to_string(environment_id)}};
+  const auto& records = log_.state().fingerprints;
+  if (const auto record = records.find(kRecomputationName);
+      record != records.end() && !accepts_master_changes_)
+    components = record->second.components;
+  log_.AppendFingerprint({.site = kRecomputationName, .revision = GetRevision(), .components = components});
 }
 
 void RevisionChecker::ForgetSite(const std::string& site) {

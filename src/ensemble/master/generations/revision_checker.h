@@ -24,6 +24,11 @@ class RevisionChecker {
   void RecordMaster(const Fingerprint& fingerprint);
   // Has no effect if this master has already begun one.
   void BeginRevision();
+  bool has_begun_revision() const { return has_begun_revision_; }
+  // Whether a launch with --recompute and this environment has begun the current revision.
+  bool IsRecomputedRevision(uint32_t environment_id) const;
+  // Records that. A later master of the launch keeps the environment of the first.
+  void RecordRecomputation(uint32_t environment_id);
   // The site has no results, so its next worker may have any code.
   void ForgetSite(const std::string& site);
 

@@ -8,6 +8,7 @@
 #include "base/quantity.h"
 #include "result_log/storage/segmented_storage.h"
 #include "table/member/staging/stored_inputs.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -71,6 +72,8 @@ void MirrorSharedFiles(const TableJob& job, const fs::path& directory, const Inp
   };
   CheckFreeSpace(directory, static_cast<double>(GetUnstoredSize(job.definition, directory)));
   StoreInputFiles(job.definition, directory, read_from_master);
+  // Otherwise the master of this directory does that, once it has committed the table.
+  if (!fs::exists(directory / kPreviousTableDirectory)) RemoveOtherInputFiles(job.definition, directory);
 }
 
 // A host that has once seen every file as it was at the start shares the files with the origin. One that is

@@ -55,14 +55,20 @@ uint64_t GetUnstoredSize(const MemberDefinition& definition, const std::string& 
 void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory,
                      const FileCache::Source& remote_source) {
   const FileCache store = OpenStore(output_directory, remote_source);
-  std::set<fs::path> paths;
-  for (const auto& [digest, large] : ListLargeFiles(definition)) paths.insert(store.StoreFile(*large.file));
+  for (const auto& [digest, large] : ListLargeFiles(definition)) store.StoreFile(*large.file);
+  fs::remove(store.directory() + "/lock");
+}
+
+void RemoveOtherInputFiles(const MemberDefinition& definition, const std::string& output_directory) {
+  constexpr size_t kDigestSize = 64;
+  const std::map<std::string, LargeFile> large_files = ListLargeFiles(definition);
   std::error_code is_missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(store.directory(), is_missing)) {
+  for (const fs::directory_entry& entry :
+       fs::directory_iterator(OpenStore(output_directory).directory(), is_missing)) {
     // The directory may be the user's too. Each name of FileCache but that of its lock starts with a SHA-256.
     const std::string name = entry.path().filename();
-    const bool is_copy = (name + '.').find_first_not_of("0123456789abcdef") == 64;
-    if ((is_copy || name == "lock") && !paths.contains(entry.path())) fs::remove(entry.path());
+    const bool is_copy = (name + '.').find_first_not_of("0123456789abcdef") == kDigestSize;
+    if (is_copy && !large_files.contains(name.substr(0, kDigestSize))) fs::remove(entry.path());
   }
 }
 

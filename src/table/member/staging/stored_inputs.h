@@ -6,11 +6,14 @@
 
 namespace metacomm {
 
-// Copies the large shared inputs and files of the command, and removes earlier copies. Throws kSystem.
+// Copies the large shared inputs and files of the command. Throws kSystem.
 void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory,
                      const FileCache::Source& remote_source = {});
 // Returns how many bytes that would copy.
 uint64_t GetUnstoredSize(const MemberDefinition& definition, const std::string& output_directory);
+
+// Removes the copies that `definition` does not name.
+void RemoveOtherInputFiles(const MemberDefinition& definition, const std::string& output_directory);
 
 // A copy that is missing is made again when it is needed, if the original is unchanged.
 std::map<std::string, SharedFile> ListSharedFiles(const MemberDefinition& definition,

@@ -3,7 +3,6 @@
 # is cancelled, the library is rebuilt with another scale, and the same command is repeated. There is no fault.
 # Expected: status 2, and no result of the new library.
 # CONTROL=1 does not change the directory.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir lib case

@@ -3,7 +3,6 @@
 # saved, the user decides on a design of 128 members with `metacomm limit`. There is no fault.
 # Expected: the program's summary has the 128 units that the export has, as it has when the master restarts or `run` is repeated.
 # CONTROL=1 gives the limit while fewer units than that are saved.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # model, lowers max_attempts to 2, and gives --recompute. There is no fault.
 # Expected: the corrected model computes the unit, and the status is 0.
 # CONTROL=1 cancels the job during the unit's first attempt.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

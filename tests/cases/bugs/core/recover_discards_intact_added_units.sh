@@ -4,7 +4,6 @@
 # lost or damaged.
 # Expected: every result that was saved before the resume is kept.
 # CONTROL=1 resumes without `recover`.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # grid.txt. After the first run the user corrects dem.txt, and repeats the command with --recompute.
 # Expected: the values of the same wrapper in the directory itself, where make rebuilds grid.txt; or a refusal.
 # CONTROL=1 removes grid.txt from the directory before the second run.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 command -v make > /dev/null || report_setup_error "make is not installed"
 

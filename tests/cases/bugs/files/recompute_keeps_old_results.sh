@@ -3,7 +3,6 @@
 # command for the first time. Any correction that metacomm does not detect has the same effect.
 # Expected: every result has the corrected factor, or the command is refused.
 # CONTROL=1 puts a member with snow first.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 echo 'echo $(($1 + MELT_FACTOR * $2)) > flow.txt' > run.sh

@@ -3,7 +3,6 @@
 # Expected: a check that exits with status 0 passes on saved results, as it does in a new run, or the message names
 #   its standard error as the cause.
 # CONTROL=1 has a check without a warning.
-# Expected failure: open
 source "$(dirname "$0")/formats_common.sh"
 
 check="$(select_variant 'echo "DeprecationWarning: old interface" >&2;' '') test -s flow.txt"

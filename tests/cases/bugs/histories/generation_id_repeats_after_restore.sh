@@ -3,7 +3,6 @@
 # meanwhile, with its disk. The user restores the backup, runs `recover`, and appends other rows.
 # Expected: every exported row has the result of its own parameters.
 # CONTROL=1 appends after 14 minutes.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 source "$case_directory/clock_common.sh"
 

@@ -3,7 +3,6 @@
 # h. Hours later, when that bit is clear, the user resumes it. The case offsets the wall clock, to be independent of it.
 # Expected: status 0, as in release 0.3.0.
 # CONTROL=1 starts the job when the bit is clear.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/clock_common.sh"
 

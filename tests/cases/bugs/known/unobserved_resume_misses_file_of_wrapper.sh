@@ -3,7 +3,6 @@
 # edited between a cancellation and the resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 has a current kernel.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir data project

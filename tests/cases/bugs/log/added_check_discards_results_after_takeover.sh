@@ -3,7 +3,6 @@
 # command there to get the results, and adds a --check that every result passes.
 # Expected: every saved result is kept, or the command is refused.
 # CONTROL=1 adds no check.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_settings

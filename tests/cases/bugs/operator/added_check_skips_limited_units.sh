@@ -3,7 +3,6 @@
 # result of unit 6 does not pass that check.
 # Expected: a run with the check is refused, or unit 6 does not stay saved.
 # CONTROL=1 sets no limit.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 3 4 5 6 7 8 > table.csv

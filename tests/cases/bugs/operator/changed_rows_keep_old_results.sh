@@ -3,7 +3,6 @@
 # --accept-changes`. That is refused once, and the user repeats the command.
 # Expected: every exported row has the result of its own parameters, or every run is refused.
 # CONTROL=1 keeps the output directory.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_ssh_site

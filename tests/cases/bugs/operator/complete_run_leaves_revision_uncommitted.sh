@@ -3,7 +3,6 @@
 # run.
 # Expected: after exit status 0, the export has the 4 saved results.
 # CONTROL=1 uses no replicas.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf 'log_replicas = %d\n[[site]]\nname = "a"\nworkers = 2\n' "$([ -n "${CONTROL:-}" ] && echo 0 || echo 2)" > sites.toml

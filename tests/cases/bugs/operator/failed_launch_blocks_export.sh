@@ -3,7 +3,6 @@
 # status 2 before any master has started, because ssh rejects the key. The user then exports the saved results.
 # Expected: the export has the 6 saved results with their own rows, or without the changed one.
 # CONTROL=1 leaves the table unchanged.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 write_ssh_site

@@ -3,7 +3,6 @@
 # command with --recompute.
 # Expected: the results are those of the corrected program, or the command is refused.
 # CONTROL=1 corrects the master's copy of the program too.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 write_model() { printf '#!/bin/sh\nprintf %%s $(($1 * %d))\n' "$2" > "$1" && chmod +x "$1"; }

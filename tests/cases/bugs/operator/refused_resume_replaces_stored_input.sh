@@ -3,7 +3,6 @@
 # repeats a member with `rerun`, which uses the output directory's copy of the old version.
 # Expected: the refused command changes nothing, so `rerun` says "identical", as it did just before.
 # CONTROL=1 does not repeat the command.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 > table.csv

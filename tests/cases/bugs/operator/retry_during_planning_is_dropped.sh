@@ -2,7 +2,6 @@
 # While plan_next_round of a C calibration runs, the user retries a saved unit of the round that has just ended.
 # Expected: the unit is computed again, or `retry` fails or asks for --yes.
 # CONTROL=1 gives the command with --yes.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

@@ -3,7 +3,6 @@
 # shared input that every member has read, and appends rows.
 # Expected: status 2, as without the repeated command, and as in release 0.2.0.
 # CONTROL=1 does not repeat the command before the edit.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 3 > table.csv

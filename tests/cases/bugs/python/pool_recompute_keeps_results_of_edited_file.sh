@@ -3,7 +3,6 @@
 # advises. A unit takes 5 s.
 # Expected: the results of the new file.
 # CONTROL=1 uses metacomm.map.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

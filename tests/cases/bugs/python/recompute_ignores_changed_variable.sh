@@ -3,7 +3,6 @@
 # value and recompute=True. A unit takes 5 s.
 # Expected: the results of the new value.
 # CONTROL=1 uses units without a delay.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

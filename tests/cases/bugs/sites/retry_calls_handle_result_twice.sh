@@ -2,7 +2,6 @@
 # Unit 1 of 100 fails. The cause is repaired, and `metacomm retry` is given while the job runs. The program counts the
 # calls of handle_result, as it would to write its summary after the last unit.
 # Expected: the master that ends the job has 100 calls, one for each unit.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'SOURCE'

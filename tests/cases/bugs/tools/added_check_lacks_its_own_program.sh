@@ -3,7 +3,6 @@
 # (here a copy of grep), and every saved standard output passes it.
 # Expected: status 0, with all results kept.
 # CONTROL=1 makes the checker a small script.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 if [ -n "${CONTROL:-}" ]; then printf '#!/bin/sh\nexec grep "$@"\n' > checker; else cp "$(type -P grep)" checker; fi

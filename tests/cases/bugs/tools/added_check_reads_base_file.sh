@@ -4,7 +4,6 @@
 # model.lst.
 # Expected: status 2, "does not pass the added --check ... or lacks a file that the check reads".
 # CONTROL=1 has no model.lst in the shared directory.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir model

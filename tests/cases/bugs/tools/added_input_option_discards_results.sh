@@ -3,7 +3,6 @@
 # advice "--accept-changes to keep them", and the user follows it.
 # Expected: the 6 saved results are kept, or the refusal says that --accept-changes computes them again.
 # CONTROL=1 adds the file with --shared-input.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir rain

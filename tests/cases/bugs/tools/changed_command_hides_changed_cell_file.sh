@@ -3,7 +3,6 @@
 # with --accept-changes.
 # Expected: the member of the corrected file runs again, as it does without the added option.
 # CONTROL=1 keeps the command.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 for index in 1 2 3; do echo $index > rain$index.txt; done

@@ -3,7 +3,6 @@
 # the user edits that file and appends rows that name it too.
 # Expected: status 2, naming the file or its units.
 # CONTROL=1 has 99 rows with "none".
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '#!/bin/sh\nif [ "$1" = none ]; then echo 0; else cat "$1"; fi\n' > model.sh

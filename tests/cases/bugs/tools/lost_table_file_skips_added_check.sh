@@ -3,7 +3,6 @@
 # rewrite. That resume also has a new --check, which one saved result does not pass.
 # Expected: status 2, for the check or for the missing file.
 # CONTROL=1 keeps table.bin.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 3 > table.csv

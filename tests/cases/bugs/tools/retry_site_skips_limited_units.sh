@@ -3,7 +3,6 @@
 # `retry --site b`, removes the limit, and resumes.
 # Expected: no result that site b had saved remains, or `retry` says that it leaves some out.
 # CONTROL=1 sets no limit.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 compile_scaled_model
