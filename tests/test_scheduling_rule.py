@@ -126,11 +126,16 @@ def test_status_lists_running_units_oldest_first(workspace, probe):
     assert finish_job(job, 40)["running_units"] == []
 
 
-def test_cancel_with_drain_saves_the_running_units(workspace, probe):
+@pytest.mark.parametrize("clock_offset_seconds", [0, -3600, 3600])
+def test_cancel_with_drain_saves_the_running_units(workspace, probe, clock_offset_seconds):
+    flags = ["-shared", "-fPIC", f"-DOFFSET_SECONDS={clock_offset_seconds}"]
+    environment = {
+        "LD_PRELOAD": str(workspace.compile_program("programs/clock_offset.c", *flags, compiler="cc"))
+    }
     markers = [workspace.write_file(f"hold-{unit}", "") for unit in (0, 1)]
     job = workspace.start_job(probe, 20, 200, 1, options=["--workers", 2])
     wait_until(lambda: len(read_starts(workspace)) == 2)
-    cancel = workspace.start_command("metacomm", "cancel", "--drain", "output")
+    cancel = workspace.start_command("metacomm", "cancel", "--drain", "output", environment=environment)
     paused_status = job.wait_for_status(lambda status: status["state"] == "paused")
     job.wait_for_status(lambda status: status["updated_at"] > paused_status["updated_at"] + 2)
     assert cancel.poll() is None
@@ -141,6 +146,26 @@ def test_cancel_with_drain_saves_the_running_units(workspace, probe):
     assert (job.get_status()["state"], job.get_status()["saved_count"]) == ("cancelled", 2)
     finish_job(workspace.start_job(probe, 20, 200, 1, options=["--workers", 2]), 20)
     assert max(collections.Counter(start.unit for start in read_starts(workspace)).values()) == 1
+
+
+def test_resumed_site_starts_nothing_before_it_hears_the_master(workspace, probe):
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 0}, {"name": "far", "workers": 2}]
+    )
+    script = '#!/bin/sh\nif [ $METACOMM_RANK = 0 ] && [ -e is_late ]; then sleep 6; fi\nexec "$@"\n'
+    command = [workspace.write_file("start.sh", script, 0o755), probe, 1000, 200, 1]
+    job = workspace.start_job(*command, configuration=configuration)
+    job.wait_for_saved_count(60)  # The inputs are spooled by then.
+    workspace.run_metacomm("cancel", "output")
+    job.wait_for_exit(3)
+    workspace.run_metacomm("pause", "output")
+    start_count = len(read_starts(workspace))
+    workspace.write_file("is_late", "")
+    job = workspace.start_job(*command, configuration=configuration)
+    job.wait_for_status(
+        lambda status: status["state"] == "paused" and status["sites"][1]["worker_count"] == 2
+    )
+    assert len(read_starts(workspace)) == start_count
 
 
 # Their pauses combine into a dispatcher with an old mirror, and into a silent site.

@@ -1,7 +1,7 @@
 # Resume ignores exclusion
 
 Class: other. Found by: tester, result log and takeover.
-Test: `tests/cases/bugs/log/resume_ignores_exclusion.sh`.
+Test: `tests/cases/bugs/log/resume_ignores_exclusion.sh` and `test_resumed_site_starts_nothing_before_it_hears_the_master`.
 
 ## Symptom
 

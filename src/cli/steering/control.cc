@@ -70,11 +70,15 @@ void DrainJob(const Path& directory) {
   SubmitCommand(directory, {Kind::kPause});
   std::puts("Waiting for the running units. If this command is interrupted, the job stays paused.");
   std::fflush(stdout);
-  const double pause_time = GetUnixTime() + ToSeconds(SchedulerTimings().heartbeat_interval);
+  double pause_time = 0;  // When the sites know of the pause, by the master's clock.
+  Incarnation master_incarnation = 0;
   JobStatus status;
   do {
     std::this_thread::sleep_for(SchedulerTimings().report_interval);
     status = ReadJobStatus(directory);
+    const Incarnation incarnation = status.state == JobState::kPaused ? status.incarnation : 0;
+    if (std::exchange(master_incarnation, incarnation) != incarnation)
+      pause_time = status.updated_at + ToSeconds(SchedulerTimings().heartbeat_interval);
   } while (!HasEnded(status.state) && !(status.state == JobState::kPaused && IsDrained(status, pause_time)));
   // In this order, no master resumes the job before it stops.
   if (!HasEnded(status.state)) QueueCommand(directory, {Kind::kCancel});

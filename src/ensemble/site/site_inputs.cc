@@ -26,7 +26,7 @@ SiteInputs::SiteInputs(const ProcessContext& context, SiteState& state, GatewayE
       steering_path_(context.data_directory + "/steering"),
       progress_path_(context.data_directory + "/progress"),
       run_id_(context.run.id),
-      steering_key_(context.run.id),
+      steering_key_(context.run.id + context.launch_id),
       state_(state),
       environment_(environment),
       return_units_(std::move(return_units)),
