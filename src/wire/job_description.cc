@@ -70,6 +70,12 @@ size_t JobDescription::CountActiveSites() const {
   return sites.size() - std::ranges::count_if(sites, &SiteDescription::IsRetired);
 }
 
+std::set<std::string> JobDescription::ListOriginLocations() const {
+  std::set<std::string> locations = earlier_origins;
+  locations.insert({"", GetOriginLocation()});
+  return locations;
+}
+
 size_t JobDescription::CountActiveReplicas() const {
   return replicas.size() - std::ranges::count(replicas, "", &SocketAddress::host);
 }
@@ -111,6 +117,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"origin_host", job.origin_host},
                                    {"origin_directory", job.origin_directory},
                                    {"origin_alias", job.origin_alias},
+                                   {"earlier_origins", job.earlier_origins},
                                    {"directory_salt", job.directory_salt}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
@@ -153,6 +160,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.origin_host = document.value("origin_host", "");
     job.origin_directory = document.value("origin_directory", "");
     job.origin_alias = document.value("origin_alias", "");
+    job.earlier_origins = document.value("earlier_origins", job.earlier_origins);
     job.directory_salt = document.value("directory_salt", uint64_t{0});
   } catch (const nlohmann::json::exception& exception) {
     ThrowInvalidJob(exception.what());

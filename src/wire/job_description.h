@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -103,6 +104,7 @@ struct JobDescription {
   std::string origin_host;
   std::string origin_directory;  // The output directory of the latest launch; empty before the first.
   std::string origin_alias;      // Its absolute path as the user has given it, with symbolic links.
+  std::set<std::string> earlier_origins;  // GetOriginLocation of the earlier launches.
   // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.
   uint64_t directory_salt = 0;
   bool measures_links = false;  // Only in the trials of `preflight`.
@@ -118,6 +120,13 @@ struct JobDescription {
   // Throws kInvalidArgument if no site has this name.
   SiteIndex GetSiteIndex(std::string_view name) const;
   size_t CountActiveSites() const;
+  // Returns "HOST:PATH" of the output directory, or "" without origin_directory.
+  std::string GetOriginLocation() const {
+    return origin_directory.empty() ? "" : origin_host + ':' + origin_directory;
+  }
+  // Returns the locations of this launch and the earlier ones, and "". A replica with any other serves
+  // another directory.
+  std::set<std::string> ListOriginLocations() const;
   size_t CountActiveReplicas() const;
   // Whether the holder with this index, which is 0 for the origin, has no host.
   bool IsRetiredHolder(size_t index) const { return index > 0 && replicas.at(index - 1).host.empty(); }

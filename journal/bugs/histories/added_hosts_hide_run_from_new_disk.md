@@ -19,8 +19,9 @@ they have no run. It asks the site's other hosts only with --adopt.
 
 ## Fix
 
-Open.
+The gateways' hosts are asked too. Every host that had a process of the run names its replicas' hosts, and those are
+asked next.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,9 @@ master removes the marker; `cancel` and a refused launch do not.
 
 ## Fix
 
-Open.
+`cancel` of a stopped job removes the replicas' marker over ssh, and the message of a restoration says so. A program
+with other arguments restores nothing.
 
 ## Cost
 
-Unknown.
+None measured.

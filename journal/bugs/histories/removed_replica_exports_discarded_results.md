@@ -19,8 +19,9 @@ trusts a committed end for ever. No launch tells a retired holder.
 
 ## Fix
 
-Open.
+A reader of a stopped replica says that the copy is outdated if the job was resumed without its host. The replica cannot
+know that, since it may have been down then.
 
 ## Cost
 
-Unknown.
+One more line on standard error.

@@ -20,8 +20,9 @@ moved. origin_host of job.json is not compared.
 
 ## Fix
 
-Open.
+job.json lists the hosts and paths at which the directory has run, and every resume asks the replicas for theirs. If
+they serve another, the directory gets a job of its own, or is refused if it may lack results.
 
 ## Cost
 
-Unknown.
+A resume makes one more ssh connection to each replica's host.

@@ -20,8 +20,9 @@ original, although the replicas' origin_directory shows ./final that another dir
 
 ## Fix
 
-Open.
+That of copy_on_other_host_replaces_original_results: replicas that have served a location outside the directory's
+history are not used.
 
 ## Cost
 
-Unknown.
+None measured.

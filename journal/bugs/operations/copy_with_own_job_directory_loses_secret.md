@@ -19,8 +19,8 @@ ContinueJob calls SeparateCopy, which removes the secret and the authority's cer
 
 ## Fix
 
-Open.
+ImportJobFiles does nothing if both directories are the same.
 
 ## Cost
 
-Unknown.
+None measured.

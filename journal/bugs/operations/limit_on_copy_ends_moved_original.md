@@ -20,8 +20,9 @@ job.json. Only ContinueJob also calls AskReplicasForOriginal.
 
 ## Fix
 
-Open.
+Holders report the location of their output directory. Commands, over their ports or ssh, and a rejoin use only holders
+whose location is in the directory's history.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,9 @@ replicas. ./first then counts as a copy of ./out (FindOriginalDirectory).
 
 ## Fix
 
-Open.
+A run is restored without --adopt only for the same arguments. With --recompute a new run begins, and --accept-changes
+is refused.
 
 ## Cost
 
-Unknown.
+None measured.

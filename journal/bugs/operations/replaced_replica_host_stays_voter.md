@@ -19,8 +19,8 @@ omits it. C becomes only a spare.
 
 ## Fix
 
-Open.
+A launch drops the replicas that a changed replica_hosts omits, as if their hosts had been removed.
 
 ## Cost
 
-Unknown.
+None measured.

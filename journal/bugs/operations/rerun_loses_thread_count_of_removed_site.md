@@ -18,8 +18,8 @@ KeepSiteIndices (placement.cc) keeps only the name of a removed site, so job.jso
 
 ## Fix
 
-Open.
+A removed site keeps its cores_per_worker.
 
 ## Cost
 
-Unknown.
+None measured.

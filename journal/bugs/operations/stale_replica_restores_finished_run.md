@@ -20,8 +20,9 @@ not among those that answer.
 
 ## Fix
 
-Open.
+If a replica has the marker, the run's other replicas are asked too, also those that the configuration no longer has. A
+program with other arguments restores nothing.
 
 ## Cost
 
-Unknown.
+None measured.

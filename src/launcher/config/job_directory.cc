@@ -75,6 +75,7 @@ void DescribeNewSites(const Config& config, PortReservation& reservation, Prepar
   for (size_t index = 0; index < config.sites.size(); ++index) {
     const SiteConfig& site = config.sites[index];
     job.sites[index].name = site.name;
+    if (site.is_retired) job.sites[index].cores_per_worker = site.cores_per_worker;
     if (job.sites[index].IsRetired() && !site.is_retired) new_indices[site.position] = index;
   }
   for (const auto& [position, index] : new_indices)

@@ -47,6 +47,7 @@ void WriteJobFiles(const Path& job_directory, const JobFiles& files) {
 }
 
 void ImportJobFiles(const Path& source, const Path& job_directory) {
+  if (std::error_code is_missing; std::filesystem::equivalent(source, job_directory, is_missing)) return;
   JobFiles files = ReadJobFiles(source, true);
   if (std::filesystem::exists(job_directory / kConfigFile) &&
       std::filesystem::exists(job_directory / kJobFile) &&

@@ -55,8 +55,10 @@ HostList ListReplicaHosts(const JobDescription& stored, const Config& config) {
 void KeepSiteIndices(const JobDescription& stored, Config& config) {
   std::vector<SiteConfig> sites;
   sites.reserve(stored.sites.size());
-  for (const SiteDescription& site : stored.sites)
+  for (const SiteDescription& site : stored.sites) {
     sites.push_back({.name = site.name, .is_retired = true, .gateway_count = 0});
+    sites.back().cores_per_worker = site.cores_per_worker;  // For `metacomm rerun`.
+  }
   std::vector<SiteIndex> new_indices;
   for (SiteConfig& site : config.sites) {
     const size_t index = std::ranges::find(sites, site.name, &SiteConfig::name) - sites.begin();
@@ -127,6 +129,7 @@ void KeepReplicaIndices(const JobDescription& stored, Config& config) {
 void KeepStoredIndices(const JobDescription& stored, Config& config) {
   config.settings.job_id = stored.job_id;
   config.settings.directory_salt = stored.directory_salt;
+  config.settings.earlier_origins = stored.ListOriginLocations();
   KeepSiteIndices(stored, config);
   KeepReplicaIndices(stored, config);
   for (size_t index = 0; index < stored.sites.size(); ++index)

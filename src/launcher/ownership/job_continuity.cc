@@ -37,17 +37,52 @@ bool IsOtherDirectoryOfRun(const Path& candidate, const Path& output_directory) 
              ReadJobDescription(output_directory / kJobDirectory).job_id;
 }
 
-// A directory that was moved may have been copied too. The one that has used the replicas is the original.
-std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const Config& stored) {
+// The directory that has used the replicas last is the original. It may be on another host, or removed.
+// `location` is that of `output_directory`.
+std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const std::string& location,
+                                           const Config& stored) {
   const SiteConfig& site = stored.sites[stored.master_site];
-  const Path origin = ReadOriginDirectory(output_directory);
-  if (site.launcher == LauncherKind::kManual || origin.empty() || origin == output_directory)
+  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
+  if (site.launcher == LauncherKind::kManual || !run_file || !HasStartedRun(output_directory))
     return std::nullopt;
+  std::optional<JobDescription> other_job;
   for (const HeldRun& run :
        QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}).runs) {
-    if (IsOtherDirectoryOfRun(run.origin_directory, output_directory)) return run.origin_directory;
+    if (run.stored.run.id != run_file->run.id) continue;
+    JobDescription job = ParseJobDescription(run.job_files.at(kJobFile));
+    const std::string held_location = job.GetOriginLocation();
+    const bool is_own = held_location == location || stored.settings.earlier_origins.contains(held_location);
+    if ((!is_own || ReadOriginDirectory(output_directory) != output_directory) &&
+        IsOtherDirectoryOfRun(run.origin_directory, output_directory))
+      return run.origin_directory;
+    if (!is_own) other_job = std::move(job);
   }
-  return std::nullopt;
+  if (!other_job) return std::nullopt;
+  // With the same path, this directory may be a backup of the other one.
+  const SteeringState steering = ReadRequestedSteering(output_directory);
+  const bool has_own_results = steering.end || (GetLogDirectory(output_directory).HasLatestMarker() &&
+                                                other_job->origin_directory != output_directory);
+  if (!has_own_results && !steering.is_recovery_requested) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{0} has continued the run of {1}. Add --adopt to replace the results of {1} "
+                            "with those of {0}, or use `metacomm recover {1}` to go on without them",
+                            other_job->GetOriginLocation(), output_directory.string()));
+  }
+  LogMessage(fmt::format("{} has continued the run of {}, and keeps its replicas and its later results",
+                         other_job->GetOriginLocation(), output_directory.string()));
+  return other_job->GetOriginLocation();
+}
+
+// A changed `replica_hosts` replaces the hosts that it omits, also if they stay in `hosts`.
+void DropReplacedReplicas(const Config& stored, JobDescription& job, Config& config) {
+  const std::vector<std::string>& named_hosts = config.named_replica_hosts;
+  if (named_hosts.size() < 2) return;
+  for (const std::string& host :
+       stored.named_replica_hosts.empty() ? stored.replica_hosts : stored.named_replica_hosts) {
+    if (std::ranges::count(named_hosts, host) != 0) continue;
+    std::ranges::replace(job.replica_hosts, host, std::string());
+    config.replica_count -= std::erase(config.replica_hosts, host);
+  }
 }
 
 // The copy's replicas are new, so its own log is the latest. It is a copy until job.json is written.
@@ -138,6 +173,7 @@ std::optional<Path> FindOriginalDirectory(const Path& output_directory) {
 void ContinueJob(const Path& output_directory, const Path& job_directory, bool adopts_run, Config& config) {
   const Path own_directory = output_directory / kJobDirectory;
   config.settings.origin_directory = output_directory;
+  config.settings.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
   if (!HasJob(output_directory) || !fs::exists(own_directory / kConfigFile)) {
     // The job directory may have been lost, and other hosts accept only the run's job id.
     config.settings.job_id = ReadRunFile(output_directory).value_or(RunFile()).job_id;
@@ -150,7 +186,8 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
       !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
-  if (!original) original = AskReplicasForOriginal(output_directory, stored);
+  if (!original && !adopts_run)
+    original = AskReplicasForOriginal(output_directory, config.settings.GetOriginLocation(), stored);
   if (original && !adopts_run) {
     if (has_other_job_directory || has_manual_site) {
       CheckCopyMayShareJob(output_directory, *original, stored);
@@ -164,6 +201,7 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
     if (!HasStartedRun(output_directory) || (has_manual_site && ExtendsSites(given_job, job)))
       job = std::move(given_job);
   }
+  if (!has_manual_site) DropReplacedReplicas(stored, job, config);
   KeepStoredIndices(job, config);
   CheckReplicasAreKept(output_directory, stored, config);
 }

@@ -82,7 +82,9 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
   const ProbeResult result = ProbeHolders(context);
   const auto master =
       std::ranges::find_if(result.reports, [](const auto& entry) { return entry.second.IsMaster(); });
-  if (!result.plan || master == result.reports.end()) return std::nullopt;
+  if (!result.plan || master == result.reports.end() ||
+      !context.job.ListOriginLocations().contains(master->second.origin_location))
+    return std::nullopt;
   WriteLaunchPlan(output_directory, *result.plan);
   WriteHolderState(output_directory, {.session = result.plan->session, .master_index = master->first});
   std::filesystem::remove(output_directory / kRunStatusFile);

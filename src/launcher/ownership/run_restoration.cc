@@ -31,6 +31,14 @@ std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query
                             answer.is_rejected ? "ssh authentication failed, so metacomm " : "", site.name,
                             answer.error));
   }
+  // The configuration may have had other hosts. One that was removed is asked only whether a run has ended.
+  const bool awaits_origin = std::ranges::any_of(answer.runs, &HeldRun::awaits_origin);
+  std::vector<std::string> other_hosts;
+  std::ranges::copy_if(answer.replica_hosts, std::back_inserter(other_hosts), [&](const std::string& host) {
+    return std::ranges::count(config.replica_hosts, host) == 0 &&
+           (awaits_origin || std::ranges::count(site.hosts, host) != 0);
+  });
+  std::ranges::move(QueryHolderHosts(site, other_hosts, query).runs, std::back_inserter(answer.runs));
   if (!adopts_run || !answer.runs.empty()) return answer.runs;
   // The run may have begun with another list of hosts.
   answer = QueryHolderHosts(site, site.hosts, query);
@@ -60,7 +68,9 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   if (!job_directory.empty()) KeepStoredIndices(ReadJobDescription(job_directory), config);
   const SiteConfig& site = config.sites[config.master_site];
   if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) return;
-  if (request.adopts_run && config.replica_hosts.empty()) config.replica_hosts = site.gateway_hosts;
+  // Gateways are on the first hosts and replicas on the last, so added hosts rarely displace both.
+  if (request.adopts_run || !config.replica_hosts.empty())
+    std::ranges::copy(site.gateway_hosts, std::back_inserter(config.replica_hosts));
 
   const uint64_t job_id = own_run ? own_run->job_id : config.settings.job_id;
   std::vector<HeldRun> runs = ListHeldRuns(config, {output_directory, job_id}, request.adopts_run);
@@ -81,10 +91,21 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   if (latest == runs.end()) return;
   const bool is_repeated =
       latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));
-  if (!own_run && !request.adopts_run && !is_repeated) return;
+  if (!own_run && !request.adopts_run) {
+    // The directory may have been moved, and still need the results that a new revision would discard.
+    if (!is_repeated || request.recomputes) return;
+    if (request.accepts_changes) {
+      throw Error(ErrorCode::kInvalidArgument,
+                  fmt::format("the replicas have results of an earlier run in {}, which --accept-changes "
+                              "would change; add --adopt to continue that run, or use another --output",
+                              output_directory.string()));
+    }
+  }
   if (!request.adopts_run) {
-    LogMessage(fmt::format("{} is restored from the replicas, which have results of its run",
-                           output_directory.string()));
+    LogMessage(
+        fmt::format("{} is restored from the replicas, which have results of its run; to begin a new run "
+                    "instead, use `metacomm cancel` on it, and then remove it",
+                    output_directory.string()));
   }
   std::filesystem::remove(output_directory / kJobDirectory / kJobFile);
   WriteJobFiles(output_directory / kJobDirectory, latest->job_files);

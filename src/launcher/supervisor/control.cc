@@ -209,6 +209,8 @@ bool CancelJob(const Path& output_directory) {
   if (has_stopped()) {
     if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) {
       CheckJobHasStopped(output_directory);
+      if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory))
+        ReleaseRunOverSsh(output_directory);
       return false;
     }
     if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {

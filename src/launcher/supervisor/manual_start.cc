@@ -108,6 +108,7 @@ class ForegroundRun {
     ContinueJob(directory_, job_directory_, options.adopts_run, config);
     JobFiles files = ReadJobFiles(job_directory_, true);
     JobDescription job = ParseJobDescription(files[kJobFile]);
+    job.earlier_origins = job.ListOriginLocations();
     job.origin_directory = directory_;
     files[kJobFile] = FormatJobDescription(job);
     WriteJobFiles(directory_ / kJobDirectory, files);

@@ -143,7 +143,9 @@ class Launcher {
       RestoreRun(directory_, options_.job_directory,
                  {.config = config,
                   .master_command = GetRankCommand(config.sites[config.master_site], options_.program),
-                  .adopts_run = options_.adopts_run});
+                  .adopts_run = options_.adopts_run,
+                  .accepts_changes = options_.accepts_changes,
+                  .recomputes = options_.recomputes});
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&

@@ -34,6 +34,17 @@ void ImportControlFile(const Path& holder_directory, bool has_settings) {
     GetPosixFileSystem().SyncDirectory(holder_directory);
 }
 
+HolderAnswer QueryOwnReplicas(const Path& output_directory, HolderQuery query) {
+  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
+  const Config config = LoadStoredConfig(output_directory / kJobDirectory);
+  const SiteConfig& site = config.sites[config.master_site];
+  if (!run_file || site.launcher == LauncherKind::kManual) return {};
+  query.job_id = config.settings.job_id;
+  query.run_id = run_file->run.id;
+  query.origin_locations = config.settings.earlier_origins;
+  return QueryHolderHosts(site, config.replica_hosts, query);
+}
+
 }  // namespace
 
 uint64_t QueueCommand(const Path& holder_directory, SteeringCommand command) {
@@ -67,15 +78,13 @@ std::vector<SteeringCommand> ListReplicaCommands(const Path& output_directory) {
 }
 
 bool SendCommandsOverSsh(const Path& output_directory) {
-  const std::optional<RunFile> run_file = ReadRunFile(output_directory);
-  const Config config = LoadStoredConfig(output_directory / kJobDirectory);
-  const SiteConfig& site = config.sites[config.master_site];
-  if (!run_file || site.launcher == LauncherKind::kManual) return false;
-  return QueryHolderHosts(site, config.replica_hosts,
-                          {.job_id = config.settings.job_id,
-                           .run_id = run_file->run.id,
-                           .commands = ListReplicaCommands(output_directory)})
+  return QueryOwnReplicas(output_directory, {.commands = ListReplicaCommands(output_directory)})
       .has_queued_commands;
+}
+
+void ReleaseRunOverSsh(const Path& output_directory) {
+  if (ReadJobDescription(output_directory / kJobDirectory).replica_hosts.empty()) return;
+  QueryOwnReplicas(output_directory, {.releases_run = true});
 }
 
 }  // namespace metacomm

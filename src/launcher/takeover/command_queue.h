@@ -34,5 +34,7 @@ std::vector<SteeringCommand> ListReplicaCommands(const Path& output_directory);
 
 // Copies those to the replicas of a stopped job over ssh. Returns whether any has stored them.
 bool SendCommandsOverSsh(const Path& output_directory);
+// Tells them that the job is cancelled, so that a removal of `output_directory` does not count as its loss.
+void ReleaseRunOverSsh(const Path& output_directory);
 
 }  // namespace metacomm

@@ -82,6 +82,14 @@ Path ReadOriginDirectory(const Path& holder_directory) {
                            : directory;
 }
 
+bool IsRelocated(const Path& output_directory) {
+  const std::optional<MasterCommand> origin = ReadMasterCommand(output_directory);
+  std::error_code is_missing;
+  return origin && !FindLockHolder(output_directory / kSupervisorLock) &&
+         (origin->origin_host != GetHostName() ||
+          !fs::equivalent(origin->output_directory, output_directory, is_missing));
+}
+
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback) {
   return ReadSerializedFile<HolderState>(holder_directory / kHolderStateFile).value_or(fallback);
 }

@@ -49,6 +49,8 @@ struct HolderState {
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
 // Returns the output directory of the latest launch that a holder's directory knows of, or an empty path.
 Path ReadOriginDirectory(const Path& holder_directory);
+// Whether the directory has no supervisor, and its latest launch had another host or path.
+bool IsRelocated(const Path& output_directory);
 // Returns `fallback` if the file is missing or invalid, as in an output directory without takeover.
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback = {});
 void WriteHolderState(const Path& holder_directory, const HolderState& state);

@@ -59,6 +59,7 @@ class QueryRound {
         Deserialize<HolderAnswer>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
     std::ranges::move(answer.runs, std::back_inserter(answer_.runs));
     answer_.has_queued_commands |= answer.has_queued_commands;
+    answer_.replica_hosts.merge(answer.replica_hosts);
     ++answer_.host_count;
     answer_time_ = GetMonotonicTime();
   }
@@ -91,14 +92,18 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     run.is_live |= is_live;
     run.awaits_origin |=
         fs::exists(holder / kAwaitsOriginFile) && !(is_live && state.IsReachable(kOriginHolder));
-    if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id)
+    if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id ||
+        is_live || !query.origin_locations.contains(job.GetOriginLocation()))
       continue;
+    if (query.releases_run) fs::remove(holder / kAwaitsOriginFile);
     for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
     answer.has_queued_commands = true;
   }
   if (job.job_id != query.job_id && (query.output_directory.empty() ||
                                      Path(run.origin_directory) / "" != Path(query.output_directory) / ""))
     return;
+  answer.replica_hosts.insert(job.replica_hosts.begin(), job.replica_hosts.end());
+  if (!fs::exists(directory / kReplicasDirectory)) return;
   for (const StoredRun& stored : ListStoredRuns(directory / kReplicasDirectory, job.job_id)) {
     run.stored = stored;
     run.job_files = ReadJobFiles(directory / kJobDirectory, true);
@@ -139,7 +144,7 @@ void AnswerHolderQuery(const Path& site_directory) {
       if (lstat(directory.c_str(), &status) != 0 ||
           (status.st_uid != geteuid() && status.st_mode != (S_IFDIR | 0700)))
         continue;
-      if (access((directory / kReplicasDirectory).c_str(), R_OK) == 0)
+      if (access((directory / kJobDirectory / kJobFile).c_str(), R_OK) == 0)
         AnswerForDirectory(directory, query, answer);
     } catch (const std::exception& error) {
       LogMessage(error.what());  // The directory may be a damaged one of another run.

@@ -14,7 +14,9 @@ struct HolderQuery {
   uint64_t job_id = 0;
   uint64_t run_id = 0;  // The holders of this run of the job are to queue `commands`.
   std::vector<SteeringCommand> commands;
-  METACOMM_FIELDS(output_directory, job_id, run_id, commands)
+  std::set<std::string> origin_locations;  // Only holders that serve one of these do so.
+  bool releases_run = false;               // They also remove kAwaitsOriginFile.
+  METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run)
 };
 
 // A run of which a host has a replica.
@@ -33,7 +35,8 @@ struct HeldRun {
 struct HolderAnswer {
   std::vector<HeldRun> runs;
   bool has_queued_commands = false;
-  METACOMM_FIELDS(runs, has_queued_commands)
+  std::set<std::string> replica_hosts;  // Of the matching jobs that had any process on these hosts.
+  METACOMM_FIELDS(runs, has_queued_commands, replica_hosts)
 
   size_t host_count = 0;     // Of those that have answered.
   std::string error;         // Why a host has not answered.

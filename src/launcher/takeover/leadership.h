@@ -34,6 +34,7 @@ struct HolderReport {
   uint64_t start_time = 0;  // Unix time in microseconds. Of two origins, the later one replaces the earlier.
   uint64_t session = 0;     // Of the launch plan; 0 for a manual start.
   std::string host;
+  std::string origin_location;  // See JobDescription::GetOriginLocation.
   HolderPhase phase = HolderPhase::kFollowing;
   uint64_t epoch = 0;  // The promised one. For a master, at least the one that it was elected for.
   uint64_t synced_epoch = 0;
@@ -55,10 +56,10 @@ struct HolderReport {
   bool has_launcher = false;  // `metacomm run` is attached to its directory.
   std::optional<OutcomeNotice> notice;
   bool lacks_results = false;  // It is the origin, and its log ends before that of the run that has ended.
-  METACOMM_FIELDS(index, start_time, session, host, phase, epoch, synced_epoch, synced_position, voter_mask,
-                  is_voter, is_disk_full, is_current, file_digests, ineligibility, idle_time, start_duration,
-                  failed_start_count, was_refused, has_seen_master, has_timed_out, latest_origin_start_time,
-                  has_launcher, notice, lacks_results)
+  METACOMM_FIELDS(index, start_time, session, host, origin_location, phase, epoch, synced_epoch,
+                  synced_position, voter_mask, is_voter, is_disk_full, is_current, file_digests,
+                  ineligibility, idle_time, start_duration, failed_start_count, was_refused, has_seen_master,
+                  has_timed_out, latest_origin_start_time, has_launcher, notice, lacks_results)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;

@@ -31,7 +31,8 @@ std::string SerializeToText(const T& value) {
 LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
-      leadership_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host},
+      leadership_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host,
+                   options_.context.job.GetOriginLocation()},
                   options_.context.job.replicas.size() + 1,
                   LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime()),
       network_(loop, options_.context, options_.index,

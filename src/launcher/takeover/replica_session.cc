@@ -25,6 +25,7 @@ ProcessContext MakeContext(const Path& holder_directory) {
 ReplicaSession::ReplicaSession(const Path& holder_directory)
     : context_(MakeContext(holder_directory)),
       is_origin_(!ReadHolderState(holder_directory).IsReplica()),
+      is_relocated_(IsRelocated(holder_directory)),
       network_(loop_, context_, kOriginHolder,
                {.on_frame = std::bind_front(&ReplicaSession::HandleFrame, this),
                 .on_traffic = [](const auto&) {},
@@ -37,7 +38,16 @@ ReplicaSession::ReplicaSession(const Path& holder_directory)
 }
 
 void ReplicaSession::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const SharedBytes& frame) {
-  if (type == FrameType::kHolderReport) reports_[peer.index] = Deserialize<HolderReport>(frame);
+  if (type == FrameType::kHolderReport && !stopped_holders_.contains(peer.index)) {
+    const HolderReport& report = reports_[peer.index] = Deserialize<HolderReport>(frame);
+    const bool serves_other_directory =
+        !context_.job.ListOriginLocations().contains(report.origin_location) ||
+        (is_relocated_ && report.latest_origin_start_time != 0);
+    if (is_origin_ && serves_other_directory) {
+      reports_.erase(peer.index);
+      stopped_holders_.insert(peer.index);
+    }
+  }
   if (type != FrameType::kCommandsStored) return;
   awaited_holders_.erase(peer.index);
   is_applied_ = true;

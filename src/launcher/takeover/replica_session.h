@@ -30,11 +30,11 @@ class ReplicaSession {
   void WaitForAnswers(const std::function<bool()>& is_complete);
 
   const ProcessContext context_;
-  const bool is_origin_;
+  const bool is_origin_, is_relocated_;
   EventLoop loop_;
   HolderNetwork network_;
   std::map<HolderIndex, HolderReport> reports_;
-  std::set<HolderIndex> stopped_holders_;  // Their hosts answer, and have no agent of this run.
+  std::set<HolderIndex> stopped_holders_;  // Their hosts answer, and have no agent for this directory.
   std::set<HolderIndex> failed_holders_;
   std::set<HolderIndex> awaited_holders_;
   bool is_applied_ = false, is_committed_ = false;

@@ -49,7 +49,7 @@ constexpr Duration kCatchUpTimeout = 5s;
 // An agent rewrites kTakeoverFile twice a second.
 constexpr std::chrono::duration<double> kMaxStatusAge = 5s;
 
-enum class CopyState : uint8_t { kCurrent, kBehind, kUnknown };
+enum class CopyState : uint8_t { kCurrent, kBehind, kUnknown, kStoppedReplica };
 
 CopyState ReadCopyState(const std::string& directory) {
   const Json stored =
@@ -64,7 +64,11 @@ CopyState ReadCopyState(const std::string& directory) {
     if (status.has_serving_master) return CopyState::kBehind;
   }
   const LogDirectory log(GetPosixFileSystem(), directory + "/" + kResultLogDirectory);
-  return log.IsKnownLatest() ? CopyState::kCurrent : CopyState::kUnknown;
+  if (!log.IsKnownLatest()) return CopyState::kUnknown;
+  // Every launch includes the origin, but none has to include this replica.
+  const bool is_replica = Path(directory).parent_path().filename() == kHoldersDirectory &&
+                          fs::is_symlink(Path(directory) / kResultLogDirectory);
+  return is_replica ? CopyState::kStoppedReplica : CopyState::kCurrent;
 }
 
 // Makes sure that a reader does not take an outdated copy of the log, in a holder's directory, for the
@@ -85,6 +89,12 @@ void CheckCopyIsCurrent(const std::string& holder_directory) {
     std::this_thread::sleep_for(100ms);
   }
   if (state == CopyState::kCurrent) return;
+  if (state == CopyState::kStoppedReplica) {
+    return fmt::print(stderr,
+                      "metacomm: {} is a replica's copy from the job's last stop on this host; it is "
+                      "outdated if the job was resumed without this host\n",
+                      holder_directory);
+  }
   fmt::print(
       stderr,
       "metacomm: warning: {} hears no master, and the job was not stopped there; if it went on elsewhere, "

@@ -3,7 +3,6 @@
 # The origin returns with a new disk, and the user repeats `run` there, as takeover.md says.
 # Expected: the results are copied from the replicas.
 # CONTROL=1 adds one host.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 write_settings

@@ -3,7 +3,6 @@
 # shorter table and the same --output.
 # Expected: a new run with status 0.
 # CONTROL=1 leaves out the reboot.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 write_settings

@@ -4,7 +4,6 @@
 # ./final.
 # Expected: ./final keeps its results.
 # CONTROL=1 renames ./out only after the run in the copy.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

@@ -3,7 +3,6 @@
 # --job out_copy/job --output out_copy`.
 # Expected: status 0, and 6 results in the copy.
 # CONTROL=1 moves the directory instead.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' x 1 2 3 > table.csv

@@ -3,7 +3,6 @@
 # While it runs, the user gives `metacomm limit snapshot 10` to export the first ten units from the copy.
 # Expected: the original computes all 300 units.
 # CONTROL=1 does not rename the original.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

@@ -4,7 +4,6 @@
 # results.
 # Expected: ./first has the 60 results that the replicas had saved.
 # CONTROL=1 runs the next experiment in ./second.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

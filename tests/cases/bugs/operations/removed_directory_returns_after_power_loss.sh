@@ -3,7 +3,6 @@
 # another experiment in ./out. After the refusal, the user cancels and removes it twice more.
 # Expected: the new experiment runs, at the latest once the restored directory has been cancelled and removed.
 # CONTROL=1 leaves out the power loss.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # stays in `hosts`, as within a range, where a dead host only causes a warning.
 # Expected: the job saves further results, with replicas on A and C.
 # CONTROL=1 also removes B from `hosts`.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # whose result depends on the thread count, as that of a parallel sum does.
 # Expected: "identical".
 # CONTROL=1 keeps the site.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 unset OMP_NUM_THREADS

@@ -3,7 +3,6 @@
 # host is back, the user starts another experiment in ./out, on that host and a new one.
 # Expected: status 0, and the ten results of the new experiment.
 # CONTROL=1 leaves out the host's death.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model
