@@ -11,6 +11,7 @@
 #include "datatype/precision.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "mpi/datatype/byte_origin.h"
 #include "mpi/runtime/runtime.h"
 #include "wire/job_description.h"
 
@@ -187,6 +188,12 @@ class EnsembleAdapter {
       definition.accept_shared_input = [this](const TypePtr& type, ByteView packed) {
         shared_input_pointer = shared_input_->Unpack(type, packed);
       };
+    }
+    const std::optional<std::string> origin = mpi::FindRequiredOrigin();
+    for (const TypePtr& type :
+         {definition.input_type, definition.shared_input_type, definition.result_type}) {
+      if (origin && type && mpi::ContainsOpaqueBytes(*type))
+        definition.describe_code = [text = *origin] { return Fingerprint{{kByteOriginComponent, text}}; };
     }
     return definition;
   }

@@ -22,7 +22,6 @@ def run_reissue_host_scenario(workspace, client, seed):
         [client, seed],
         site={"workers": 2 * len(HOSTS), "transport": generator.choice(["tcp", "shm"])},
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
-        max_attempts=100,
         mpi_reissue=REISSUE_TABLE,
     )
 

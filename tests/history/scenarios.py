@@ -165,7 +165,6 @@ def run_reissue_scenario(workspace, client, seed, duration):
         workspace,
         generator,
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
-        max_attempts=100,
         mpi_reissue=table,
     )
     injector = FaultInjector(

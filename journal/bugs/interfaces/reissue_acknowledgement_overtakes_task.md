@@ -19,8 +19,9 @@ after its gap, to the receive of a task. Nothing refuses MPI_Finalize with steps
 
 ## Fix
 
-Open.
+A worker reports that it awaits a message after a result without asking for a task. Its replay then restores every gap
+of one task, so each acknowledgement waits for its result. MPI_Finalize is refused while a replayed task is left.
 
 ## Cost
 
-Unknown.
+Such a worker repeats all its acknowledged tasks, as it did through fillers when it received by tag.

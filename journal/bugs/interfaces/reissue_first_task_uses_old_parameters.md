@@ -20,8 +20,9 @@ without the gap's fillers, while the new worker's loop is still in generation 1.
 
 ## Fix
 
-Open.
+After omitted tasks, the replay puts a message before every task that rank 0 sent later, whatever the order of
+consumption was. After an unanswered message, such as a stop value, one task may overtake it.
 
 ## Cost
 
-Unknown.
+A loop that counts nothing but takes its parameters after a task may run fillers in vain.

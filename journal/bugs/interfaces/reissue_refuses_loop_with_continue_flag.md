@@ -19,8 +19,8 @@ longer ends an answer there. Only a worker that has taken fillers is exempt.
 
 ## Fix
 
-Open.
+A last answer is suspect only if the process's replay omits a task, and this one's repeats them all.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,8 @@ the 100th is always the second one's, which matches no filler. A matched prerequ
 
 ## Fix
 
-Open.
+Polls are counted for each communicator and tag.
 
 ## Cost
 
-Unknown.
+None measured.

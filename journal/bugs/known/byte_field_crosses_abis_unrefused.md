@@ -19,8 +19,9 @@ datatype/ copies them, and the context check only warns about a field of bytes.
 
 ## Fix
 
-Open.
+A process whose input, shared input or result type has MPI_BYTE adds its ABI to its fingerprint, unless the job has
+`portable_bytes`. The master turns away a worker with another ABI before its first unit.
 
 ## Cost
 
-Unknown.
+An ensemble with portable bytes in such a field needs `portable_bytes = true` between unlike sites.

@@ -59,9 +59,10 @@ class RequestList {
   // Returns whether `goal` is reached, or a request has an error.
   bool AwaitRequests(Goal goal, bool is_blocking) {
     if (entries_.empty()) return true;
+    is_exclusive_wait_ = is_blocking && entries_.size() == 1;
     // That saves two thread switches. With other requests, it could delay the report of a failure.
-    if (const PendingCall& call = *entries_[0].call;
-        is_blocking && entries_.size() == 1 && call.operation_number != 0) {
+    if (PendingCall& call = *entries_[0].call; is_exclusive_wait_ && call.operation_number != 0) {
+      GetEngine().ReportAwaitedOperation(call.request);
       call.communicator->operations().RunThrough(call.operation_number);
     } else {
       for (const Entry& entry : entries_) {
@@ -133,7 +134,8 @@ class RequestList {
       report(entry.index, status);
       if (entry.is_complete && entry.call->request.receipt != 0) {
         Engine::Lock lock = GetEngine().AcquireLock();
-        GetEngine().ReportConsumption(lock, entry.call->request);
+        Request& request = entry.call->request;
+        GetEngine().ReportConsumption(lock, request, is_exclusive_wait_ && request.tag != MPI_ANY_TAG);
       }
       if (!entry.is_complete || !must_release) continue;
       if (entry.call->restart) {
@@ -195,6 +197,7 @@ class RequestList {
   std::vector<Entry> entries_;  // The active requests.
   std::optional<MpiError> error_;
   CommunicatorPtr error_communicator_;
+  bool is_exclusive_wait_ = false;
 };
 
 template <typename Body>

@@ -19,6 +19,9 @@ constexpr const char* kExecutableComponent = "executable";
 constexpr const char* kScriptComponent = "script";
 constexpr const char* kLibraryPrefix = "library ";
 constexpr const char* kModulePrefix = "module ";
+// Only in a process whose types have opaque bytes. It must be the same at every site.
+constexpr const char* kByteOriginComponent =
+    "the ABI of MPI_BYTE fields, which may differ only with portable_bytes = true";
 // A worker presents AttemptReport::conflict as this component, and the master then ends the run.
 constexpr const char* kConflictComponent = "conflict";
 constexpr const char* kSiteProgramPrefix = "site's ";  // Of the files of a table run's site `program`.

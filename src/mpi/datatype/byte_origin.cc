@@ -63,6 +63,10 @@ bool ContainsOpaqueBytes(const Type& type) {
                              [](const Field& field) { return ContainsOpaqueBytes(*field.type); });
 }
 
+std::optional<std::string> FindRequiredOrigin() {
+  return GetSettings().has_portable_bytes ? std::nullopt : std::optional(GetSettings().origin);
+}
+
 TypePtr AddOrigin(const TypePtr& type) {
   return ContainsOpaqueBytes(*type) ? Type::MakeRecord({{kBytesField, type, GetSettings().origin}}) : type;
 }

@@ -15,6 +15,8 @@ const Abi& GetDeclaredAbi();
 bool HasSeveralSites();
 
 bool ContainsOpaqueBytes(const Type& type);
+// Returns the origin of this process's opaque bytes, or nullopt if the job has portable_bytes.
+std::optional<std::string> FindRequiredOrigin();
 
 // The type of a message with values of `type` from this process: `type` itself, unless it has opaque bytes.
 TypePtr AddOrigin(const TypePtr& type);

@@ -84,6 +84,8 @@ class Engine final : private MessageReceiver {
   // Says which non-blocking collective operation this thread runs, or null. The program consumes the last
   // message of that operation only when it completes `operation`.
   static void SetThreadOperation(Request* operation);
+  // The program blocks until this non-blocking collective operation is complete.
+  void ReportAwaitedOperation(Request& operation);
   // The program waits for, or has polled for, a message that has not arrived. This may deliver one.
   void ReportStall(Lock& lock, Stall::Kind kind, const Context& context, Lane lane, int source, int tag);
   void ReportStall(Lock& lock, Stall::Kind kind, const Request& request) {

@@ -9,6 +9,13 @@ thread_local Request* thread_operation = nullptr;
 
 void Engine::SetThreadOperation(Request* operation) { thread_operation = operation; }
 
+void Engine::ReportAwaitedOperation(Request& operation) {
+  if (!reissue_) return;
+  const Lock lock = AcquireLock();
+  operation.is_awaited_operation = true;
+  messenger_.NotifyWaiters();
+}
+
 void Engine::ReportDeferredConsumption() {
   if (thread_operation != nullptr && thread_operation->receipt != 0)
     reissue_->HandleConsumption(std::exchange(thread_operation->receipt, 0), false);
@@ -81,7 +88,10 @@ void Engine::ReportStall(Lock& /*lock*/, Stall::Kind kind, const Context& contex
   const auto sender =
       source == MPI_ANY_SOURCE ? std::nullopt : std::optional(context.group->members()[source]);
   // The thread of a non-blocking collective operation may yet repeat a send.
-  if (kind == Stall::Kind::kExclusive && pending_operation_count_ > 0 && process_.rank != kMasterRank)
+  const uint32_t awaited_count =
+      thread_operation != nullptr && thread_operation->is_awaited_operation ? 1 : 0;
+  if (kind == Stall::Kind::kExclusive && std::cmp_greater(+pending_operation_count_, awaited_count) &&
+      process_.rank != kMasterRank)
     kind = Stall::Kind::kAnyOf;
   reissue_->HandleStall({kind, MakeAddress(context.id, lane), sender, tag});
 }

@@ -236,6 +236,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   }
 
   void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
+    if (header.takes_replies) worker.log.RecordReplies();
     for (const uint64_t id : header.consumed_ids) {
       const Step* const input = trial_ ? worker.log.FindUnconsumedInput(id) : nullptr;
       if (input != nullptr) trial_->RecordMessage(worker.rank, true, input->envelope);
@@ -302,8 +303,10 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleHello(Worker& worker, const WorkerHeader& hello) {
     const bool has_other_agent = std::exchange(worker.agent_name, hello.agent_name) != hello.agent_name;
     if (worker.process) HandleDeath(worker, has_other_agent);
-    worker.process = std::make_unique<Process>(Process{hello.checksum, worker.log.has_omitted_tasks()});
     const std::vector<Step> steps = worker.log.MakeReplay(!trial_ && std::isfinite(job_.result_tolerance));
+    const bool lacks_tasks = std::ranges::any_of(
+        steps, [](const Step& step) { return step.kind == Step::Kind::kGap && step.count > 0; });
+    worker.process = std::make_unique<Process>(Process{hello.checksum, lacks_tasks});
     SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
                          .position = steps.size(),
                          .history = {{worker.log.has_started_tasks() && !trial_,

@@ -38,6 +38,8 @@ void Replay::AddStep(Step step) {
     step.id = next_output_key_++;
     expected_outputs_.push_back(step);
   }
+  if (step.kind == Step::Kind::kInput && step.role == MessageRole::kTask && step.is_replayed)
+    ++replayed_task_count_;
   // Rank 0 is no longer waiting.
   if (wait_) prerequisites_.erase(kWaitKey);
   wait_.reset();
@@ -106,7 +108,7 @@ void Replay::EndWait() {
 void Replay::HandleMatch(Receipt receipt) {
   if (const auto prerequisite = prerequisites_.find(receipt >> kFlagCount);
       prerequisite != prerequisites_.end()) {
-    prerequisite->second = true;
+    prerequisite->second = has_matched_since_task_ = true;
   }
 }
 
@@ -128,6 +130,8 @@ void Replay::OpenTask(bool is_filler, bool is_replayed) {
   has_taken_new_task_ |= !is_replayed;
   has_taken_filler_ |= is_filler;
   is_in_filler_ = is_filler;
+  has_matched_since_task_ = false;
+  if (is_replayed && !is_filler) --replayed_task_count_;
   result_count_ = 0;
 }
 
@@ -141,20 +145,22 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   const uint64_t id = receipt >> kFlagCount;
   const bool is_task = (receipt & kIsTask) != 0;
   const bool is_collective = (receipt & kIsCollective) != 0;
-  poll_count_ = 0;
+  poll_counts_.clear();
   may_have_asked_for_task_ |= is_task || !(is_collective || is_specific);
+  const bool is_reply = !may_have_asked_for_task_ && !is_collective && result_count_ > 0;
   // The loop has asked for a task after its last filler too, and this is the reply to the surplus request.
   if (is_in_filler_ && has_open_task_ && is_latest_result_request_ && id != kFillerId)
     has_surplus_request_ = false;
   // As in WorkerLog, those messages were no tasks.
   if (is_collective && has_unanswered_task()) missing_result_count_ = 0;
   if (is_task) {
+    latest_task_id_ = id;
     OpenTask(id == kFillerId, (receipt & kIsReplayed) != 0);
   } else if (result_count_ > 0) {
     has_open_task_ = false;
   }
   CompletePrerequisite(id);
-  return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task};
+  return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task, is_reply};
 }
 
 // What follows may be the reply to that message, and so no part of the latest answer.
@@ -175,20 +181,32 @@ bool Replay::DeliverFiller(const Stall& stall) {
   uint64_t& count = uses_earlier_count ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
   // The loop then ends with a filler, and its last real task should have had no request for another.
-  if (has_open_task_ && !is_in_filler_ && is_latest_result_request_) has_surplus_request_ = true;
+  if (has_open_task_ && latest_task_id_ >= fillers_.front().id && is_latest_result_request_)
+    has_surplus_request_ = true;
   count -= std::min<uint64_t>(count, fillers_.size());
   for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(kFillerId, true, true));
+  return true;
+}
+
+// No filler can follow an unanswered message, which is a part of a task or has ended a generation. So the
+// program gets one more message, and the prerequisites remain for the others. Returns whether it has.
+bool Replay::OvertakePrerequisites(const Stall& stall) {
+  if (!has_unanswered_task() || withheld_steps_.front().kind != Step::Kind::kInput) return false;
+  const bool is_task_incomplete = task_message_count_ % std::max(rules_.task_message_count, 1U) != 0;
+  // It may poll for its next task while it computes.
+  if (stall.kind == Stall::Kind::kPoll && !is_task_incomplete && !has_matched_since_task_) return false;
+  Step task = std::move(withheld_steps_.front());
+  withheld_steps_.pop_front();
+  ReleaseStep(std::move(task));
+  ReleaseSteps();
   return true;
 }
 
 // The program waits for a task before it has completed the prerequisites. Returns whether it has dropped
 // them.
 bool Replay::DropPrerequisites(const Stall& stall) {
-  const bool are_matched =
-      std::ranges::all_of(prerequisites_, [](const auto& entry) { return entry.second; });
-  if (!are_matched && !expected_outputs_.empty()) return false;
-  const bool is_task_incomplete = task_message_count_ % std::max(rules_.task_message_count, 1U) != 0;
-  if (omitted_input_count_ > 0 && !is_task_incomplete) {
+  if (prerequisites_.lower_bound(kFirstOutputKey) != prerequisites_.lower_bound(kWaitKey)) return false;
+  if (omitted_input_count_ > 0) {
     if (stall.kind == Stall::Kind::kPoll) return false;
     ThrowMisuse(
         "waits for a task before it has received the messages that precede it, and no answered task can be "
@@ -207,16 +225,18 @@ void Replay::HandleStall(const Stall& stall) {
                                awaited.HasDeclaredTag(rules_.task_tags));
   if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
   if ((prerequisites_.empty() && !awaited_result_key_) ||
-      (stall.kind == Stall::Kind::kPoll && ++poll_count_ < kBlockingPollCount))
+      (stall.kind == Stall::Kind::kPoll &&
+       ++poll_counts_[{stall.address, stall.tag}] % kBlockingPollCount != 0))
     return;
-  poll_count_ = 0;
   for (;;) {
     // The program needs something else before it can repeat that result.
     while (std::exchange(awaited_result_key_, std::nullopt)) {
       if (ReleaseSteps(stall)) return;
     }
     if (prerequisites_.empty() || DeliverFiller(stall)) return;
-    if (!AwaitsWithheldTask(stall) || !DropPrerequisites(stall)) break;
+    if (!AwaitsWithheldTask(stall)) break;
+    if (CountOmittedInputs() > 0 && OvertakePrerequisites(stall)) return;
+    if (!DropPrerequisites(stall)) break;
     if (ReleaseSteps(stall)) return;
   }
   if (stall.kind != Stall::Kind::kExclusive) return;
@@ -262,8 +282,8 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
   const auto expected = std::ranges::find_if(expected_outputs_, [&](const Step& other) {
     return other.envelope.peer == envelope.peer && other.envelope.address == envelope.address;
   });
-  if (expected == expected_outputs_.end()) return false;
   // The log lacks a request for which the surplus one of an earlier process stood.
+  if (expected == expected_outputs_.end()) return is_request && has_taken_filler_ && replayed_task_count_ > 0;
   if (is_request && has_taken_filler_ && expected->role == role && expected->envelope.tag != envelope.tag)
     return true;
   if (expected->role != role || (role != MessageRole::kResult && expected->envelope.tag != envelope.tag)) {
@@ -285,6 +305,8 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
 }
 
 void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t checksum) const {
+  if (role == MessageRole::kFinalize && replayed_task_count_ > 0)
+    ThrowMisuse("has left its loop before a task that its earlier process had taken");
   if (!history_.has_started_tasks || role == MessageRole::kBarrier || role == MessageRole::kFinalize) return;
   const std::string consequence = ", which may depend on the tasks of its earlier process";
   if (GetLane(envelope.address) == Lane::kCollective) {

@@ -31,6 +31,8 @@ class Replay {
   struct Consumption {
     std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.
     bool is_task = false;
+    bool is_reply =
+        false;  // No task, but the program has awaited it after a result, before asking for a task.
   };
 
   // `deliver` may call HandleMatch.
@@ -86,6 +88,7 @@ class Replay {
   void CheckAnswerLength() const;
   bool AwaitsWithheldTask(const Stall& stall) const;
   bool DeliverFiller(const Stall& stall);
+  bool OvertakePrerequisites(const Stall& stall);
   bool DropPrerequisites(const Stall& stall);
   void EndWait();
   void CompareResults(const Block& expected, const Block& block);
@@ -119,7 +122,11 @@ class Replay {
   uint64_t task_message_count_ = 0;    // Since the latest result.
   uint64_t owed_result_count_ = 0;     // According to result_messages.
   uint64_t missing_result_count_ = 0;  // The same, with one for each task if that is "any".
-  uint32_t poll_count_ = 0;
+  // By address and tag, since the latest consumption. A program may poll several receives in turn.
+  std::map<std::pair<uint64_t, int>, uint32_t> poll_counts_;
+  uint64_t latest_task_id_ = 0;
+  uint64_t replayed_task_count_ = 0;  // The messages of earlier processes' tasks that are yet to be consumed.
+  bool has_matched_since_task_ = false;   // A prerequisite.
   bool may_have_asked_for_task_ = false;  // Since the latest result.
   bool is_latest_result_request_ = false;
   bool has_surplus_request_ = false;  // It stands for the first request of the next generation.

@@ -181,6 +181,48 @@ TEST_F(ReplayTest, NeedlessFillerSuppressesNoLaterRequest) {
   EXPECT_TRUE(SendResult(kRequest));
 }
 
+TEST_F(ReplayTest, RequestThatPrecedesAGapIsNoSurplus) {
+  constexpr uint64_t kRequest = 7;
+  const auto log_result = [&](uint64_t checksum) {
+    log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, MakeBlock(checksum), checksum);
+  };
+  log_result(kRequest);
+  const uint64_t parameter_id = LogInput(kOtherTag);
+  LogTask({});
+  log_.RecordConsumption(parameter_id);
+  for (const uint64_t checksum : {uint64_t{10}, kRequest}) log_result(checksum);
+  LogTask({20});
+  log_.RecordConsumption(LogInput(kOtherTag));
+  Restart();
+  EXPECT_FALSE(SendResult(kRequest));
+  TakeTask();
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  for (const uint64_t checksum : {uint64_t{10}, kRequest}) EXPECT_FALSE(SendResult(checksum));
+  TakeTask();
+  EXPECT_FALSE(SendResult(20));
+  replay_->HandleConsumption(receipts_[kOtherTag].at(1));
+  EXPECT_TRUE(SendResult(kRequest));
+}
+
+TEST_F(ReplayTest, TaskAfterAStopValueOvertakesItsParameters) {
+  LogTask({10});
+  LogTask({});
+  LogInput(kOtherTag);
+  LogInput(kTaskTag);
+  Restart();
+  TakeTask();
+  replay_->HandleMatch(receipts_[kOtherTag].at(0));
+  TakeTask();
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  EXPECT_TRUE(SendResult(20));
+}
+
+TEST_F(ReplayTest, RefusesFinalizeBeforeAReplayedTask) {
+  LogTask({});
+  Restart();
+  EXPECT_THROW(replay_->CheckOutput(MessageRole::kFinalize, {.address = UINT64_MAX}, {}, 0), MpiError);
+}
+
 TEST_F(ReplayTest, RefusesMoreResultsThanDeclared) {
   rules_.result_message_count = 1;
   LogTask({10});

@@ -50,7 +50,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
   void HandleMatch(Receipt receipt) override { replay_->HandleMatch(receipt); }
 
   void HandleConsumption(Receipt receipt, bool is_specific) override {
-    const auto [id, is_task] = replay_->HandleConsumption(receipt, is_specific);
+    const auto [id, is_task, is_reply] = replay_->HandleConsumption(receipt, is_specific);
+    takes_replies_ |= is_reply;
     if (id) consumed_ids_.push_back(*id);
     bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
     if (is_task) {
@@ -90,6 +91,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
   void SendHeader(WorkerHeader header, const Block& block = {}) {
+    header.takes_replies = takes_replies_;
     has_partial_answer_ = header.kind == WorkerHeader::Kind::kPartialOutput;
     poll_count_ = 0;
     header.consumed_ids.swap(consumed_ids_);
@@ -185,6 +187,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   uint32_t poll_count_ = 0;  // Since its latest part.
   bool has_been_idle_ = false;
   bool has_polled_ = false;
+  bool takes_replies_ = false;
 };
 
 }  // namespace

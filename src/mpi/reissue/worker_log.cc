@@ -3,6 +3,10 @@
 namespace metacomm::mpi {
 namespace {
 
+uint64_t CountInputs(const std::vector<Step>& task) {
+  return std::ranges::count(task, Step::Kind::kInput, &Step::kind);
+}
+
 bool HasNonzeroResult(const std::vector<Step>& task) {
   return std::ranges::any_of(task, [](const Step& step) {
     return step.kind == Step::Kind::kOutput &&
@@ -134,6 +138,12 @@ void WorkerLog::AppendOtherStep(Step step) {
 void WorkerLog::RecordConsumption(uint64_t id) {
   auto input = unconsumed_inputs_.extract(id);
   if (!input) throw Error(ErrorCode::kProtocol, "input " + std::to_string(id) + " is unknown or consumed");
+  // A message that only a request for work follows, and then no task, may have ended a generation.
+  if (open_tasks_ && !open_tasks_->has_answer && has_had_answer_) {
+    const Step* const overtaken = FindUnconsumedInput(id - 1);
+    open_tasks_->has_other_steps |=
+        (overtaken != nullptr ? *overtaken : input.mapped()).role != MessageRole::kTask;
+  }
   if (input.mapped().role != MessageRole::kTask) return AppendOtherStep(std::move(input.mapped()));
   answers_.EndAnswer();
   has_started_tasks_ = true;
@@ -151,7 +161,9 @@ void WorkerLog::RecordOutput(MessageRole role, const Envelope& envelope, Block b
   if (open_tasks_) step.block = std::move(block);
   trace_.push_back({std::move(step)});
   if (has_started_tasks_) answers_.RecordResult(envelope.tag, portable_size, checksum);
+  if (!has_started_tasks_) request_checksums_.insert(checksum);
   if (!open_tasks_) return;
+  if (!request_checksums_.contains(checksum)) has_had_answer_ = open_tasks_->has_answer = true;
   ++open_tasks_->result_count;
   open_tasks_->ends_with_result = true;
   // Otherwise only the next input shows that the answer is complete.
@@ -173,22 +185,29 @@ const Step* WorkerLog::FindCurrentTask() const {
   return task == nullptr && open_tasks_ ? &trace_[open_tasks_->first_index].step : task;
 }
 
-std::vector<WorkerLog::Entry> WorkerLog::RestoreLastCutTask() const {
-  const auto gap = std::find_if(trace_.rbegin(), trace_.rend(),
-                                [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; });
-  if (gap == trace_.rend()) return trace_;
-  std::vector<Entry> trace(trace_.begin(), gap.base());
-  const size_t gap_index = trace.size() - 1;
-  for (const std::vector<Step>* task : {&gap->nonzero_task, &gap->last_task}) {
-    trace[gap_index].step.count -= std::ranges::count(*task, Step::Kind::kInput, &Step::kind);
-    for (const Step& step : *task) trace.push_back({step});
+std::vector<WorkerLog::Entry> WorkerLog::RestoreCutTasks(bool repeats_answered_task) const {
+  const auto is_gap = [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; };
+  const auto last_gap = std::find_if(trace_.rbegin(), trace_.rend(), is_gap);
+  // The worker may have died before it could report its first reply.
+  const bool may_take_replies = takes_replies_ || (answer_count_ == 1 && !open_tasks_);
+  std::vector<Entry> trace;
+  for (const Entry& entry : trace_) {
+    const size_t index = trace.size();
+    trace.push_back(entry);
+    if (!is_gap(entry)) continue;
+    const bool is_restored = (repeats_answered_task && &entry == &*last_gap) ||
+                             (may_take_replies && entry.step.count == CountInputs(entry.last_task));
+    if (!is_restored) continue;
+    for (const std::vector<Step>* task : {&entry.nonzero_task, &entry.last_task}) {
+      trace[index].step.count -= CountInputs(*task);
+      for (const Step& step : *task) trace.push_back({step});
+    }
   }
-  trace.insert(trace.end(), gap.base(), trace_.end());
   return trace;
 }
 
 std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
-  const std::vector<Entry> trace = repeats_answered_task ? RestoreLastCutTask() : trace_;
+  const std::vector<Entry> trace = RestoreCutTasks(repeats_answered_task);
   // By id, apart for tasks and other inputs. A program may complete its receives in any order, but they must
   // match as they did, so no input overtakes an earlier one of its kind.
   std::array<std::map<uint64_t, const Step*>, 2> remaining;
@@ -201,19 +220,28 @@ std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
   for (const auto& [id, input] : unconsumed_inputs_) get_remaining(input)[id] = &input;
 
   std::vector<Step> steps;
+  const auto append_inputs = [&](auto& inputs, const Step& last) {
+    while (!inputs.empty() && inputs.begin()->first <= last.id) {
+      Step& input = steps.emplace_back(*inputs.extract(inputs.begin()).mapped());
+      input.is_replayed = !unconsumed_inputs_.contains(input.id);
+      input.is_ordered =
+          input.role != MessageRole::kTask && (input.id == last.id || last.role == MessageRole::kTask);
+    }
+  };
+  bool follows_omitted_tasks = false;
   for (const auto& [step, last_task, nonzero_task] : trace) {
     for (const Step& filler : last_task) {
       if (filler.kind == Step::Kind::kInput) steps.emplace_back(filler).kind = Step::Kind::kFiller;
     }
     if (step.kind != Step::Kind::kInput) {
+      follows_omitted_tasks |= step.kind == Step::Kind::kGap && step.count > 0;
       steps.push_back(step);
       continue;
     }
-    for (auto& inputs = get_remaining(step); !inputs.empty() && inputs.begin()->first <= step.id;) {
-      Step& input = steps.emplace_back(*inputs.extract(inputs.begin()).mapped());
-      input.is_replayed = !unconsumed_inputs_.contains(input.id);
-      input.is_ordered = input.id == step.id && input.role != MessageRole::kTask;
-    }
+    // A task may need a message that was sent before it and consumed after it. A loop that counts its
+    // tasks reaches that message only through fillers.
+    if (step.role == MessageRole::kTask && follows_omitted_tasks) append_inputs(remaining[0], step);
+    append_inputs(get_remaining(step), step);
   }
   for (const auto& [id, input] : unconsumed_inputs_) {
     if (get_remaining(input).contains(id)) steps.push_back(input);

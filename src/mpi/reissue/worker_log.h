@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "mpi/reissue/last_answer.h"
 #include "mpi/reissue/step.h"
@@ -27,6 +28,10 @@ class WorkerLog {
   void RecordConsumption(uint64_t id);
   // `block` must own its bytes. It is kept while it is a part of the latest answer.
   void RecordOutput(MessageRole role, const Envelope& envelope, Block block, uint64_t checksum);
+
+  // The program awaits a message after some results. A replay that lacked such a task would give that
+  // message to the receive of a task, so it restores each gap of one task.
+  void RecordReplies() { takes_replies_ = true; }
 
   // The steps for a new process, unconsumed inputs included. With `repeats_answered_task`, the latest gap
   // ends before its last task and Entry::nonzero_task, so that the process must reproduce those answers.
@@ -59,13 +64,14 @@ class WorkerLog {
     uint64_t unconfirmed_input_count = 0;
     bool ends_with_result = false;  // Otherwise a task of several messages may be incomplete.
     bool has_other_steps = false;
+    bool has_answer = false;  // A result that is no request for work.
   };
 
   MessageRole ClassifyInput(const Envelope& envelope);
   bool AreOpenTasksAnswered() const;
   void CutTasksIfAnswered();
   void CutOpenTasks();
-  std::vector<Entry> RestoreLastCutTask() const;
+  std::vector<Entry> RestoreCutTasks(bool repeats_answered_task) const;
   void AppendOtherStep(Step step);
   void DropSupersededSteps();
 
@@ -78,8 +84,11 @@ class WorkerLog {
   uint32_t prologue_message_count_ = 0;
   uint64_t answer_count_ = 0;
   AnswerTracker answers_;
+  std::set<uint64_t> request_checksums_;  // Of the results that precede the first task.
+  bool has_had_answer_ = false;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;
+  bool takes_replies_ = false;
   bool have_counts_agreed_ = false;  // For several tasks at once.
   bool has_dropped_persistent_messages_ = false;
 };

@@ -81,7 +81,7 @@ class ReissueWorkload(Workload):
 
     def __init__(self, scenario):
         super().__init__(scenario)
-        self.settings = {"max_attempts": 100, "mpi_reissue": REISSUE_TABLE}
+        self.settings = {"mpi_reissue": REISSUE_TABLE}
 
     def start_job(self, host):
         return self.start_program(

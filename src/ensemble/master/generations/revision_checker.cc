@@ -103,6 +103,7 @@ std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
              HaveSameTrailingArguments(value, std::max(master_word_count, 1U) - 1, fingerprint.at(name),
                                        std::max(site_word_count, 1U) - 1);
     }
+    if (name == kByteOriginComponent) return false;
     if (name == kScriptComponent || name.starts_with(kModulePrefix)) return has_other_program;
     return name != kExecutableComponent || site != job_.master_site;
   });

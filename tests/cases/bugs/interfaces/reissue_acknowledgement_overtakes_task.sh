@@ -3,7 +3,6 @@
 # killed once, in task 5 of 10.
 # Expected: exit status 0 and the total 55, or a refusal.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

@@ -4,7 +4,6 @@
 # the first task of generation 2. All settings but the tags are defaults.
 # Expected: 15 correct answers, or a nonzero exit status.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

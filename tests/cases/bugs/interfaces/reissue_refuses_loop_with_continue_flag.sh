@@ -3,7 +3,6 @@
 # in its second task. It sends nothing but answers.
 # Expected: exit status 0 and the total 55.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

@@ -3,7 +3,6 @@
 # parameters at its start, and waits for it when it has a task. The worker is killed once, in generation 2.
 # Expected: exit status 0 and the total 90.
 # CONTROL=1 makes the task the second request; the worker is still killed.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

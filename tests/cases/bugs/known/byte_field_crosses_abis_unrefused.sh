@@ -3,7 +3,6 @@
 # integer with the most significant byte first, as that hardware does. portable_bytes is not set.
 # Expected: `handle_result` gets the right number or an error for every unit, or the job has a nonzero status.
 # CONTROL=1 gives both sites the native ABI.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'
