@@ -23,8 +23,8 @@ main instead, the same worker ends the --recompute run with status 2.
 
 ## Fix
 
-Open.
+A worker that runs units in its own process restarts when it is admitted in another revision than before.
 
 ## Cost
 
-Unknown.
+One restart of each such worker for each new revision.

@@ -246,7 +246,9 @@ class WorkerProcess : private WorkerEnvironment {
     is_awaiting_verdict_ = false;
     if (!admission_.verdict()) return false;
     const AdmissionVerdict verdict = *admission_.verdict();
-    if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
+    const bool is_admitted = verdict.kind == AdmissionVerdict::Kind::kAdmitted;
+    // The program may keep what it has derived from an earlier revision's shared input or files.
+    if (is_admitted && (revision_ == 0 || revision_ == verdict.revision || ensemble_.isolates_units)) {
       revision_ = verdict.revision;
       Observer::GetInstance().SetRevision(revision_, static_cast<bool>(ensemble_.forget_files));
       lock.unlock();
@@ -256,6 +258,7 @@ class WorkerProcess : private WorkerEnvironment {
     }
     node_.BeginDrain();
     FlushFromComputeThread();
+    if (is_admitted) RestartProcess(fmt::format("the job has moved on to revision {}", verdict.revision));
     if (verdict.kind == AdmissionVerdict::Kind::kOutdated) {
       code_.pin().RemoveCopies(admission_.pinned_revision());
       RestartProcess(verdict.message);

@@ -4,7 +4,6 @@
 # with --recompute. One worker is in a long unit meanwhile.
 # Expected: every result of revision 2 has the new scale.
 # CONTROL=1 also restarts the workers' host.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.cc <<'CPP'
