@@ -210,7 +210,7 @@ class DigestPickler(cloudpickle.CloudPickler):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             attributes = [(name, vars(value)[name]) for name in names]
             if not self.references.is_legacy:
-                attributes += get_member_attributes(value).items()
+                attributes += [item for item in get_member_attributes(value).items() if item[1]]
             return value.__name__, value.__bases__, attributes
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
