@@ -31,3 +31,13 @@ def test_recomputed_revision_opens_and_resumes(workspace, name, saved_count, opt
     rows = job.export_rows("--provenance")
     assert rows[:saved_count] == stored_rows
     assert [(row["stdout"], row["revision"]) for row in rows] == [("100", "2"), ("200", "2"), ("300", "2")]
+
+
+@pytest.mark.parametrize(("name", "recompute_status"), [("blank_line", 2), ("comment", 0)])
+def test_unchanged_table_resumes_with_its_stored_rows(workspace, name, recompute_status):
+    stored_rows = Job(workspace, workspace.directory / name, None).export_rows()
+    assert len(stored_rows) >= 2
+    job = state_runs.run_ambiguous_table(workspace, name)
+    assert "keeps the rows" in job.read_output() and job.export_rows() == stored_rows
+    job = state_runs.run_ambiguous_table(workspace, name, "--recompute", expected_status=recompute_status)
+    assert (job.export_rows() == stored_rows) == (recompute_status == 2)

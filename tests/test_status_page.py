@@ -244,3 +244,68 @@ def test_job_data_needs_the_token(workspace, compile_program):
     workspace.environment["METACOMM_STATUS_TOKEN"] = ""
     refusal = workspace.run_metacomm("status", "output", "--serve", expected_status=1)
     assert "METACOMM_STATUS_TOKEN must have 16" in refusal.stderr
+
+
+def run_scalar_table(workspace, values):
+    workspace.write_file("members.csv", "value\n" + "".join(f"{value}\n" for value in values))
+    options = ["--table", "members.csv", "--text-column", "value", "--workers", 2, "--discard-stdout"]
+    return workspace.run_job("echo", "{value}", options=[*options, "--output-column", "nse=-"])
+
+
+def test_percentiles_keep_their_digits_beside_an_outlier(workspace, browser):
+    values = [-25000, *(round(0.55 + 0.003 * index, 3) for index in range(100))]
+    open_page(browser, start_server(workspace, run_scalar_table(workspace, values).output_directory)[1])
+    expected_text = f"median {values[50]}, 5\u201395% from {values[5]} to {values[95]}"
+    wait_for_text(browser, "#ensemble figcaption", expected_text)
+
+
+def test_histogram_has_every_finite_value(workspace, browser):
+    values = [index / 80 for index in range(80)] + ["inf"] * 50 + ["nan"] * 29
+    open_page(browser, start_server(workspace, run_scalar_table(workspace, values).output_directory)[1])
+    wait_for_text(browser, "#ensemble figcaption", "; 79 values are missing, not finite")
+
+
+def test_retried_units_of_a_stopped_job_are_neither_counted_nor_plotted(workspace, browser):
+    job = run_scalar_table(workspace, range(10))
+    workspace.run_metacomm("retry", job.output_directory, "--units", "3-9")
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "#ensemble figcaption", "From 3 saved of 10")
+    wait_for_text(browser, "#state", "interrupted")
+    assert get_texts(browser, "#saved") == ["3"]
+
+
+def test_duration_of_a_resumed_job_is_named_as_that_of_its_latest_run(workspace, browser):
+    for _ in range(2):
+        job = run_scalar_table(workspace, range(3))
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "#duration-name", "Latest run")
+
+
+def test_sustained_rate_is_no_burst(workspace, browser):
+    open_page(browser, start_server(workspace, run_scalar_table(workspace, [1]).output_directory)[1])
+    script = "return import('./charts.js').then((charts) => charts.getMaximumWithoutBursts(arguments[0]))"
+    assert browser.execute_script(script, [2] * 40 + [26] * 10) == 26
+    assert browser.execute_script(script, [2] * 40 + [26] + [2] * 9) == 4
+
+
+def test_range_of_a_sample_is_named_so(workspace, browser):
+    workspace.write_file("members.csv", "value\n" + "".join(f"{value}\n" for value in range(10_001)))
+    options = ["--table", "members.csv", "--workers", 4, "--discard-stdout", "--output-column", "flow=-"]
+    job = workspace.run_job("echo", "{value}", "1", options=options)
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "#ensemble-legend", "range of the sample")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the counts are scaled in proportion")
+def test_site_counts_after_a_limit_are_exact(workspace):
+    for row_count, worker_counts in ((10, (1, 0)), (20, (0, 1))):
+        workspace.write_file("members.csv", "value\n" + "1\n" * row_count)
+        sites = [{"name": name, "workers": count} for name, count in zip("ab", worker_counts, strict=True)]
+        options = ["--table", "members.csv", "--append"]
+        job = workspace.run_job(
+            "echo", "{value}", options=options, configuration=workspace.write_configuration(sites)
+        )
+    workspace.run_metacomm("limit", job.output_directory, 10)
+    status = json.loads(workspace.run_metacomm("status", job.output_directory, "--json").stdout)
+    if (counts := [site["saved_count"] for site in status["sites"]]) != [10, 0]:
+        pytest.fail(f"the sites have {counts} results; expected [10, 0]")

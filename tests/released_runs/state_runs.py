@@ -1,4 +1,4 @@
-"""An interrupted table with a stored checkpoint, and tables whose second revision began with --recompute.
+"""Table runs with a stored checkpoint, with a revision from --recompute, and with ambiguous tables.
 
 In tests/: python3 -m released_runs.state_runs VERSION PREFIX_OF_THE_RELEASE
 """
@@ -20,6 +20,8 @@ REVISION_SCRIPT = """#!/bin/sh
 while [ -e "$STORED_RUN_DIRECTORY/hold-$1" ]; do sleep 0.05; done
 printf %s $(($1 * FACTOR))
 """
+# Release 0.3.0 ignores the blank line, and takes the quoted cell for a comment.
+AMBIGUOUS_TABLES = {"blank_line": "x\n1\n\n2\n", "comment": 'x,y\n"# 1",2\n"b",4\n"c",5\n'}
 
 
 def get_archive_path(release):
@@ -53,6 +55,12 @@ def start_revised_run(workspace, name, factor, *options):
     return workspace.start_job("./revision.sh", "{x}", output=name, options=options)
 
 
+def run_ambiguous_table(workspace, name, *options, expected_status=0):
+    workspace.write_file("ambiguous.txt", AMBIGUOUS_TABLES[name])
+    options = ["--workers", "1", "--table", "ambiguous.txt", *options]
+    return workspace.run_job("printf", "{x}", output=name, options=options, expected_status=expected_status)
+
+
 def cancel_job(job):
     job.workspace.run_metacomm("cancel", job.output_directory)
     job.wait_for_exit(3)
@@ -69,8 +77,10 @@ def write_archive(workspace, release):
     job = start_revised_run(workspace, "interrupted", 100, "--recompute")
     job.wait_for_status(lambda status: status["state"] == "running" and status["saved_count"] == 2)
     cancel_job(job)
+    for name in AMBIGUOUS_TABLES:
+        run_ambiguous_table(workspace, name)
     with tarfile.open(get_archive_path(release), "w:xz") as archive:
-        for name in ("output", "finished", "interrupted"):
+        for name in ("output", "finished", "interrupted", *AMBIGUOUS_TABLES):
             archive.add(workspace.directory / name, name)
 
 

@@ -18,8 +18,8 @@ AddJobOptions (cli/launch/run.cc) calls DeployToSites for preflight too, and Dep
 
 ## Fix
 
-Open.
+`preflight` keeps no result, so it leaves a site that does not answer to its trial.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,8 @@ so an added row rewrites the earlier ones before their checksum is compared.
 
 ## Fix
 
-Open.
+With the same command and templates, a stored integer does not get a decimal point because a real is appended.
 
 ## Cost
 
-Unknown.
+`run` holds the stored table in memory while it reads the new one.

@@ -37,7 +37,7 @@ CommandLine ListEarlierCommandWords(const Path& output_directory, const std::str
 }
 
 // Adds the options that run and preflight share, and returns the function that evaluates them.
-std::function<RunOptions()> AddJobOptions(CLI::App& command) {
+std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
   const auto arguments = std::make_shared<RunArguments>();
   RunOptions& options = arguments->options;
   auto* config =
@@ -58,7 +58,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
   AddRevisionOptions(command, options.accepts_changes, options.recomputes);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
-  return [arguments, apply_table_options = AddTableOptions(command)] {
+  return [arguments, is_trial, apply_table_options = AddTableOptions(command)] {
     RunOptions& options = arguments->options;
     std::string config_path = arguments->config_path;
     if (!arguments->job_path.empty()) {
@@ -82,14 +82,14 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command) {
                     "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
     }
     DeployToSites(options.config, options.program,
-                  std::bind_front(ListEarlierCommandWords, options.output_directory));
+                  {std::bind_front(ListEarlierCommandWords, options.output_directory), is_trial});
     apply_table_options(options);
     return options;
   };
 }
 
 CommandAction DefineRun(CLI::App& command) {
-  auto get_options = AddJobOptions(command);
+  auto get_options = AddJobOptions(command, false);
   command.get_option("--output")->required();
   const auto adopts_run = std::make_shared<bool>(false);
   AddAdoptOption(command, *adopts_run);
@@ -110,7 +110,7 @@ CommandAction DefinePreflight(CLI::App& command) {
   const auto timeout = std::make_shared<std::string>("10min");
   command.add_option("--wait", *timeout, "How long each site may take to compute a unit; default: 10min")
       ->type_name("DURATION");
-  return [timeout, get_options = AddJobOptions(command)] {
+  return [timeout, get_options = AddJobOptions(command, true)] {
     RunOptions options = get_options();
     options.job_directory.clear();  // A trial must not take over the hosts of the real job.
     options.fault_schedule.clear();

@@ -140,11 +140,12 @@ void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const Checkpoi
 }
 
 // Members keep getting what those of the previous start have got.
-void ApplyEarlierJob(const Path& output_directory, TableRequest& request) {
+void ApplyEarlierJob(const RunOptions& options, TableRequest& request) {
   try {
-    if (std::optional<TableJob> job = LoadTableJob(output_directory)) {
+    if (std::optional<TableJob> job = LoadTableJob(options.output_directory)) {
       request.definition.command_files = std::move(job->definition.command_files);
       request.keeps_input_links = job->keeps_input_links;
+      if (!options.recomputes) request.earlier_job = std::move(job);
     }
   } catch (const Error&) {
     return;  // The start repairs a damaged table.bin.
@@ -170,7 +171,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     if (!site.sent_program.empty()) definition.site_programs[site.name] = site.sent_program;
   }
   AssignOutputAbis(arguments.output_abis, options.config, definition);
-  ApplyEarlierJob(options.output_directory, request);
+  ApplyEarlierJob(options, request);
   auto job = std::make_shared<const TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
   // No member gets the standard input, and a calling script may need the rest of it.

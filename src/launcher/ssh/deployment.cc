@@ -211,7 +211,7 @@ std::vector<std::string> ChooseHosts(const SiteConfig& site) {
 }
 
 void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandLine& program,
-                  const EarlierCommandSource& get_earlier_commands) {
+                  const OutagePolicy& policy) {
   std::string failure;
   for (const std::string& host : ChooseHosts(site)) {
     const std::optional<std::string> output = SiteDeployment(site, host).DeployPackages(builds, program);
@@ -220,9 +220,10 @@ void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandL
     if (!FindAuthenticationFailure(*output).empty()) break;  // Further attempts could lock the account.
   }
   // The site could run another build of the program. Another version of metacomm is refused when it connects.
-  if (!site.sends_program) return;
+  if (!site.sends_program || policy.is_trial) return;
   site.sent_program = MakeSentProgram(site, program, [&](const Package& package) {
-    for (const Path path : get_earlier_commands ? get_earlier_commands(site.name) : CommandLine()) {
+    for (const Path path :
+         policy.get_earlier_commands ? policy.get_earlier_commands(site.name) : CommandLine()) {
       if (path.parent_path().filename() == package.name) return path.parent_path();
     }
     throw Error(ErrorCode::kInvalidArgument,
@@ -234,14 +235,13 @@ void DeployToSite(SiteConfig& site, const PortableBuilds& builds, const CommandL
 
 }  // namespace
 
-void DeployToSites(Config& config, const CommandLine& program,
-                   const EarlierCommandSource& get_earlier_commands) {
+void DeployToSites(Config& config, const CommandLine& program, const OutagePolicy& policy) {
   const PortableBuilds builds = FindPortableBuilds();
   std::vector<std::future<void>> deployments;
   for (SiteConfig& site : config.sites) {
     if (ChooseHosts(site).empty() || (builds.empty() && !site.sends_program)) continue;
     deployments.push_back(
-        std::async(std::launch::async, [&] { DeployToSite(site, builds, program, get_earlier_commands); }));
+        std::async(std::launch::async, [&] { DeployToSite(site, builds, program, policy); }));
   }
   for (std::future<void>& deployment : deployments) deployment.get();
 }

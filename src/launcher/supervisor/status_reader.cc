@@ -66,6 +66,35 @@ void ApplyUnreportedLimit(const Path& output_directory, JobStatus& status) {
   }
 }
 
+// A `metacomm retry` of a stopped job discards its units when the job runs.
+void ApplyPendingRetries(const Path& output_directory, JobStatus& status) {
+  if (ReadRequestedSteering(output_directory).pending_retries.empty()) return;
+  try {
+    const ResultReader reader(output_directory);
+    const LogState& state = reader.state();
+    const RangeSet units = SelectPendingRetryUnits(output_directory, state);
+    if (units.empty()) return;
+    status.saved_count = state.saved_units.Subtract(units).size();
+    status.failed_count = state.failed_units.Subtract(units).size();
+    status.saved_bytes =
+        state.saved_size / std::max<uint64_t>(state.saved_units.size(), 1) * status.saved_count;
+    std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
+    for (const RetryRequest& retry : ListPendingRetries(output_directory, state)) {
+      const std::vector<uint64_t> discarded_counts = ListSiteSavedCounts(retry.site_counts, counts.size());
+      for (size_t index = 0; index < counts.size(); ++index)
+        counts[index] -= std::min(counts[index], discarded_counts[index]);
+    }
+    ApportionSavedCount(counts, status);
+    if (status.state == JobState::kComplete || status.state == JobState::kFailed) {
+      status.state = JobState::kInterrupted;
+      status.message =
+          "`metacomm retry` has selected units; repeat the `metacomm run` command to compute them";
+    }
+  } catch (const Error& error) {
+    status.warnings.emplace_back(error.what());
+  }
+}
+
 bool MayHaveGoneOnElsewhere(const Path& output_directory) {
   return std::filesystem::exists(output_directory / kTakeoverFile) &&
          !GetLogDirectory(output_directory).IsKnownLatest();
@@ -124,7 +153,10 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
       status.state == JobState::kError) {
     ReadCountsFromLog(output_directory, status);
   }
-  if (HasEnded(status.state)) ApplyUnreportedLimit(output_directory, status);
+  if (HasEnded(status.state)) {
+    ApplyUnreportedLimit(output_directory, status);
+    ApplyPendingRetries(output_directory, status);
+  }
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   if (status.state == JobState::kInterrupted && MayHaveGoneOnElsewhere(output_directory)) {

@@ -39,18 +39,13 @@ function renderProgress(status) {
   const getPercentage = (count) => (100 * count) / Math.max(status.unit_count, 1);
   const hasEnded = status.ended_at !== null;
   const hasRate = status.is_current && !hasEnded && status.state !== "stalled";
-  // The counts cover every `metacomm run` of the job, but its start and end are those of the last one.
-  const isResumed = status.first_saved_at !== null && status.first_saved_at < status.started_at;
-  const hasNewResults = !isResumed || status.last_saved_at >= status.started_at;
-  const [startTime, endTime] = isResumed ? [status.first_saved_at, status.last_saved_at] : [status.started_at, status.ended_at];
   const texts = {
     saved: formatNumber(status.saved_count),
     total: `of ${formatNumber(status.unit_count)} (${Math.floor(getPercentage(status.saved_count))}%, ${formatSize(status.saved_bytes)})`,
     rate: hasRate ? formatNumber(status.rate) : UNKNOWN,
     eta: hasRate && status.state === "running" && status.eta_seconds !== null ? formatDuration(status.eta_seconds) : UNKNOWN,
-    "end-time": hasEnded ? formatTime(hasNewResults ? status.ended_at : endTime) : "",
-    "duration-name": isResumed ? "First to last result, with stops" : "Duration",
-    duration: hasEnded && startTime !== null ? formatDuration(endTime - startTime) : UNKNOWN,
+    "end-time": hasEnded ? formatTime(status.ended_at) : "",
+    duration: hasEnded && status.started_at !== null ? formatDuration(status.ended_at - status.started_at) : UNKNOWN,
     failed: formatNumber(status.failed_count),
     deaths: formatNumber(status.worker_death_count),
     reissues: formatNumber(status.reissue_count),

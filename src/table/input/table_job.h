@@ -136,7 +136,8 @@ struct TableJob {
   std::vector<uint64_t> cell_content_checksums;
   bool has_time_stamps =
       false;  // `input_stamps` are from an earlier version, and cover only sizes and times.
-  // Not in a run that an earlier version began, whose log has the hashes of inputs without links.
+  // Not in a run that an earlier version began, whose log has the hashes of inputs without links. Such a run
+  // also keeps its rows.
   bool keeps_input_links = false;
 };
 

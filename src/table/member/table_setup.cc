@@ -51,6 +51,35 @@ std::vector<ParameterUses::Text> ListLiteralOptions(const MemberDefinition& defi
   return texts;
 }
 
+// A run that an earlier release has begun keeps the rows which that release read from the same file.
+ParsedTable ReadTable(std::string_view contents, const TableRequest& request, const ParameterUses& uses,
+                      const TableJob& job) {
+  const TableFormat& format = request.format;
+  const std::optional<TableJob>& earlier = request.earlier_job;
+  if (!earlier || earlier->definition.command != job.definition.command ||
+      !std::ranges::equal(earlier->definition.templates, job.definition.templates, {}, &InputFile::sha256,
+                          &InputFile::sha256))
+    return ReadParameterTable(contents, request.table_path, format, uses);
+  const bool keeps_rows = !earlier->keeps_input_links && earlier->table_sha256 == job.table_sha256;
+  std::string reason = "this release reads other rows from it";
+  try {
+    ParsedTable table = ReadParameterTable(contents, request.table_path, format, uses, &earlier->members);
+    // Such an option may be the user's correction of the stored rows.
+    const bool has_format_option = format.delimiter || format.header_line || format.decimal_mark ||
+                                   !format.encoding.empty() || !format.text_columns.empty();
+    if (!keeps_rows || has_format_option || Serialize(table.members) == Serialize(earlier->members))
+      return table;
+  } catch (const Error& error) {
+    if (!keeps_rows) throw;
+    reason = error.what();
+  }
+  return {.members = earlier->members,
+          .warnings = {fmt::format(
+              "the run keeps the rows that an earlier release read from {}, but {}. Check them in an "
+              "export; --recompute reads the file again",
+              request.table_path, reason)}};
+}
+
 }  // namespace
 
 TableJob BuildTableJob(const TableRequest& request) {
@@ -77,7 +106,7 @@ TableJob BuildTableJob(const TableRequest& request) {
       uses.paths.push_back({"--input " + *path, *path});
   }
   uses.literals = ListLiteralOptions(definition);
-  ParsedTable table = ReadParameterTable(contents, request.table_path, request.format, uses);
+  ParsedTable table = ReadTable(contents, request, uses, job);
   definition.column_names = table.members.column_names();
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);

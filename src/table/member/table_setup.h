@@ -12,8 +12,9 @@ struct TableRequest {
   std::vector<std::string> templates;      // "SOURCE[:TARGET]"
   std::vector<std::string> shared_inputs;  // "SOURCE[:TARGET]"; SOURCE may be a directory.
   std::vector<std::string> member_inputs;  // The same, with placeholders.
+  bool keeps_input_links = true;           // See TableJob.
+  std::optional<TableJob> earlier_job;  // That of the previous start, unless its results are to be discarded.
   // Without the column names and the input files, which BuildTableJob reads.
-  bool keeps_input_links = true;  // See TableJob.
   MemberDefinition definition;
 };
 

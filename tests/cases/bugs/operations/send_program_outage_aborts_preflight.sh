@@ -2,7 +2,6 @@
 # The user runs `metacomm preflight` for two sites. One has send_program = true, and its host is down.
 # Expected: status 1, and a report on both sites.
 # CONTROL=1 leaves out send_program.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model

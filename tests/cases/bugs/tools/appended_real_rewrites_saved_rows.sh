@@ -3,7 +3,6 @@
 # with 2.5 at the end, changes nothing else, and repeats the command with --append.
 # Expected: status 0 with the three saved results kept, or a refusal that names the new cell and a way to add it.
 # CONTROL=1 appends the depth 4.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 printf '%s\n' depth 1 2 3 > table.csv
