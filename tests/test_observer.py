@@ -322,6 +322,32 @@ def test_edit_of_a_file_that_stays_open_ends_the_run(workspace):
     assert "file rain (" in job.read_output()
 
 
+def test_units_may_pass_files_to_later_rounds(workspace):
+    source = """
+    #include <metacomm.h>
+    #include <stdio.h>
+    static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+      FILE* file = fopen("state", unit_id % 2 == 0 ? "w" : "r");
+      const int count = unit_id % 2 == 0 ? fprintf(file, "%d", (int)unit_id)
+                                         : fscanf(file, "%d", (int*)result);
+      return fclose(file) != 0 || count != 1;
+    }
+    static int plan_next_round(uint64_t unit_count, uint64_t* round_size, void* context) {
+      *round_size = unit_count < 6;
+      return 0;
+    }
+    int main(void) {
+      mc_ensemble ensemble = {.unit_count = 1, .result_type = MPI_INT, .compute_result = compute_result};
+      ensemble.plan_next_round = plan_next_round;
+      return mc_run_ensemble(&ensemble);
+    }
+    """
+    job = workspace.run_job(
+        workspace.compile_program(workspace.write_file("model.c", source)), options=["--workers", 2]
+    )
+    assert [int(row["value"]) for row in job.export_rows()] == [0, 0, 0, 2, 0, 4]
+
+
 def test_mpi_program_is_not_traced(workspace):
     source = """
     #include <mpi.h>

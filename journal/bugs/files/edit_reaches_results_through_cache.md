@@ -23,7 +23,8 @@ member that has filled the cache reports forcing.txt, when it ends.
 
 A mark records whether another unit has read the contents, and whether units have left different contents at the path.
 Reading such a file without writing it, and without a lock, is a conflict. A rename decides that before any reader sees
-the new contents. Python workers are exempt for renames, since a `Pool` may change its data between rounds.
+the new contents. Python, and programs with `plan_next_round` or `handle_result`, are exempt, since
+their units may pass files to later rounds.
 
 ## Cost
 

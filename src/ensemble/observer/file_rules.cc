@@ -309,7 +309,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
   if (mark && mark->revision != 0 && mark->unit_id != *unit_id_) {
     output.has_earlier_unit = true;
-    if (replaces_contents && file.type == Type::kRegular && !mark->is_varying &&
+    if (replaces_contents && !allows_changes_ && file.type == Type::kRegular && !mark->is_varying &&
         (mark->stamp || mark->has_reader) && mark->Covers(file, revision_)) {
       output.earlier_digest = environment_.ComputeDigest(file);
       output.has_earlier_reader = mark->has_reader;
@@ -510,7 +510,7 @@ void FileRules::MoveEntry(const std::string& old_path, const std::optional<std::
     output.digest = ComputeContentDigest(source);
     output.source_writer = writer;
     open_outputs_.erase(*target_path);
-    CompareWithEarlierUnit(*target_path, output, allows_changes_ ? std::nullopt : output.digest);
+    CompareWithEarlierUnit(*target_path, output, output.digest);
   } else if (source.type == Type::kRegular) {
     // Later reads are private.
     ReadFile(source.path, Kind::kData);

@@ -100,7 +100,8 @@ class FileRules {
   // Operations outside a unit are no side effects, and have no conflicts.
   void SetRunningUnit(std::optional<uint64_t> unit_id) { unit_id_ = unit_id; }
 
-  // With `allows_changes`, inputs may change within the revision, and so may the caches that units derive.
+  // With `allows_changes`, units may depend on earlier ones, and so read the files that those rewrite in each
+  // round.
   void SetRevision(uint32_t revision, bool allows_changes) {
     revision_ = revision;
     allows_changes_ = allows_changes;
