@@ -629,8 +629,8 @@ class Tracer {
     } else if (is_from_outside) {
       tracee.outside_signal = number;
       if (IsTerminationSignal(number)) page_.outside_signal = number;
-    } else if (IsTerminationSignal(number)) {
-      // Any thread of srun may take the signal.
+    } else if (IsTerminationSignal(number) && signal.si_code != SI_TKILL) {
+      // Any thread of srun may take the signal. At its end, srun wakes one with pthread_kill(SIGINT).
       for (auto& [id, other] : tracees_) other.is_step_launcher &= !IsThreadOf(id, thread_id);
     }
   }
