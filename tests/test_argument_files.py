@@ -33,7 +33,8 @@ def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_co
         probe.change(1)
     job = probe.start_held()
     with (workspace.directory / probe.part).open("a") as file:
-        file.write("\nline")
+        # The units' value stays 1.
+        file.write("\nline" if has_contents else "1")
     if has_contents:
         [log_path] = job.output_directory.glob("log/*.log")
         wait_until(lambda: b"modified" in log_path.read_bytes(), description="the record of the change")

@@ -7,13 +7,20 @@ from launcher_support import hold_unit
 from revision_support import UNIT_COUNT, Probe, export_column
 
 # Copies of a held unit occupy further workers at doubling intervals. One must be left for the retried units.
-MANY_WORKERS = ["--workers", 8]
+MANY_WORKERS = 8
+
+
+def make_probe(workspace, worker_count, round_count=1, **settings):
+    """The value in its file `external` tells which run has computed a unit, and must not be refused."""
+    probe = Probe(workspace, "external", round_count=round_count)
+    sites = [{"name": "local", "workers": worker_count}]
+    probe.options = ["--config", workspace.write_configuration(sites, result_tolerance=1000, **settings)]
+    return probe
 
 
 @pytest.mark.parametrize("is_running", [False, True])
 def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
-    probe = Probe(workspace, "external")
-    probe.options = MANY_WORKERS
+    probe = make_probe(workspace, MANY_WORKERS)
     job = probe.start_held(UNIT_COUNT - 1) if is_running else probe.run()
     probe.change(100)
     output = workspace.run_metacomm("retry", "output", "--units", "1-3,11").stdout
@@ -34,8 +41,7 @@ def test_saved_units_are_replaced_and_handled_once(workspace, is_running):
 
 @pytest.mark.parametrize("is_running", [False, True])
 def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(workspace, is_running):
-    probe = Probe(workspace, "external", round_count=3)
-    probe.options = MANY_WORKERS
+    probe = make_probe(workspace, MANY_WORKERS, round_count=3)
     job = probe.start_held(3 * UNIT_COUNT - 1) if is_running else probe.run()
     probe.change(2)
     refusal = workspace.run_metacomm("retry", "output", "--units", 0, expected_status=2)
@@ -52,18 +58,8 @@ def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(wo
     assert "handled sum: 61" in job.read_output()
 
 
-def make_unobserved_probe(workspace):
-    """The value in its file `external` tells which run has computed a unit."""
-    probe = Probe(workspace, "external")
-    probe.options = [
-        "--config",
-        workspace.write_configuration([{"name": "local", "workers": 2}], observe=False),
-    ]
-    return probe
-
-
 def test_request_is_applied_once(workspace):
-    probe = make_unobserved_probe(workspace)
+    probe = make_probe(workspace, 2, observe=False)
     probe.run()
     workspace.run_metacomm("retry", "output", "--units", 0)
     for value in (2, 3):
@@ -76,7 +72,7 @@ def test_request_is_applied_once(workspace):
 
 @pytest.mark.parametrize("has_further_request", [False, True])
 def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request):
-    probe = make_unobserved_probe(workspace)
+    probe = make_probe(workspace, 2, observe=False)
     queue_directory = probe.run().output_directory / "log/commands"
     for unit_id in (0, 1):
         workspace.run_metacomm("retry", "output", "--units", unit_id)

@@ -1,6 +1,6 @@
 /* Usage: old_kernel COMMAND...
  * Runs COMMAND on x86-64 with the system calls of Linux 3.10: later ones fail with ENOSYS, and the open file
- * description locks of Linux 3.15 fail with EINVAL. */
+ * description locks of Linux 3.15 fail with EINVAL. With -DDENIES_PTRACE, nothing can be observed. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -17,6 +17,10 @@ int main(int argument_count, char** arguments) {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, SYS_finit_module, 0, 1), /* The last system call of Linux 3.10. */
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+#ifdef DENIES_PTRACE
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+#endif
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 4),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[1])),
       BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, F_OFD_GETLK, 0, 2),

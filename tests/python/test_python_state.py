@@ -273,7 +273,7 @@ def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
             print(first, pool.map(simulate, first))
     """
     # The edit only marks the units that are computed again, and would otherwise need a revision.
-    workspace.write_configuration([{"name": "local", "workers": 1}], observe=False)
+    workspace.write_configuration([{"name": "local", "workers": 1}], observe=False, result_tolerance=1000)
     workspace.write_file("offset.txt", "10")
     assert run_script(script).stdout == "[11, 12] [21, 22]\n"
     workspace.write_file("offset.txt", "100")

@@ -21,8 +21,11 @@ field is left, the verdict is kAgreed with an empty message.
 
 ## Fix
 
-Open.
+Variation between executions explains only 30 times its size. An element that varies by over 1e-3 cannot be told from a
+run time, and is reported. After a large effect of the first scaling, up to two more scalings show whether that was a
+threshold, which explains only the result on its other side.
 
 ## Cost
 
-Unknown.
+Up to two more scaled executions for a field that reacts strongly, and at least four repetitions before a noisy field
+fails a site.

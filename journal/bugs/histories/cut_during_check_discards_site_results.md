@@ -20,8 +20,8 @@ arrives before the answer. MasterNode likewise discards a backlog beyond kMaxHel
 
 ## Fix
 
-Open.
+A stage's time starts again while its site is silent or has no session.
 
 ## Cost
 
-Unknown.
+None.

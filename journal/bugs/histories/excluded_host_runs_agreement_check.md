@@ -19,8 +19,8 @@ ContextRelay gives a ContextTask to any worker of the context, and knows neither
 
 ## Fix
 
-Open.
+ContextRelay skips the workers of excluded hosts, and the master of a paused job sends no task.
 
 ## Cost
 
-Unknown.
+None.

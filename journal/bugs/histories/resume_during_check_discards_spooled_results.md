@@ -20,8 +20,9 @@ the same context and can finish the check.
 
 ## Fix
 
-Open.
+Held results become stale only if the context had changed files or had failed, since only then can the user have
+corrected it without changing its id.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,9 @@ checks nothing while there is none.
 
 ## Fix
 
-Open.
+If no saved result can serve, a trusted context computes one of the new context's units from its start, and the new
+context must reproduce that.
 
 ## Cost
 
-Unknown.
+Two executions instead of none.

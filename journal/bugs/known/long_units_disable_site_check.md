@@ -18,8 +18,8 @@ s, which holds for any job of under 50 waves whose unit count is a multiple of i
 
 ## Fix
 
-Open.
+IsAffordable is deleted. The end of a round waits for the first execution for 10 s plus four unit times.
 
 ## Cost
 
-Unknown.
+A job whose sites differ ends up to one unit time later, and so does the resume of a finished job with other variables.

@@ -19,8 +19,9 @@ kUnchecked, although it knows that the executables differ, and RecordUnchecked o
 
 ## Fix
 
-Open.
+An unobserved site is checked like one with side effects, and by a saved unit if no unsaved one is left. It is checked
+again in every launch, and no longer disables the other sites' checks. `tests/test_lab_job.py` has such a site.
 
 ## Cost
 
-Unknown.
+Three more executions of one unit for each site that differs from the master's, one after the other.

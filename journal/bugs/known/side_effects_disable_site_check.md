@@ -19,8 +19,10 @@ kUnchecked, and RecordUnchecked only records a message.
 
 ## Fix
 
-Open.
+The master holds one batch of the new context. A trusted context and then the new one repeat its first unit, and the
+batch is discarded, so that the saved result and the files come from the last execution. `tests/test_lab_job.py`
+compares the archived outputs with the results.
 
 ## Cost
 
-Unknown.
+Three more executions of one unit for each site that differs from the master's, one after the other.

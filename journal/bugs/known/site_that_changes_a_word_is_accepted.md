@@ -17,8 +17,9 @@ ensemble/context/reproduction.cc fails a site only for the numbers in a text.
 
 ## Fix
 
-Open.
+A short text without numbers is compared by its words, apart from host and site names, paths, words with digits and
+labelled metadata.
 
 ## Cost
 
-Unknown.
+Up to 32 repetitions, for at most 5 s, before words fail a site.

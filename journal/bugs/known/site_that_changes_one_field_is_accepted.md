@@ -18,8 +18,9 @@ fields differ.
 
 ## Fix
 
-Open.
+The majority rule is deleted. One field that is off by 3% fails a site, unless its name or its magnitude is that of a
+residual.
 
 ## Cost
 
-Unknown.
+A rounding residual with another name and a large magnitude now refuses a correct build, if the inputs are integers.

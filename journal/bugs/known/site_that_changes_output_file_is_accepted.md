@@ -17,8 +17,9 @@ ensemble/context/reproduction.cc never fails a site for a field of bytes.
 
 ## Fix
 
-Open.
+Bytes without control characters are sampled as a text. Numbers that are labelled as a time, a date, a process or a
+build are ignored. A binary file still has only its checksum.
 
 ## Cost
 
-Unknown.
+The compared unit's text files are parsed once for each execution.

@@ -14,13 +14,14 @@ Observed: the job ends with RefusedError, "this run differs from revision 1 ... 
 
 ## Cause
 
-Suspected: InputFileGuard::AddBatchFiles also takes the file records of late duplicates, and InputFileMonitor::MayChange
+InputFileGuard::AddBatchFiles also takes the file records of late duplicates, and InputFileMonitor::MayChange
 decides by the job's unit count when a record arrived, not by the round of its unit.
 
 ## Fix
 
-Open.
+The master ignores the files of a batch without a needed result, and acknowledges it as incomplete, so that its worker
+reports them again.
 
 ## Cost
 
-Unknown.
+None.

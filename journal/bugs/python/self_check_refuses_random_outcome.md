@@ -20,8 +20,9 @@ by chance. The check between sites uses the same class.
 
 ## Fix
 
-Open.
+Before integers or words fail a check, the unit is repeated up to 32 times, for at most 5 s. A rare outcome, or a unit
+of several seconds, can still be refused.
 
 ## Cost
 
-Unknown.
+Such a refusal comes up to 5 s later.

@@ -20,8 +20,9 @@ ensemble/master/contexts/context_checker.cc then takes the resume's context for 
 
 ## Fix
 
-Open.
+SelectReferenceUnits falls back on the revision's other undisputed results. If a retry has discarded them all, the
+contexts that were trusted are checked against the new reference.
 
 ## Cost
 
-Unknown.
+None.

@@ -28,7 +28,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   ResultReader reader(output_directory);
   const LogState& state = reader.state();
   RangeSet units =
-      call.is_table ? state.contexts.reference_units().Intersect({0, call.row_count}) : RangeSet::Of(unit_id);
+      call.is_table ? SelectReferenceUnits(state).Intersect({0, call.row_count}) : RangeSet::Of(unit_id);
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
   if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state))
     return {{{"has_unit", !units.empty()}}};
@@ -41,8 +41,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   const CallRows rows(call);
   row_.clear();
   rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
-  scaled_row_ = row_;
-  ScaleFloats(*rows.type(), scaled_row_, kInputScaleFactor);
+  row_type_ = rows.type();
   reproduction_.emplace(std::move(reference->sample), tolerance);
   return RequestExecution();
 }
@@ -55,22 +54,25 @@ Reply ScriptCheck::AddExecution(std::span<const mc_array> output) {
     RoundToPrecision(*type, result);
     sample = SampleValues(*type, result);
   }
-  reproduction_->AddExecution(sample);
+  reproduction_->AddExecution(sample, GetMonotonicTime() - request_time_);
   return RequestExecution();
 }
 
 Reply ScriptCheck::RequestExecution() {
   using enum ReproductionStage;
-  if (reproduction_->stage() == kScaled && scaled_row_ == row_) reproduction_->AddExecution(std::nullopt);
-  if (const ReproductionStage stage = reproduction_->stage(); stage != kEnded) {
-    return {{{"unit_seconds", ToSeconds(unit_time_)}, {"is_repetition", stage == kRepeated}},
-            stage == kScaled ? scaled_row_ : row_};
+  Bytes row = row_;
+  if (reproduction_->stage() == kScaled) {
+    ScaleFloats(*row_type_, row, reproduction_->GetScaleFactor());
+    if (row == row_) reproduction_->AddExecution(std::nullopt, 0s);
   }
+  request_time_ = GetMonotonicTime();
+  if (const ReproductionStage stage = reproduction_->stage(); stage != kEnded)
+    return {{{"unit_seconds", ToSeconds(unit_time_)}, {"is_repetition", stage == kRepeated}}, row};
   const Reproduction::Outcome& outcome = reproduction_->outcome();
   return {{{"has_unit", true},
            {"unit_id", unit_id_},
            {"is_refused", outcome.difference > 0},
-           {"changed_numbers", outcome.has_only_other_files ? "" : outcome.description}}};
+           {"changed_numbers", outcome.is_inconclusive ? "" : outcome.description}}};
 }
 
 }  // namespace metacomm::python

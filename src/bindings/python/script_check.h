@@ -22,7 +22,9 @@ class ScriptCheck {
   std::optional<Reproduction> reproduction_;
   uint64_t unit_id_ = 0;
   Duration unit_time_{};
-  Bytes row_, scaled_row_;
+  TimePoint request_time_;
+  TypePtr row_type_;
+  Bytes row_;
 };
 
 }  // namespace metacomm::python

@@ -7,92 +7,209 @@
 #include <cmath>
 #include <ranges>
 
+#include "ensemble/context/result_text.h"
+
 namespace metacomm {
 namespace {
 
+using enum ReproductionStage;
+
 // journal/context-check.md has the measurements behind these constants.
-// In multiples of the scaling's effect. That is one sample of the noise, so less than the second is only
-// reported.
+constexpr double kScaleIncrement = 1e-6;
+constexpr int kMaxScalingCount = 3;
+// In multiples of the scaling's effect, or of the variation between executions. Those are few samples of the
+// noise, so less than the second is only reported.
 constexpr double kReportedEffectRatio = 3, kFailingEffectRatio = 30;
 constexpr double kDifferenceWithoutSensitivity = 0.03;
-// A field repeats up to this difference, which the order of a threaded sum can cause.
-constexpr double kMaxRepetitionDifference = 1e-6;
+// A value with few digits may move in steps, of which rounding explains this many.
+constexpr double kExplainedJumpCount = 2;
+// The order of a threaded sum changes an element by less than this. A run time usually varies by more.
+constexpr double kMaxRoundingVariation = 1e-3;
+constexpr int kMinNoiseSampleCount = 4;
+// Executions with a random outcome of few values are often equal.
+constexpr int kMaxRepetitionCount = 32;
+constexpr Duration kMaxRepetitionTime = 5s;
 
 // A field is rounding noise, as a mass balance error is, if the scaling changes it by more than the first of
 // these. So is one below the second, and below the third times the result's largest number, unless it follows
 // the scaling smoothly.
 constexpr double kMaxScalingEffect = 0.1;
 constexpr double kMaxNoiseMagnitude = 1e-6, kMaxRelativeNoiseMagnitude = 1e-9;
+// If the scaling shows nothing, a field may be noise below these, as in single precision, or by its name.
+constexpr double kMaxResidualMagnitude = 1e-3, kMaxRelativeResidualMagnitude = 1e-4;
+constexpr std::string_view kResidualParts = "balance continuity residual iter iters iterations steps";
 
 std::map<std::string, double> MeasureMagnitudes(const ValueSample& left, const ValueSample& right) {
   std::map<std::string, double> magnitudes;
   for (const ValueSample* sample : {&left, &right}) {
     for (const auto& [path, field] : *sample) {
       double& magnitude = magnitudes[path];
+      if (field.words) magnitude = std::max(magnitude, 1.0);
       for (const auto& [index, value] : field.values) magnitude = std::max(magnitude, std::abs(value));
     }
   }
   return magnitudes;
 }
 
+double GetValue(const std::map<std::string, double>& values, const std::string& path) {
+  const auto entry = values.find(path);
+  return entry != values.end() ? entry->second : 0;
+}
+
+double GetMaximum(const std::map<std::string, double>& values) {
+  return values.empty() ? 0 : std::ranges::max(values | std::views::values);
+}
+
+void UpdateMaxima(std::map<std::string, double>& maxima, const std::map<std::string, double>& values) {
+  for (const auto& [path, value] : values) maxima[path] = std::max(maxima[path], value);
+}
+
+bool HasResidualName(const std::string& path) {
+  return HasLabelPart(path, kResidualParts) ||
+         (HasLabelPart(path, "mass volume vol") && HasLabelPart(path, "error err"));
+}
+
 }  // namespace
 
-std::map<std::string, double> Reproduction::SelectAbove(double threshold) const {
-  std::map<std::string, double> selection = differences_;
-  std::erase_if(selection,
-                [&](const auto& entry) { return entry.second <= std::max(threshold, tolerance_); });
-  return selection;
-}
+double Reproduction::GetScaleFactor() const { return 1 + kScaleIncrement * (scaling_count_ + 1); }
 
-void Reproduction::CompareWithScaling(const ValueSample& scaled_sample) {
-  auto effects = MeasureDifferences(first_sample_, scaled_sample);
-  const bool has_effect =
-      std::ranges::any_of(differences_, [&](const auto& entry) { return effects[entry.first] > 0; });
-  const auto magnitudes = MeasureMagnitudes(reference_, first_sample_);
-  const double noise_magnitude = std::min(
-      kMaxNoiseMagnitude, kMaxRelativeNoiseMagnitude * std::ranges::max(magnitudes | std::views::values));
-  std::erase_if(differences_, [&](const auto& entry) {
-    const double effect = effects[entry.first];
-    const bool is_smooth = effect > 0 && effect <= tolerance_;
-    return (effect > 0 && entry.second <= kReportedEffectRatio * effect) || effect > kMaxScalingEffect ||
-           (magnitudes.at(entry.first) <= noise_magnitude && !is_smooth);
-  });
-  std::map<std::string, double> failing = SelectAbove(has_effect ? 0 : kDifferenceWithoutSensitivity);
-  std::erase_if(
-      failing, [&](const auto& entry) { return entry.second <= kFailingEffectRatio * effects[entry.first]; });
-  const bool has_failed = has_effect ? !failing.empty() : 2 * failing.size() > differences_.size();
-  End(has_failed ? std::ranges::max(failing | std::views::values) : 0);
-}
-
-void Reproduction::End(double failing_difference) {
-  stage_ = ReproductionStage::kEnded;
-  const std::map<std::string, double> differences = SelectAbove(0);
-  outcome_ = {true, failing_difference, FormatDifferences(differences)};
-  std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
-  // A standard output that is not the only result is a log.
-  if (!MeasureDifferences(reference_, first_sample_).empty()) std::erase(files, kStandardOutputField);
-  outcome_.has_only_other_files = differences.empty() && !files.empty();
-  if (outcome_.has_only_other_files)
-    outcome_.description = fmt::format("the bytes of {}", fmt::join(files, ", "));
-}
-
-void Reproduction::AddExecution(const std::optional<ValueSample>& sample) {
-  if (stage_ == ReproductionStage::kScaled) return CompareWithScaling(sample ? *sample : first_sample_);
-  if (!sample) {
-    stage_ = ReproductionStage::kEnded;
-    return;
-  }
-  if (stage_ == ReproductionStage::kFirst) {
-    stage_ = ReproductionStage::kRepeated;
-    first_sample_ = *sample;
-    differences_ = MeasureDifferences(reference_, first_sample_);
-  } else {
-    stage_ = ReproductionStage::kScaled;
-    for (const auto& [path, difference] : MeasureDifferences(first_sample_, *sample)) {
-      if (difference > kMaxRepetitionDifference) differences_.erase(path);
+void Reproduction::AddRepetition(const ValueSample& sample) {
+  ++repetition_count_;
+  UpdateMaxima(variations_, MeasureDifferences(first_sample_, sample));
+  for (const auto& [path, field] : first_sample_) {
+    const auto &repeated_values = GetField(sample, path).values,
+               &expected_values = GetField(reference_, path).values;
+    for (const auto& [index, value] : field.values) {
+      const auto repeated = repeated_values.find(index), expected = expected_values.find(index);
+      if (repeated == repeated_values.end() || expected == expected_values.end()) continue;
+      // An integer may be a process id.
+      const double limit = IsInteger(value) && IsInteger(repeated->second) ? 0 : kMaxRoundingVariation;
+      if (std::abs(repeated->second - value) > limit * std::abs(value))
+        stable_sample_[path].values[index] = expected->second;
     }
   }
-  if (SelectAbove(0).empty()) End(0);
+}
+
+void Reproduction::AddScaledExecution(const ValueSample& sample) {
+  if (scaling_count_++ == 0) {
+    jumps_ = MeasureDifferences(first_sample_, sample);
+  } else {
+    UpdateMaxima(effects_, MeasureDifferences(scaled_sample_, sample));
+  }
+  scaled_sample_ = sample;
+}
+
+Reproduction::Assessment Reproduction::AssessDifferences() const {
+  const auto is_metadata = [&](const std::string& path) {
+    return IsMetadataLabel(path, !GetField(first_sample_, path).is_text);
+  };
+  const bool has_effect = std::ranges::any_of(jumps_, [&](const auto& entry) {
+    return entry.second > 0 && GetValue(variations_, entry.first) <= kScaleIncrement &&
+           !is_metadata(entry.first);
+  });
+  const Differences stable_differences = MeasureDifferences(reference_, stable_sample_);
+  const Differences scaled_differences = MeasureDifferences(reference_, scaled_sample_);
+  const auto magnitudes = MeasureMagnitudes(reference_, first_sample_);
+  const double max_magnitude = GetMaximum(magnitudes);
+  Assessment assessment;
+  for (const auto& [path, whole_difference] : MeasureDifferences(reference_, first_sample_, tolerance_)) {
+    const double variation = GetValue(variations_, path), difference = GetValue(stable_differences, path);
+    const double noise_limit = std::max(tolerance_, kFailingEffectRatio * variation);
+    if (is_metadata(path) || variation > kMaxScalingEffect || whole_difference <= noise_limit) continue;
+    if (difference <= noise_limit) {
+      assessment.varying[path] = whole_difference;
+      continue;
+    }
+    // An input such as 3.0 may be at a threshold of the model, which only the first scaling crosses.
+    const double jump = GetValue(jumps_, path), later_effect = GetValue(effects_, path);
+    const bool is_threshold = jump > std::max(tolerance_, kFailingEffectRatio * later_effect);
+    const double effect = is_threshold ? later_effect : std::max(jump, later_effect);
+    const bool is_smooth = effect > 0 && effect <= tolerance_;
+    const double magnitude = magnitudes.at(path);
+    if (difference <= kReportedEffectRatio * effect || effect > kMaxScalingEffect ||
+        (magnitude <= std::min(kMaxNoiseMagnitude, kMaxRelativeNoiseMagnitude * max_magnitude) &&
+         !is_smooth && (scaling_count_ > 0 || !can_scale_)) ||
+        (is_threshold && GetValue(scaled_differences, path) <= tolerance_))
+      continue;
+    assessment.unexplained[path] = difference;
+    if (difference <= kFailingEffectRatio * effect) continue;
+    if (is_threshold && (!is_smooth || jump <= kDifferenceWithoutSensitivity) &&
+        difference <= kExplainedJumpCount * jump)
+      continue;
+    const bool lacks_sensitivity =
+        is_threshold ? !is_smooth : !has_effect && (scaling_count_ > 0 || !can_scale_);
+    if (lacks_sensitivity &&
+        (difference <= kDifferenceWithoutSensitivity || HasResidualName(path) ||
+         magnitude <= std::min(kMaxResidualMagnitude, kMaxRelativeResidualMagnitude * max_magnitude)))
+      continue;
+    assessment.failing[path] = difference;
+  }
+  return assessment;
+}
+
+bool Reproduction::NeedsScaling(const Differences& unexplained) const {
+  return can_scale_ && scaling_count_ < kMaxScalingCount &&
+         std::ranges::any_of(
+             unexplained | std::views::keys,
+             [&](const std::string& path) {
+               return scaling_count_ == 0 || GetValue(jumps_, path) > tolerance_;
+             });
+}
+
+bool Reproduction::NeedsRepetition(const Differences& failing) const {
+  if (failing.empty() || repetition_count_ == kMaxRepetitionCount) return false;
+  const auto varies = [&](const std::string& path) { return GetValue(variations_, path) > kScaleIncrement; };
+  const auto is_discrete = [&](const std::string& path) {
+    return std::ranges::all_of(GetField(first_sample_, path).values | std::views::values, IsInteger) ||
+           !HasNonzeroNumber({{path, GetField(reference_, path)}});
+  };
+  const bool has_time = repetition_time_ < kMaxRepetitionTime;
+  return std::ranges::all_of(failing | std::views::keys, [&](const std::string& path) {
+    return varies(path) ? has_time || repetition_count_ < kMinNoiseSampleCount
+                        : has_time && is_discrete(path);
+  });
+}
+
+void Reproduction::End(const Assessment& assessment) {
+  stage_ = kEnded;
+  outcome_ = {true, GetMaximum(assessment.failing), FormatDifferences(assessment.unexplained)};
+  if (!assessment.unexplained.empty()) return;
+  std::vector<std::string> files = ListDifferentFiles(reference_, first_sample_);
+  // A standard output that is not the only result is a log.
+  const bool has_other_result = first_sample_.size() > 1;
+  std::erase_if(files, [&](const std::string& path) {
+    return (has_other_result && path == kStandardOutputField) || IsMetadataLabel(path, false);
+  });
+  outcome_.description = !assessment.varying.empty() || files.empty()
+                             ? FormatDifferences(assessment.varying)
+                             : fmt::format("the bytes of {}", fmt::join(files, ", "));
+  outcome_.is_inconclusive = true;
+}
+
+void Reproduction::AddExecution(const std::optional<ValueSample>& sample, Duration duration) {
+  if (!sample && stage_ != kScaled) {
+    stage_ = kEnded;
+    return;
+  }
+  if (!sample) {
+    can_scale_ = false;
+  } else if (stage_ == kFirst) {
+    stable_sample_ = first_sample_ = *sample;
+  } else if (stage_ == kRepeated) {
+    repetition_time_ += duration;
+    AddRepetition(*sample);
+  } else {
+    AddScaledExecution(*sample);
+  }
+  const Assessment assessment = AssessDifferences();
+  if (NeedsScaling(assessment.unexplained)) {
+    stage_ = repetition_count_ == 0 ? kRepeated : kScaled;
+  } else if (NeedsRepetition(assessment.failing) ||
+             (ends_unscaled_ && stage_ == kScaled && scaling_count_ > 0)) {
+    stage_ = kRepeated;
+  } else {
+    End(assessment);
+  }
 }
 
 }  // namespace metacomm

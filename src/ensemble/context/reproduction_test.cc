@@ -29,24 +29,39 @@ ValueSample SampleFields(const Fields& values, CType c_type = CType::kDouble, co
   return SampleValues(*Type::MakeRecord(fields), packed);
 }
 
-double MeasureTextDifference(std::string_view reference, std::string_view text) {
-  const TypePtr type = Type::MakeScalar(CType::kChar, Abi());
+double MeasureTextDifference(std::string_view reference, std::string_view text, CType c_type = CType::kChar) {
+  const TypePtr type = Type::MakeScalar(c_type, Abi());
   const auto sample_text = [&](std::string_view value) {
     return SampleValues(*Type::MakeArray(type, {value.size()}), AsBytes(value));
   };
-  return MeasureDifferences(sample_text(reference), sample_text(text))["result"];
+  ValueSample sample = sample_text(text);
+  MaskName(sample, "legacy osage.example.org");
+  return MeasureDifferences(sample_text(reference), sample)["result"];
 }
 
-// Without `scaled`, the input has nothing to scale.
-Reproduction::Outcome Reproduce(const Fields& reference, const Fields& first, const Fields& repeated,
-                                const std::optional<Fields>& scaled) {
+// `execute` gets the index of the execution and the factor of its inputs.
+Reproduction::Outcome Reproduce(const Fields& reference,
+                                const std::function<std::optional<Fields>(int, double)>& execute) {
   Reproduction reproduction(SampleFields(reference), 1e-3);
-  for (const std::optional<Fields>& fields : {std::optional(first), std::optional(repeated), scaled}) {
-    if (reproduction.stage() == ReproductionStage::kEnded) break;
-    reproduction.AddExecution(fields ? std::optional(SampleFields(*fields)) : std::nullopt);
+  for (int index = 0; index < 40 && reproduction.stage() != ReproductionStage::kEnded; ++index) {
+    const std::optional<Fields> fields = execute(
+        index, reproduction.stage() == ReproductionStage::kScaled ? reproduction.GetScaleFactor() : 1);
+    reproduction.AddExecution(fields ? std::optional(SampleFields(*fields)) : std::nullopt, 10ms);
   }
   EXPECT_EQ(reproduction.stage(), ReproductionStage::kEnded);
   return reproduction.outcome();
+}
+
+// Without `scaled`, the input has nothing to scale. Otherwise the results are linear in the factor.
+Reproduction::Outcome Reproduce(const Fields& reference, const Fields& first, const Fields& repeated,
+                                const std::optional<Fields>& scaled) {
+  return Reproduce(reference, [&](int index, double factor) -> std::optional<Fields> {
+    if (factor == 1) return index == 0 ? first : repeated;
+    if (!scaled) return std::nullopt;
+    Fields fields = first;
+    for (auto& [name, values] : fields) values[0] += (scaled->at(name)[0] - values[0]) * (factor - 1) * 1e6;
+    return fields;
+  });
 }
 
 TEST(ValueSampleTest, FormatAndByteOrderAreNoDifference) {
@@ -91,7 +106,41 @@ TEST(ValueSampleTest, IntegersDoNotHideTheOtherNumbers) {
   EXPECT_LT(MeasureTextDifference("date 20240601 seconds 3", "date 20240601 seconds 4"), 1e-6);
 }
 
+TEST(ValueSampleTest, BytesAreComparedIfTheyAreText) {
+  EXPECT_NEAR(MeasureTextDifference("10.0\n", "11.0\n", CType::kByte), 0.1, 1e-12);
+  EXPECT_EQ(MeasureTextDifference("\1 10.0\n", "\1 11.0\n", CType::kByte), 0);
+}
+
+TEST(ValueSampleTest, BuildsHostsAndTimesAreNoDifference) {
+  const std::vector<std::pair<std::string, std::string>> texts = {
+      {"built with GNU C 12.2 (64 bit)", "built with XL 9.1 (32 bit)"},
+      {"model gcc", "model portable"},
+      {"build=optimized", "build=debug"},
+      {"host: cimarron", "host: salina"},
+      {"cimarron", "osage"},
+      {"hello from home", "hello from legacy"},
+      {"version 5.2", "version 5.1 beta"},
+      {"Sat Jan  9 06:09:31 UTC 2027", "Mon Feb 15 11:00:02 CST 2027"},
+      {"elapsed 4 s", "elapsed 11 s"},
+      {"Total computation time: 0.35 mins", "Total computation time: 1.20 mins"},
+      {"stage,cpu_seconds\n1.5,4", "stage,cpu_seconds\n1.5,9"}};
+  for (const auto& [reference, text] : texts) {
+    EXPECT_EQ(MeasureTextDifference(reference, text), 0) << text;
+    EXPECT_EQ(MeasureTextDifference(reference + "\n10", text + "\n10"), 0) << text;
+    EXPECT_GT(MeasureTextDifference(reference + "\npeak 10", text + "\npeak 12"), 0.1) << text;
+  }
+  EXPECT_GT(MeasureTextDifference("host=a elapsed=3 arrival time=10", "host=b elapsed=9 arrival time=12"),
+            0.1);
+}
+
+TEST(ValueSampleTest, TextWithoutNumbersIsComparedByItsWords) {
+  EXPECT_EQ(MeasureTextDifference("safe", "flooded"), 1);
+  EXPECT_EQ(MeasureTextDifference("not flooded.", "flooded."), 1);
+  EXPECT_EQ(MeasureTextDifference("host n001 levee safe", "host n017 levee breached"), 1);
+}
+
 TEST(ValueSampleTest, ScalingChangesOnlyFloats) {
+  constexpr double kInputScaleFactor = 1 + 1e-6;
   struct {
     double roughness = 2;
     float gain = 4;
@@ -108,7 +157,7 @@ TEST(ValueSampleTest, ScalingChangesOnlyFloats) {
 
 TEST(ReproductionTest, DifferenceWithinTheToleranceTakesOneExecution) {
   Reproduction reproduction(SampleFields({{"flow", {100}}}), 1e-3);
-  reproduction.AddExecution(SampleFields({{"flow", {100.05}}}));
+  reproduction.AddExecution(SampleFields({{"flow", {100.05}}}), 1s);
   EXPECT_EQ(reproduction.stage(), ReproductionStage::kEnded);
   EXPECT_EQ(reproduction.outcome().difference, 0);
 }
@@ -140,14 +189,44 @@ TEST(ReproductionTest, RoundingNoiseIsIgnored) {
       1);
 }
 
-TEST(ReproductionTest, WithoutSensitivityMostFieldsMustBeFarOff) {
-  const Fields reference = {{"area", {100}}, {"flow", {100}}, {"stage", {100}}};
-  const Fields one_off = {{"area", {102}}, {"flow", {150}}, {"stage", {100}}};
-  const auto outcome = Reproduce(reference, one_off, one_off, std::nullopt);
+TEST(ReproductionTest, WithoutSensitivityOneFieldMustBeFarOff) {
+  const Fields reference = {{"area", {100}}, {"flow", {100}}, {"loss", {2e-5}}, {"mass_error", {0.1}}};
+  Fields first = {{"area", {102}}, {"flow", {100}}, {"loss", {-3e-5}}, {"mass_error", {0.3}}};
+  const auto outcome = Reproduce(reference, first, first, std::nullopt);
   EXPECT_EQ(outcome.difference, 0);
-  EXPECT_EQ(outcome.description, "flow by 50%, area by 2%");
-  const Fields two_off = {{"area", {104}}, {"flow", {150}}, {"stage", {100}}};
-  EXPECT_EQ(Reproduce(reference, two_off, two_off, two_off).difference, 0.5);
+  EXPECT_EQ(outcome.description, "loss by 250%, mass_error by 200%, area by 2%");
+  first["flow"] = {150};
+  EXPECT_EQ(Reproduce(reference, first, first, std::nullopt).difference, 0.5);
+  EXPECT_EQ(Reproduce(reference, first, first, first).difference, 0.5);
+}
+
+TEST(ReproductionTest, NoiseExplainsOnlyADifferenceOfItsSize) {
+  const auto execute = [](int index, double) { return Fields{{"flow", {100.5 + 0.01 * std::sin(index)}}}; };
+  EXPECT_EQ(Reproduce({{"flow", {100.3}}}, execute).difference, 0);
+  EXPECT_NEAR(Reproduce({{"flow", {50.25}}}, execute).difference, 1, 1e-3);
+}
+
+TEST(ReproductionTest, UnnamedRunTimeNeitherFailsNorHidesAResult) {
+  const auto execute = [](int index, double) {
+    return Fields{{"result", {10.5, 3.1 + 0.01 * std::sin(index)}}};
+  };
+  const auto outcome = Reproduce({{"result", {10.5, 1.1}}}, execute);
+  EXPECT_EQ(outcome.difference, 0);
+  EXPECT_EQ(outcome.description, "result by 19%");
+  EXPECT_GT(Reproduce({{"result", {9.5, 1.1}}}, execute).difference, 0.1);
+}
+
+TEST(ReproductionTest, ThresholdExplainsOnlyTheResultOnItsOtherSide) {
+  const auto execute = [](int, double factor) {
+    return Fields{{"volume", {1.5 * factor * std::ceil(3 * factor)}}};
+  };
+  EXPECT_EQ(Reproduce({{"volume", {6}}}, execute).difference, 0);
+  EXPECT_NEAR(Reproduce({{"volume", {5}}}, execute).difference, 0.1, 1e-9);
+}
+
+TEST(ReproductionTest, RandomOutcomeThatRepeatsByChanceIsIgnored) {
+  const auto execute = [](int index, double) { return Fields{{"has_failed", {index < 20 ? 1.0 : 0.0}}}; };
+  EXPECT_EQ(Reproduce({{"has_failed", {0}}}, execute).difference, 0);
 }
 
 TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {

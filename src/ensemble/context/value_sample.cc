@@ -4,12 +4,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <functional>
+#include <utility>
 
 #include "base/checksum.h"
+#include "base/text.h"
 #include "datatype/scalar.h"
+#include "ensemble/context/result_text.h"
 
 namespace metacomm {
 namespace {
@@ -17,6 +19,8 @@ namespace {
 // Rounding alone makes a few cells at the edge of a flood dry in one build and wet in another.
 constexpr double kIgnoredUnpairedShare = 0.1;
 constexpr size_t kMaxListedFieldCount = 5;
+// A longer text without numbers is a log.
+constexpr size_t kMaxWordCount = 256, kMaxWordSize = 64;
 
 // Consecutive scalars of one field.
 struct ScalarRun {
@@ -49,22 +53,32 @@ void VisitValues(const Type& type, ByteView packed, const RunVisitor& visit) {
     VisitRuns(type, 1, "", {}, reader, visit);
 }
 
-std::optional<double> ParseDouble(std::string_view text) {
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  return error == std::errc() && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
+bool IsText(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte >= ' ' || std::isspace(byte) != 0; });
 }
 
 std::optional<double> ReadNearestDouble(ScalarFormat format, const uint8_t* source) {
   if (const std::optional<double> exact_value = ReadDouble(format, source)) return exact_value;
   std::string text;
   AppendScalarText(format, source, text);
-  return ParseDouble(text);
+  return ParseNumber<double>(text);
 }
 
 // Fibonacci hashing, so that the subset follows no row or column of a grid.
 bool IsSampled(uint64_t index, uint32_t halving_count) {
   return halving_count <= static_cast<uint32_t>(std::countl_zero(index * 0x9e3779b97f4a7c15));
+}
+
+template <typename Function>
+void AddElement(ElementSample& sample, uint64_t index, Function&& read_value) {
+  if (!IsSampled(index, sample.halving_count)) return;
+  const std::optional<double> value = read_value();
+  if (!value || !std::isfinite(*value)) return;
+  sample.values.emplace_hint(sample.values.end(), index, *value);
+  if (sample.values.size() <= kMaxSampledElementCount) return;
+  ++sample.halving_count;
+  std::erase_if(sample.values,
+                [&](const auto& entry) { return !IsSampled(entry.first, sample.halving_count); });
 }
 
 class FieldSampler {
@@ -73,12 +87,13 @@ class FieldSampler {
     const ScalarFormat format = run.scalar.format();
     if (format.encoding == Encoding::kText) return AddText(AsText(run.bytes));
     if (format.encoding == Encoding::kOpaque) {
+      if (IsText(run.bytes)) return AddText(AsText(run.bytes));
       sample.checksum = ComputeChecksum(run.bytes, sample.checksum);
       return;
     }
     for (size_t offset = 0; offset < run.bytes.size(); offset += format.size) {
       const ByteView bytes = run.bytes.subspan(offset, format.size);
-      AddElement([&] {
+      AddElement(sample, element_count_++, [&] {
         return std::ranges::equal(bytes, run.missing_value) ? std::nullopt
                                                             : ReadNearestDouble(format, bytes.data());
       });
@@ -88,39 +103,25 @@ class FieldSampler {
   FieldSample sample;
 
  private:
-  template <typename Function>
-  void AddElement(Function&& read_value) {
-    const uint64_t index = element_count_++;
-    if (!IsSampled(index, sample.halving_count)) return;
-    const std::optional<double> value = read_value();
-    if (!value || !std::isfinite(*value)) return;
-    sample.values.emplace_hint(sample.values.end(), index, *value);
-    if (sample.values.size() <= kMaxSampledElementCount) return;
-    ++sample.halving_count;
-    std::erase_if(sample.values,
-                  [&](const auto& entry) { return !IsSampled(entry.first, sample.halving_count); });
-  }
-
-  // A number is a whole word, so that host names, paths, dates and times of day have none.
   void AddText(std::string_view text) {
-    constexpr std::string_view kSeparators = " \t\r\n,;=|()[]{}<>\"'%";
     text = text.substr(0, text.find('\0'));
-    sample.is_text = true;
+    if (!std::exchange(sample.is_text, true)) sample.words.emplace();
     sample.checksum = ComputeChecksum(AsBytes(text), sample.checksum);
-    for (size_t begin = 0, end = 0; begin < text.size(); begin = end + 1) {
-      end = std::min(text.find_first_of(kSeparators, begin), text.size());
-      std::string word(text.substr(begin, end - begin));
-      // The value of a label, as in "depth:1.5".
-      if (const size_t colon = word.find(':');
-          colon != std::string::npos && std::isalpha(word[0] & 0xff) != 0)
-        word.erase(0, colon + 1);
-      if (word.starts_with('+')) word.erase(0, 1);
-      std::ranges::replace(word, 'D', 'E');  // Fortran's exponent.
-      if (const std::optional<double> value = ParseDouble(word)) AddElement([&] { return value; });
-    }
+    const auto add_number = [&](double value, bool is_metadata) {
+      if (is_metadata && !sample.all_numbers) sample.all_numbers = {sample.values, sample.halving_count};
+      if (sample.all_numbers) AddElement(*sample.all_numbers, number_count_, [&] { return value; });
+      ++number_count_;
+      if (is_metadata) return;
+      sample.words.reset();
+      AddElement(sample, element_count_++, [&] { return value; });
+    };
+    VisitText(text, add_number, [&](std::string_view word) {
+      if (sample.words && sample.words->size() == kMaxWordCount) sample.words.reset();
+      if (sample.words) sample.words->emplace_back(word.substr(0, kMaxWordSize));
+    });
   }
 
-  uint64_t element_count_ = 0;
+  uint64_t element_count_ = 0, number_count_ = 0;
 };
 
 class RelativeDifference {
@@ -138,9 +139,17 @@ class RelativeDifference {
   double reference_norm_ = 0, difference_norm_ = 0;
 };
 
-bool IsInteger(double value) { return value == std::trunc(value); }
+bool HaveDifferentWords(const FieldSample& reference, const FieldSample& sample) {
+  if (!reference.words || !sample.words) return false;
+  const std::vector<std::string>&left = *reference.words, &right = *sample.words;
+  // A name may have several words.
+  if (left.size() != right.size()) return std::ranges::count(left, "") + std::ranges::count(right, "") == 0;
+  return !std::ranges::equal(left, right, [](const std::string& first, const std::string& second) {
+    return first == second || first.empty() || second.empty();
+  });
+}
 
-double MeasureDifference(const FieldSample& reference, const FieldSample& sample) {
+double MeasureElementDifference(const ElementSample& reference, const ElementSample& sample) {
   const uint32_t halving_count = std::max(reference.halving_count, sample.halving_count);
   double element_count = 0, pair_count = 0;
   // Dates, counters or a fill value such as -9999 would dominate the norm of the results beside them.
@@ -161,25 +170,54 @@ double MeasureDifference(const FieldSample& reference, const FieldSample& sample
                    unpaired_share > kIgnoredUnpairedShare ? unpaired_share : 0});
 }
 
+// Only one of two texts may seem to label a result as metadata, as "gcc 1.5" and "portable 1.5" do.
+double MeasureDifference(const FieldSample& reference, const FieldSample& sample) {
+  const double difference = MeasureElementDifference(reference, sample);
+  if (!reference.all_numbers && !sample.all_numbers) return difference;
+  return reference.values.size() == sample.values.size()
+             ? difference
+             : std::min(difference, MeasureElementDifference(reference.all_numbers.value_or(reference),
+                                                             sample.all_numbers.value_or(sample)));
+}
+
+}  // namespace
+
+bool IsInteger(double value) { return value == std::trunc(value); }
+
 const FieldSample& GetField(const ValueSample& sample, const std::string& path) {
   static const FieldSample kAbsent;
   const auto field = sample.find(path);
   return field == sample.end() ? kAbsent : field->second;
 }
 
-}  // namespace
+void MaskName(ValueSample& sample, std::string_view name) {
+  const std::string parts = fmt::to_string(fmt::join(SplitLabel(name), " "));
+  for (auto& [path, field] : sample) {
+    if (field.words)
+      std::ranges::replace_if(
+          *field.words, [&](const std::string& word) { return HasLabelPart(word, parts); }, "");
+  }
+}
 
 ValueSample SampleValues(const Type& type, ByteView packed) {
   std::map<std::string, FieldSampler> samplers;
   VisitValues(type, packed,
               [&](const ScalarRun& run) { samplers[run.path.empty() ? "result" : run.path].AddRun(run); });
   const bool is_table_result = samplers.erase(std::string(kExecutableDigestField)) > 0;
-  const bool has_numeric_field = std::ranges::any_of(samplers, [](const auto& entry) {
-    return !entry.second.sample.is_text && !entry.second.sample.values.empty();
-  });
+  const auto is_log_file = [](const std::string& path) { return HasLabelPart(path, "log stderr"); };
+  bool has_numeric_field = false, has_numeric_text = false;
+  for (const auto& [path, sampler] : samplers) {
+    if (sampler.sample.values.empty()) continue;
+    has_numeric_field |= !sampler.sample.is_text;
+    has_numeric_text |= path != kStandardOutputField && !is_log_file(path);
+  }
   ValueSample sample;
   for (auto& [path, sampler] : samplers) {
-    if (is_table_result && has_numeric_field && path == kStandardOutputField) sampler.sample.values.clear();
+    const bool is_standard_output = path == kStandardOutputField;
+    if (is_table_result && sampler.sample.is_text && (is_standard_output || is_log_file(path))) {
+      if (has_numeric_field || (has_numeric_text && !is_standard_output)) sampler.sample.values.clear();
+      if (samplers.size() > 1) sampler.sample.words.reset();
+    }
     sample[path] = std::move(sampler.sample);
   }
   return sample;
@@ -199,6 +237,9 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
       if (!field.values.empty() && !differences.contains(path))
         differences[path] = MeasureDifference(GetField(reference, path), GetField(sample, path));
     }
+  }
+  for (const auto& [path, field] : reference) {
+    if (HaveDifferentWords(field, GetField(sample, path))) differences[path] = 1;
   }
   if (tolerance) std::erase_if(differences, [&](const auto& entry) { return entry.second <= *tolerance; });
   return differences;

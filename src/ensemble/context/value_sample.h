@@ -13,25 +13,39 @@ constexpr std::string_view kExecutableDigestField = "executable_sha256";
 // Larger fields keep a pseudo-random subset of their elements.
 constexpr size_t kMaxSampledElementCount = 16384;
 
-struct FieldSample {
-  // By element index, without missing and non-finite values. The elements of a text are the numbers in it.
+struct ElementSample {
+  // By element index, without missing and non-finite values.
   std::map<uint64_t, double> values;
   uint32_t halving_count = 0;  // The subset has one of 2^halving_count elements.
-  uint64_t checksum = 0;       // Of a text or of uninterpreted bytes; otherwise 0.
+  METACOMM_FIELDS(values, halving_count)
+};
+
+// The elements of a text are its numbers, apart from metadata.
+struct FieldSample : ElementSample {
+  std::optional<ElementSample> all_numbers;  // Of a text that has metadata among them.
+  uint64_t checksum = 0;                     // Of a text or of uninterpreted bytes; otherwise 0.
   bool is_text = false;
-  METACOMM_FIELDS(values, halving_count, checksum, is_text)
+  // Of a short text without numbers. An empty word, which stands for a name, matches any other.
+  std::optional<std::vector<std::string>> words;
+  METACOMM_FIELDS(values, halving_count, all_numbers, checksum, is_text, words)
 };
 // By field path without indices, such as "reaches.length". A value that is no record has the path "result".
 using ValueSample = std::map<std::string, FieldSample>;
 
 // `packed` has any number of values of `type`. Throws kProtocol if it is malformed.
-// The standard output of a table's member that has numeric outputs too is a log, and has only its checksum.
+// Bytes without control characters are a text. If a table's member has other numeric outputs, its standard
+// output and its log files have only their checksums.
 ValueSample SampleValues(const Type& type, ByteView packed);
 bool HasNonzeroNumber(const ValueSample& sample);
+bool IsInteger(double value);
+// Returns an empty field if `sample` lacks `path`.
+const FieldSample& GetField(const ValueSample& sample, const std::string& path);
+// Empties the words that share a part with `name`, which is that of a host or a site.
+void MaskName(ValueSample& sample, std::string_view name);
 
 // Returns the relative L2 difference of each field that has a number in either sample, over the elements that
 // both have. If only one has more than a tenth of the elements, the difference is at least that share.
-// It is also at least the difference of the elements other than integers.
+// It is also at least the difference of the elements other than integers. Other words are a difference of 1.
 // With a `tolerance`, it omits the fields that are within it.
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
                                                  std::optional<double> tolerance = std::nullopt);

@@ -184,9 +184,9 @@ void ExperimentGuard::ResolveSavedResults() {
   }
 }
 
-void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment, TimePoint now) {
+void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(),
-                    std::bind_front(&ExperimentGuard::RunWhenDurable, this), now);
+                    std::bind_front(&ExperimentGuard::RunWhenDurable, this));
   node_ = &node;
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())

@@ -36,7 +36,7 @@ class ExperimentGuard {
   // ApplyRetries.
   void ResolveSavedResults();
   // From now on, the program may have handled outcomes.
-  void Start(MasterNode& node, MasterEnvironment& environment, TimePoint now);
+  void Start(MasterNode& node, MasterEnvironment& environment);
   ContextService& contexts() { return contexts_.value(); }
 
   // ---- On the progress thread. ----

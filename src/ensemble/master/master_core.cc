@@ -34,7 +34,7 @@ void MasterCore::Start(ResultLog& log, EnsembleDescription description,
   guard_->ResolveSavedResults();
   node_.emplace(context_.job, log, std::move(description), static_cast<MasterEnvironment&>(*this),
                 steering.accepts_loss, GetRunningTime());
-  guard_->Start(*node_, *this, GetRunningTime());
+  guard_->Start(*node_, *this);
   ApplySteering();
   callbacks_.emplace(ensemble_, host_.file_system, context_.data_directory, log.state(),
                      guard_->MakeInputAudit(), guard_->AuditsInputsFirst(),

@@ -56,6 +56,9 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   BatchDecision CheckContext(const ResultBatch& batch) override {
     return guard_->contexts().checker().CheckBatch(batch);
   }
+  BatchDecision CheckHeldUnit(const ResultBatch& batch) override {
+    return guard_->contexts().checker().CheckHeldUnit(batch);
+  }
   BatchDecision CheckObservation(const ResultBatch& batch) override { return guard_->CheckBatchFiles(batch); }
   std::optional<std::string> CheckResultType(const ResultBatch& batch) override {
     return type_selector_ ? type_selector_->CheckBatch(batch) : std::nullopt;

@@ -36,6 +36,8 @@ void MasterNode::HandleDisconnected(uint16_t gateway_index) {
     });
   }
   std::erase_if(held_batches_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(compared_batches_,
+                [&](const HeldBatch& held) { return held.gateway_index == gateway_index; });
   scheduler_.HandleGatewayLost(gateway_index);
 }
 
@@ -115,11 +117,13 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
     decision = environment_.CheckObservation(*batch);
   if (decision == BatchDecision::kHold && held_size_ < kMaxHeldSize) {
     held_size_ += results.tail.size();
-    // The message may share a much larger read buffer.
-    Results copy = results;
-    copy.tail = SharedBytes::Copy(results.tail);
-    held_batches_[batch->context_id].push_back({gateway_index, copy, ParseResultBatch(copy.tail)});
+    held_batches_[batch->context_id].push_back(CopyBatch(gateway_index, results));
     return;
+  }
+  if (decision == BatchDecision::kAppend) {
+    decision = environment_.CheckHeldUnit(*batch);
+    if (decision == BatchDecision::kHold)
+      return compared_batches_.push_back(CopyBatch(gateway_index, results));
   }
   if (decision != BatchDecision::kAppend) return DiscardBatch(gateway_index, results.batch_id);
   if (const std::optional<std::string> message = environment_.CheckResultType(*batch)) {
@@ -156,7 +160,20 @@ void MasterNode::DiscardBatch(uint16_t gateway_index, uint64_t batch_id) {
   acknowledgement.incomplete_batches.Insert(batch_id);
 }
 
+MasterNode::HeldBatch MasterNode::CopyBatch(uint16_t gateway_index, const Results& results) {
+  // The message may share a much larger read buffer.
+  Results copy = results;
+  copy.tail = SharedBytes::Copy(results.tail);
+  return {gateway_index, copy, ParseResultBatch(copy.tail)};
+}
+
 void MasterNode::ReleaseHeldBatches() {
+  for (HeldBatch& held : std::exchange(compared_batches_, {})) {
+    const BatchDecision decision = environment_.CheckHeldUnit(held.batch);
+    if (decision == BatchDecision::kAppend) HandleResults(held.gateway_index, held.results);
+    if (decision == BatchDecision::kDiscard) DiscardBatch(held.gateway_index, held.results.batch_id);
+    if (decision == BatchDecision::kHold) compared_batches_.push_back(std::move(held));
+  }
   std::vector<HeldBatch> released_batches;
   std::erase_if(held_batches_, [&](const auto& entry) {
     const std::vector<HeldBatch>& batches = entry.second;

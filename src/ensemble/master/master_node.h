@@ -10,7 +10,7 @@ namespace metacomm {
 // What the master does with a batch of results.
 enum class BatchDecision : uint8_t {
   kAppend,
-  kHold,     // It is neither appended nor acknowledged until CheckContext decides otherwise.
+  kHold,     // It is neither appended nor acknowledged until the same check decides otherwise.
   kDiscard,  // Its site computes the units again.
 };
 
@@ -26,10 +26,12 @@ class MasterEnvironment {
   // ResultLog::AppendOutcome.
   virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                            const std::vector<uint64_t>& positions) = 0;
-  // These precede the append of a batch, in this order. CheckContext has no side effect on the log.
+  // These precede the append of a batch, in this order.
   virtual BatchDecision CheckContext(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
-  // Only for a batch that has an observation. It may begin a generation, or throw.
+  // Only for a batch that has an observation and a needed result. It may begin a generation, or throw.
   virtual BatchDecision CheckObservation(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
+  // It holds only this batch, and not the later ones of its context.
+  virtual BatchDecision CheckHeldUnit(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
   // Returns the message with which the batch's units fail, if they do.
   virtual std::optional<std::string> CheckResultType(const ResultBatch& /*batch*/) { return std::nullopt; }
   // The failure is now durable.
@@ -113,6 +115,7 @@ class MasterNode : private LeaseScheduler::Environment {
   uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
   void HandleResults(uint16_t gateway_index, const Results& results);
   void DiscardBatch(uint16_t gateway_index, uint64_t batch_id);
+  static HeldBatch CopyBatch(uint16_t gateway_index, const Results& results);
   void ReleaseHeldBatches();
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);
@@ -126,6 +129,7 @@ class MasterNode : private LeaseScheduler::Environment {
   size_t pending_payload_size_ = 0;
   std::map<uint32_t, std::vector<HeldBatch>> held_batches_;  // By context id. No list is empty.
   size_t held_size_ = 0;
+  std::vector<HeldBatch> compared_batches_;  // Those that CheckHeldUnit holds.
   CommitPoint acknowledged_point_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;

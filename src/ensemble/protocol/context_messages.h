@@ -12,14 +12,16 @@ struct ContextAnnouncement {
   METACOMM_FIELDS(context_id)
 };
 
-// From the master to any worker of the context. It replaces the context's earlier task.
+// From the master to any worker of the context. It replaces the context's earlier task. With the stage
+// kEnded, it only cancels that one.
 struct ContextTask {
   uint64_t id = 0;
   uint32_t context_id = 0;
   uint64_t unit_id = 0;
   ReproductionStage stage = ReproductionStage::kFirst;
-  SharedBytes tail;  // The packed input.
-  METACOMM_FIELDS(id, context_id, unit_id, stage)
+  double scale_factor = 1;  // For the floating-point inputs at kScaled.
+  SharedBytes tail;         // The packed input.
+  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor)
 };
 
 struct ContextResult {

@@ -1,5 +1,7 @@
 #include "ensemble/site/context_relay.h"
 
+#include <algorithm>
+
 namespace metacomm {
 namespace {
 
@@ -16,22 +18,31 @@ void ContextRelay::AssignTask(Context& context, uint64_t connection) {
 
 void ContextRelay::HandleTask(const ContextTask& task) {
   Context& context = contexts_[task.context_id];
+  if (task.stage == ReproductionStage::kEnded) {
+    if (std::exchange(context.task, std::nullopt) &&
+        context.connections.contains(context.assigned_connection))
+      environment_.Send(context.assigned_connection, TrafficClass::kBulk, task);
+    return;
+  }
   const bool is_repeated = context.task && context.task->id == task.id;
   context.task = task;
   if (!is_repeated) context.exit_count = 0;
-  if (context.connections.empty()) return;
+  const std::set<uint64_t>& connections = context.connections;
   // A worker that has not answered may hang.
-  const auto next = context.connections.lower_bound(context.assigned_connection + (is_repeated ? 1 : 0));
-  AssignTask(context, next != context.connections.end() ? *next : *context.connections.begin());
+  auto next = std::find_if_not(connections.lower_bound(context.assigned_connection + (is_repeated ? 1 : 0)),
+                               connections.end(), is_excluded_);
+  if (next == connections.end()) next = std::ranges::find_if_not(connections, is_excluded_);
+  if (next != connections.end()) AssignTask(context, *next);
 }
 
 bool ContextRelay::HandleWorkerMessage(uint64_t connection, const Message& message) {
   if (const auto* announcement = std::get_if<ContextAnnouncement>(&message)) {
     context_ids_[connection] = announcement->context_id;
     Context& context = contexts_[announcement->context_id];
-    const bool is_assigned = context.connections.contains(context.assigned_connection);
+    const bool is_assigned = context.connections.contains(context.assigned_connection) &&
+                             !is_excluded_(context.assigned_connection);
     context.connections.insert(connection);
-    if (context.task && !is_assigned) AssignTask(context, connection);
+    if (context.task && !is_assigned && !is_excluded_(connection)) AssignTask(context, connection);
     return true;
   }
   const auto* result = std::get_if<ContextResult>(&message);

@@ -11,8 +11,12 @@ namespace metacomm {
 // task that is lost.
 class ContextRelay {
  public:
-  ContextRelay(GatewayEnvironment& environment, std::function<void(const ContextResult&)> send_to_master)
-      : environment_(environment), send_to_master_(std::move(send_to_master)) {}
+  // `is_excluded` tells whether the operator has excluded the host of a connection's worker.
+  ContextRelay(GatewayEnvironment& environment, std::function<void(const ContextResult&)> send_to_master,
+               std::function<bool(uint64_t connection)> is_excluded)
+      : environment_(environment),
+        send_to_master_(std::move(send_to_master)),
+        is_excluded_(std::move(is_excluded)) {}
 
   void HandleTask(const ContextTask& task);
   // Returns false unless `message` is a ContextAnnouncement or a ContextResult.
@@ -31,6 +35,7 @@ class ContextRelay {
 
   GatewayEnvironment& environment_;
   std::function<void(const ContextResult&)> send_to_master_;
+  std::function<bool(uint64_t connection)> is_excluded_;
   std::map<uint32_t, Context> contexts_;
   std::map<uint64_t, uint32_t> context_ids_;  // By connection.
 };

@@ -27,7 +27,10 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       has_run_before_(state.has_run_before),
       relay_(context, environment, std::move(state)),
       admissions_(context, environment, std::bind_front(&GatewayNode::SendOutsideSession, this)),
-      contexts_(environment, std::bind_front(&GatewayNode::SendOutsideSession, this)),
+      contexts_(environment, std::bind_front(&GatewayNode::SendOutsideSession, this),
+                [this](uint64_t connection) {
+                  return dispatcher_ && dispatcher_->IsExcluded(workers_.at(connection).host);
+                }),
       inputs_(context, site_state_, environment,
               [this](uint64_t connection, const UnitReturn& unit_return, TimePoint time) {
                 if (workers_.contains(connection)) HandleClientMessage(connection, unit_return, time);

@@ -37,6 +37,7 @@ class SiteDispatcher {
   // Assigns units and reports to the master. Call it after each group of other calls, and when the returned
   // time has come.
   TimePoint DispatchUnits(TimePoint now);
+  bool IsExcluded(const std::string& host) const { return directive_.excluded_hosts.contains(host); }
 
  private:
   using Worker = WorkerPool::Worker;

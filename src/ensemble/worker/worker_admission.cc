@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/files/process_lock.h"
 #include "ensemble/context/environment.h"
 
 namespace metacomm {
@@ -13,7 +14,8 @@ WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessCo
                .host = context.host,
                .environment = DescribeEnvironment(context.host),
                .is_added = context.rank >= context.job.GetWorldSize()},
-      context_id_(ComputeContextId(context.job.sites.at(context.site).name, request_.environment)) {
+      site_name_(context.job.sites.at(context.site).name),
+      context_id_(ComputeContextId(site_name_, request_.environment)) {
   std::error_code is_removed;
   request_.working_directory = std::filesystem::current_path(is_removed);
 }
@@ -26,7 +28,7 @@ void WorkerAdmission::HandleConnected(uint16_t gateway_index) {
 
 bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& message) {
   if (const auto* task = std::get_if<ContextTask>(&message)) {
-    task_ = *task;
+    task_ = task->stage != ReproductionStage::kEnded ? std::optional(*task) : std::nullopt;
     task_gateway_index_ = gateway_index;
     return true;
   }
@@ -43,6 +45,7 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
 void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample) {
   if (!task_ || task_->id != task_id) return;
   task_.reset();
+  if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
   environment_.Send(task_gateway_index_, ContextResult{task_id, context_id_, std::move(sample)});
 }
 

@@ -40,6 +40,7 @@ class WorkerAdmission {
   AdmissionRequest request_;
   std::optional<AdmissionVerdict> verdict_;
   uint64_t prefetched_hash_ = 0;
+  std::string site_name_;
   uint32_t context_id_;
   std::optional<ContextTask> task_;
   uint16_t task_gateway_index_ = 0;

@@ -51,9 +51,9 @@ std::optional<Bytes> MakeTaskInput(const EnsembleDefinition& ensemble, const Typ
   Bytes input(task.tail.view().begin(), task.tail.view().end());
   if (task.stage != ReproductionStage::kScaled) return input;
   if (ensemble.scale_input) {
-    ensemble.scale_input(input_type, input, kInputScaleFactor);
+    ensemble.scale_input(input_type, input, task.scale_factor);
   } else {
-    ScaleFloats(input_type, input, kInputScaleFactor);
+    ScaleFloats(input_type, input, task.scale_factor);
   }
   return std::ranges::equal(input, task.tail.view()) ? std::nullopt : std::optional(std::move(input));
 }

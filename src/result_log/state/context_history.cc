@@ -3,12 +3,6 @@
 #include <utility>
 
 namespace metacomm {
-namespace {
-
-// Enough that one of them is likely to have a nonzero result, and to outlast a retry.
-constexpr uint64_t kReferenceUnitCount = 64;
-
-}  // namespace
 
 void ContextHistory::AddReferenceUnits(RangeSet units) {
   reference_units_.Insert(units.TakeFirst(kReferenceUnitCount - reference_units_.size()));

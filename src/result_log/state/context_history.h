@@ -39,6 +39,9 @@ struct ContextRecord {
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;
   }
+  bool SharesFiles(const ContextRecord& other) const {
+    return host == other.host && working_directory == other.working_directory;
+  }
   // Whether its results may be saved only after its verdict.
   bool AwaitsVerdict() const {
     return verdict == ContextVerdict::kPending && (is_being_checked || has_replaced_file);
@@ -47,6 +50,9 @@ struct ContextRecord {
 
 class ContextHistory {
  public:
+  // Enough that one of them is likely to have a nonzero result.
+  static constexpr uint64_t kReferenceUnitCount = 64;
+
   struct Context {
     ContextRecord record;
     RangeSet units;  // Its saved results, while it is pending or has failed.

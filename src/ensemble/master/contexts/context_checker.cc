@@ -14,15 +14,13 @@
 namespace metacomm {
 namespace {
 
-// A check may lengthen the run by the larger of these.
-constexpr Duration kAllowedDelay = 5s;
-constexpr double kAllowedDelayShare = 0.02;
 // For a worker to start, and for the messages.
 constexpr Duration kResponseTimeout = 10s;
 // Bounds the cost of a variable that differs for every worker.
 constexpr ptrdiff_t kMaxNewContextsPerSite = 64;
 constexpr Duration kUpdateInterval = 20ms;
 constexpr size_t kMaxListedDifferenceCount = 12;
+constexpr const char* kUnobservedFiles = "any file that its units read unobserved";
 
 using enum ContextVerdict;
 
@@ -36,22 +34,16 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
       count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
 }
 
-// Returns the units below `unit_count` of the round that contains the last of them.
-RangeSet GetRoundUnits(const JobRecord& job, uint64_t unit_count) {
-  const auto round_end = std::ranges::lower_bound(job.round_ends, unit_count);
-  return {round_end == job.round_ends.begin() ? 0 : round_end[-1], unit_count};
-}
-
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                               uint32_t master_environment_id, TimePoint now)
+                               uint32_t master_environment_id)
     : job_(job),
       log_(log),
       environment_(environment),
       master_environment_id_(master_environment_id),
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
-      start_time_(now) {}
+      checked_revision_(log.state().generations.GetRevision()) {}
 
 std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) const {
   const auto site = std::ranges::find(job_.sites, record.site, &SiteDescription::name);
@@ -61,6 +53,7 @@ std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) c
 std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const AdmissionRequest& request) {
   const std::string& site_name = job_.sites.at(site).name;
   const uint32_t id = ComputeContextId(site_name, request.environment);
+  running_context_ids_.insert(id);
   const auto* known = history().FindContext(id);
   if (known != nullptr && known->record.verdict != kFailed) {
     ContextRecord record = known->record;
@@ -95,18 +88,24 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
 }
 
 bool ContextChecker::CanCompareResults() const {
-  return std::isfinite(job_.result_tolerance) && !history().reference_units().empty();
+  return std::isfinite(job_.result_tolerance) && !SelectReferenceUnits(log_.state()).empty();
 }
 
 BatchDecision ContextChecker::CheckBatch(const ResultBatch& batch) {
   const auto* context = history().FindContext(batch.context_id);
-  if (context == nullptr || !context->record.AwaitsVerdict() || !CanCompareResults() ||
+  if (context == nullptr) return BatchDecision::kAppend;
+  if (const Generation* launch = log_.state().FindLaunchGeneration();
+      launch != nullptr && batch.generation >= launch->record.id) {
+    running_context_ids_.insert(batch.context_id);
+    RevokeUnobservedContext(*context, batch.site);
+  }
+  if (!context->record.AwaitsVerdict() || !CanCompareResults() ||
       log_.state().SelectStaleUnits(batch) == batch.units)
     return BatchDecision::kAppend;
   held_context_ids_.insert(batch.context_id);
   // The context's workers may be gone, and others must then compute the units.
   const auto check = checks_.find(batch.context_id);
-  const bool is_overdue = check != checks_.end() && check->second.task.id != 0 &&
+  const bool is_overdue = check != checks_.end() && check->second.task && check->second.task->id != 0 &&
                           progress_.now > check->second.stage_start_time + 2 * GetStageTimeout(batch.site);
   return is_overdue ? BatchDecision::kDiscard : BatchDecision::kHold;
 }
@@ -118,7 +117,7 @@ bool ContextChecker::PrecedesFileCheck(const ResultBatch& batch) const {
 
 void ContextChecker::HandleChangedListing(SiteIndex site) {
   // Units with side effects may have made the change themselves.
-  if (environment_.GetSiteView(site).unrepeatable_reason.empty())
+  if (!environment_.GetSiteView(site).has_side_effects)
     RevokeTrust(site, log_.epoch(),
                 {.description = "the entries of a directory", .is_acceptable = true, .is_listing = true});
 }
@@ -129,18 +128,38 @@ void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change)
 
 void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change) {
   for (const auto& [id, context] : history().contexts()) {
-    ContextRecord record = context.record;
+    const ContextRecord& record = context.record;
     const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
-    if (record.site != job_.sites.at(site).name || !is_revocable || record.epoch >= end_epoch) continue;
-    record.is_being_checked = context.units.empty() && CanCompareResults();
-    record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
-    record.has_changed_files = true;
-    record.has_replaced_file |= change.is_replacement;
-    path_changes_[id] = change;
-    checks_.erase(id);
-    record.epoch = log_.epoch();
-    log_.AppendContext(record);
+    if (record.site == job_.sites.at(site).name && is_revocable && record.epoch < end_epoch)
+      RevokeContext(context, change);
   }
+}
+
+void ContextChecker::RevokeContext(const ContextHistory::Context& context, const PathChange& change) {
+  ContextRecord record = context.record;
+  record.is_being_checked = context.units.empty() && CanCompareResults();
+  record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
+  record.has_changed_files = true;
+  record.has_replaced_file |= change.is_replacement;
+  path_changes_[record.id] = change;
+  if (auto check = checks_.extract(record.id)) EndAttempt(record.id, check.mapped());
+  ReleaseHeldUnit(record.id);
+  record.epoch = log_.epoch();
+  log_.AppendContext(record);
+}
+
+// Its files may have been edited since the launch in which it was checked.
+void ContextChecker::RevokeUnobservedContext(const ContextHistory::Context& context, SiteIndex site) {
+  if (!context.record.IsTrusted() || context.record.epoch >= log_.state().launch_epoch) return;
+  const SiteView view = environment_.GetSiteView(site);
+  if (!view.is_unobserved || !CanCompareResults()) return;
+  ContextRecord record = context.record;
+  record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
+  if (record.is_resume && !view.has_side_effects)
+    return RevokeContext(context,
+                         {.description = kUnobservedFiles, .is_acceptable = true, .is_listing = true});
+  record.epoch = log_.epoch();
+  log_.AppendContext(record);
 }
 
 std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord& trusted,
@@ -167,11 +186,10 @@ std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord
 std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& trusted,
                                                          const ContextRecord& record) const {
   std::vector<std::string> differences;
+  // Units use different files, so one that only this site has used says nothing if both have the same ones.
+  const bool shares_files = trusted.SharesFiles(record);
   // A revision fixes the files of one site.
   if (trusted.site != record.site) {
-    // Units use different files, so one that only this site has used says nothing if both have the same ones.
-    const bool shares_files =
-        trusted.host == record.host && trusted.working_directory == record.working_directory;
     differences = ListCodeDifferences(trusted, record, shares_files);
     if (environment_.HaveDifferentFiles(trusted.site, record.site, shares_files))
       differences.emplace_back("the files that units read");
@@ -180,6 +198,12 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
   std::ranges::set_symmetric_difference(trusted.environment, record.environment,
                                         std::inserter(unequal_variables, unequal_variables.end()));
   std::ranges::copy(unequal_variables | std::views::keys, std::back_inserter(differences));
+  const auto is_unobserved = [&](const ContextRecord& other) {
+    return environment_.GetSiteView(FindSite(other).value_or(job_.master_site)).is_unobserved;
+  };
+  if (differences.empty() && ((!shares_files && is_unobserved(record)) ||
+                              (is_unobserved(trusted) && trusted.epoch < log_.state().launch_epoch)))
+    differences.emplace_back(kUnobservedFiles);
   return differences;
 }
 
@@ -203,10 +227,10 @@ std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory
 }
 
 void ContextChecker::SelectReferenceContext(bool has_round_ended) {
+  if (!SelectReferenceUnits(log_.state()).empty()) return;
   const SiteDescription& master_site = job_.sites[job_.master_site];
   for (const bool is_any_site : {false, has_round_ended || master_site.worker_count == 0}) {
     for (const auto& [id, context] : history().contexts()) {
-      if (!history().reference_units().empty()) return;
       if (context.record.verdict != kPending || context.units.empty() ||
           (!is_any_site && context.record.site != master_site.name)) {
         continue;
@@ -214,7 +238,14 @@ void ContextChecker::SelectReferenceContext(bool has_round_ended) {
       ContextRecord record = context.record;
       record.verdict = kReference;
       record.message.clear();
+      // A retry has discarded all results with which these have agreed.
+      for (const auto& [other_id, other] : history().contexts()) {
+        ContextRecord other_record = other.record;
+        other_record.verdict = kPending;
+        if (other.record.IsTrusted()) log_.AppendContext(other_record);
+      }
       log_.AppendContext(record);
+      return;
     }
   }
 }
@@ -233,55 +264,24 @@ Duration ContextChecker::GetStageTimeout(SiteIndex site) const {
   return kResponseTimeout + 4 * GetUnitTime(site);
 }
 
-Duration ContextChecker::GetAllowedDelay(Duration remaining_time) const {
-  return std::max(kAllowedDelay,
-                  FromSeconds(kAllowedDelayShare * ToSeconds(progress_.now - start_time_ + remaining_time)));
-}
-
-bool ContextChecker::IsAffordable(SiteIndex site) const {
-  uint64_t worker_count = 0;
-  for (size_t index = 0; index < job_.sites.size(); ++index)
-    worker_count += environment_.GetSiteView(index).worker_count;
-  worker_count = std::max<uint64_t>(worker_count, 1);
-  const LogState& state = log_.state();
-  const uint64_t remaining_count =
-      state.CountNeededUnits() -
-      std::min(state.CountNeededUnits(), state.saved_units.size() + state.failed_units.size());
-  const double unit_seconds = ToSeconds(GetUnitTime(site));
-  const double seconds_per_unit = unit_seconds / static_cast<double>(worker_count);
-  // One more execution delays the end by a whole unit time if no worker would otherwise be idle before it.
-  const bool adds_wave = remaining_count <= worker_count || progress_.open_units.size() % worker_count == 0;
-  const double remaining_seconds = std::min(seconds_per_unit * static_cast<double>(remaining_count), 1e9);
-  return IsPreflightResume() || FromSeconds(adds_wave ? unit_seconds : seconds_per_unit) <=
-                                    GetAllowedDelay(FromSeconds(remaining_seconds));
-}
-
 bool ContextChecker::CanRepeatUnit(SiteIndex site) const {
   // Batches arrive before the first Update too.
   const RangeSet open_units = progress_.open_units.empty()
                                   ? GetRoundUnits(log_.state().job.value(), log_.state().job->unit_count)
                                   : progress_.open_units;
-  return environment_.GetSiteView(site).unrepeatable_reason.empty() && IsAffordable(site) &&
-         !history().reference_units().Intersect(open_units).empty();
-}
-
-void ContextChecker::HandleReference(std::optional<Reference> reference) {
-  if (std::exchange(is_loading_reference_, false)) reference_ = std::move(reference);
-}
-
-void ContextChecker::HandleResult(const ContextResult& result) {
-  const auto entry = checks_.find(result.context_id);
-  if (entry == checks_.end() || entry->second.task.id != result.task_id || !entry->second.reproduction)
-    return;
-  entry->second.task.id = 0;
-  entry->second.reproduction->AddExecution(result.sample);
+  return !environment_.GetSiteView(site).has_side_effects &&
+         !SelectReferenceUnits(log_.state()).Intersect(open_units).empty();
 }
 
 void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason) {
   const std::string message =
       DescribeContext(record, "was not checked, because " + reason, check.differences);
-  const bool is_new = std::exchange(record.message, message) != message;
-  if (!record.has_replaced_file) {
+  const bool is_new = std::exchange(record.message, message) != message ||
+                      record.verdict != history().FindContext(record.id)->record.verdict;
+  const bool has_other_files =
+      !record.has_changed_files &&
+      !std::ranges::all_of(check.differences, [](const std::string& name) { return name.starts_with('$'); });
+  if (!record.has_replaced_file && !(has_other_files && check.HasTriedEnoughUnits())) {
     if (is_new) log_.AppendContext(record);
     return;
   }
@@ -291,14 +291,17 @@ void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, c
 
 void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const Reproduction::Outcome& outcome = check.reproduction->outcome();
-  const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task.unit_id);
+  const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task->unit_id);
   record.difference = outcome.difference;
   if (outcome.difference == 0) {
     record.has_changed_files = record.has_replaced_file = record.is_being_checked = false;
     record.verdict = kAgreed;
     record.message = outcome.description.empty()
                          ? ""
-                         : DescribeContext(record, change + ", which may be rounding", check.differences);
+                         : DescribeContext(record,
+                                           change + (outcome.is_inconclusive ? ", which may be harmless"
+                                                                             : ", which may be rounding"),
+                                           check.differences);
     log_.AppendContext(record);
     held_context_ids_.erase(record.id);
     if (const auto path_change = path_changes_.extract(record.id);
@@ -336,31 +339,6 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(*history().FindContext(record.id)));
 }
 
-bool ContextChecker::ContinueReproduction(SiteIndex site, Check& check, bool is_required) {
-  const std::optional<SessionId> session = environment_.GetSiteView(site).session;
-  const Duration stage_timeout = GetStageTimeout(site);
-  if (check.task.id == 0) {
-    check.task.id = log_.epoch() << 32 | ++task_count_;
-    check.task.stage = check.reproduction->stage();
-    check.stage_start_time = progress_.now;
-    check.session.reset();
-    check.deadline.reset();
-  }
-  if (session && (session != check.session || progress_.now >= check.resend_time)) {
-    check.resend_interval = session == check.session ? 2 * check.resend_interval : stage_timeout;
-    check.resend_time = progress_.now + check.resend_interval;
-    check.session = session;
-    environment_.SendTask(site, check.task);
-  }
-  // A difference that has been seen is worth the wait for its verdict.
-  if (progress_.has_round_ended && !check.deadline) {
-    check.deadline = progress_.now + (check.task.stage == ReproductionStage::kFirst && !is_required
-                                          ? kResponseTimeout + GetAllowedDelay(0s)
-                                          : 2 * stage_timeout);
-  }
-  return !check.deadline || progress_.now < *check.deadline;
-}
-
 bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   ContextRecord record = context.record;
   const std::optional<SiteIndex> site = FindSite(record);
@@ -378,40 +356,44 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     if (has_results) log_.AppendContext(record);
     return false;
   }
+  const bool needs_unsaved_unit = NeedsUnsavedUnit(record);
   const auto give_up = [&](const std::string& reason) {
     if (std::exchange(record.is_being_checked, false)) log_.AppendContext(record);
-    if (progress_.has_round_ended || record.verdict == kUnchecked || record.has_replaced_file)
+    if (needs_unsaved_unit && (record.has_changed_files || (record.is_resume && progress_.has_round_ended)))
+      record.verdict = kUnchecked;
+    if (progress_.has_round_ended || record.has_replaced_file || check.HasTriedEnoughUnits() ||
+        (needs_unsaved_unit && (record.has_changed_files || record.is_resume)))
       RecordUnchecked(record, check, reason);
     return false;
   };
-  if (!check.reproduction) {
-    if (const std::string reason = environment_.GetSiteView(*site).unrepeatable_reason; !reason.empty()) {
-      record.verdict = kUnchecked;
-      return give_up(reason);
+  if (check.reproduction && check.reproduction->stage() == ReproductionStage::kEnded) {
+    if (check.reproduction->outcome().is_compared) {
+      RecordOutcome(record, check);
+      ReleaseHeldUnit(record.id);
+      checks_.erase(record.id);
+      return false;
     }
-    if (!record.has_replaced_file && !IsAffordable(*site))
-      return give_up("that would lengthen the run by more than 2% and 5 s");
-    const RangeSet candidates = history().reference_units().Intersect(progress_.open_units);
-    if (!reference_ && !is_loading_reference_ && !candidates.empty() && candidates != requested_units_) {
-      is_loading_reference_ = true;
-      environment_.LoadReference(requested_units_ = candidates);
-    }
-    if (!reference_) return is_loading_reference_ || give_up("no saved unit could be repeated");
-    check.reproduction.emplace(reference_->sample, job_.result_tolerance);
-    check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
+    check.failed_units.Insert(check.task->unit_id);
+    EndAttempt(record.id, check);
   }
-  if (check.reproduction->stage() != ReproductionStage::kEnded) {
-    if (ContinueReproduction(*site, check, record.has_replaced_file || IsPreflightResume())) return true;
-    // Its batches stay held, and no saved result is in doubt unless it has some.
-    if (!context.units.empty() || !record.AwaitsVerdict() ||
-        record.master_environment_id == master_environment_id_)
-      RecordUnchecked(record, check, "none of its workers has answered");
-    return false;
+  // The unit has been saved meanwhile, or the first side effect has been seen.
+  if (check.task && (check.uses_held_unit ? FindHeldUnit(record.id) == nullptr
+                                          : needs_unsaved_unit && FindHeldUnit(record.id) != nullptr))
+    EndAttempt(record.id, check);
+  if (!check.task) {
+    const std::string reason = BeginAttempt(context, check);
+    if (!check.task) return reason.empty() || give_up(reason);
   }
-  if (!check.reproduction->outcome().is_compared)
-    return give_up(fmt::format("unit {} fails there", check.task.unit_id));
-  RecordOutcome(record, check);
-  checks_.erase(record.id);
+  if (ContinueAttempt(check, record.has_replaced_file || IsPreflightResume())) return true;
+  if (check.uses_held_unit || !check.reproduction) {
+    running_context_ids_.erase(check.task->context_id);
+    EndAttempt(record.id, check);
+    return true;
+  }
+  // Its batches stay held, and no saved result is in doubt unless it has some.
+  if (!context.units.empty() || !record.AwaitsVerdict() ||
+      record.master_environment_id == master_environment_id_)
+    RecordUnchecked(record, check, "none of its workers has answered");
   return false;
 }
 
@@ -430,7 +412,7 @@ bool ContextChecker::IsAwaitingWorker() {
                                 [&](const auto& context) { return context.record.epoch == log_.epoch(); });
   }
   if (!was_finished_ || !IsNewEnvironment()) return false;
-  if (history().reference_units().Intersect(progress_.open_units).empty()) return false;
+  if (SelectReferenceUnits(log_.state()).Intersect(progress_.open_units).empty()) return false;
   if (!worker_deadline_) worker_deadline_ = progress_.now + kResponseTimeout;
   return progress_.now < *worker_deadline_ && CanRepeatUnit(job_.master_site);
 }
@@ -447,13 +429,17 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   progress_ = {GetRoundUnits(log_.state().job.value(), open_unit_count), has_round_ended, now};
   if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
     checks_.clear();
+    held_units_.clear();
+    input_request_.reset();
     reference_.reset();
     requested_units_ = {};
     is_loading_reference_ = false;
   }
   SelectReferenceContext(has_round_ended);
+  UpdateHeldUnits();
   // A replay has yet to reach the round of the reference.
-  if (history().reference_units().empty() || history().reference_units().front() >= open_unit_count)
+  if (const RangeSet units = SelectReferenceUnits(log_.state());
+      units.empty() || units.front() >= open_unit_count)
     return false;
   bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {

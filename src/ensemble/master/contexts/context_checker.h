@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/master/contexts/reference_units.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "ensemble/protocol/messages.h"
@@ -15,7 +16,9 @@ class ContextChecker {
     std::optional<SessionId> session;  // Of its dispatcher, if it is connected.
     uint32_t worker_count = 0;
     Duration unit_time{};
-    std::string unrepeatable_reason;  // Why its units must not run twice, if so.
+    bool has_side_effects = false;  // A unit of any site has had them.
+    bool is_unobserved = false;
+    TimePoint contact_time = TimePoint::max();  // Of its latest report.
   };
   struct Reference {
     uint64_t unit_id = 0;
@@ -32,6 +35,8 @@ class ContextChecker {
                                     bool shares_files) const = 0;
     // Selects one of the saved `units`. Ends in HandleReference.
     virtual void LoadReference(const RangeSet& units) = 0;
+    // Ends in HandleReference, without a sample.
+    virtual void LoadInput(uint64_t unit_id) = 0;
     virtual void SendTask(SiteIndex site, const ContextTask& task) = 0;
     // Begins a generation, so that workers ask for admission again.
     virtual void RevokeAdmissions() = 0;
@@ -40,12 +45,15 @@ class ContextChecker {
   };
 
   ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                 uint32_t master_environment_id, TimePoint now);
+                 uint32_t master_environment_id);
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
   // Holds the batches of a resumed, retried or revoked context until its verdict.
   BatchDecision CheckBatch(const ResultBatch& batch);
+  // Holds one batch of a context that can be checked only with an unsaved unit. Call it once the batch's
+  // files are known, and again until the decision is another one.
+  BatchDecision CheckHeldUnit(const ResultBatch& batch);
   // Whether the batch's units may have begun before the latest check of their context's changed files, which
   // then says nothing about a file that has existed only briefly.
   bool PrecedesFileCheck(const ResultBatch& batch) const;
@@ -68,12 +76,24 @@ class ContextChecker {
  private:
   struct Check {
     std::vector<std::string> differences;  // From the trusted contexts.
+    RangeSet failed_units;                 // They have failed in the context or in its peer.
+    std::optional<Reference> peer_input;
+    // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer.
+    std::optional<ContextTask> task;
     std::optional<Reproduction> reproduction;
-    ContextTask task;
+    bool uses_held_unit = false;
     std::optional<SessionId> session;  // To which the task was sent.
     TimePoint stage_start_time, resend_time;
     Duration resend_interval{};
-    std::optional<TimePoint> deadline;  // Until which the end of a round waits for this stage.
+    std::optional<TimePoint> deadline;  // Until which a held unit or the end of a round waits for this stage.
+
+    bool HasTriedEnoughUnits() const { return failed_units.size() >= 3; }
+  };
+  struct HeldUnit {
+    RangeSet units;  // Of its batch. The first is compared.
+    std::optional<TimePoint> start_time;
+    bool has_run_again = false;
+    BatchDecision decision = BatchDecision::kHold;
   };
   struct Progress {
     RangeSet open_units;  // The current round, whose inputs the program can make.
@@ -86,6 +106,8 @@ class ContextChecker {
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
+  void RevokeContext(const ContextHistory::Context& context, const PathChange& change);
+  void RevokeUnobservedContext(const ContextHistory::Context& context, SiteIndex site);
   std::vector<std::string> ListCodeDifferences(const ContextRecord& trusted, const ContextRecord& record,
                                                bool shares_files) const;
   std::vector<std::string> ListDifferences(const ContextRecord& trusted, const ContextRecord& record) const;
@@ -93,34 +115,51 @@ class ContextChecker {
   void SelectReferenceContext(bool has_round_ended);
   Duration GetUnitTime(SiteIndex site) const;
   Duration GetStageTimeout(SiteIndex site) const;
-  Duration GetAllowedDelay(Duration remaining_time) const;
   bool CanCompareResults() const;
-  bool IsAffordable(SiteIndex site) const;
   bool IsNewEnvironment() const;
   bool IsAwaitingWorker();
+  // Returns why no attempt can begin now, or an empty string if one has begun or is about to.
+  std::string BeginAttempt(const ContextHistory::Context& context, Check& check);
+  std::string BeginPeerAttempt(const ContextRecord& record, Check& check, uint64_t unit_id);
+  void BeginReproduction(uint32_t context_id, Check& check, ValueSample reference);
+  void EndAttempt(uint32_t context_id, Check& check);
   // These return whether a verdict is still expected.
   bool AdvanceCheck(const ContextHistory::Context& context);
-  bool ContinueReproduction(SiteIndex site, Check& check, bool is_required);
+  bool ContinueAttempt(Check& check, bool is_required);
   void RecordOutcome(ContextRecord record, const Check& check);
   void RecordFailure(ContextRecord record);
   void RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason);
+
+  // context_checker_peers.cc
+  bool NeedsUnsavedUnit(const ContextRecord& record) const;
+  // Returns the running context that computes the expected result for `record`, or null.
+  const ContextRecord* FindPeer(const ContextRecord& record) const;
+  bool NeedsHeldUnit(const ContextHistory::Context& context) const;
+  HeldUnit* FindHeldUnit(uint32_t context_id);
+  void ReleaseHeldUnit(uint32_t context_id);
+  void UpdateHeldUnits();
 
   const JobDescription& job_;
   ResultLog& log_;
   Environment& environment_;
   const uint32_t master_environment_id_;
   const bool was_finished_;
-  const TimePoint start_time_;
   Progress progress_;                            // Of the latest Update.
   std::map<uint32_t, Check> checks_;             // By context id, in checked_revision_.
   std::map<uint32_t, PathChange> path_changes_;  // From RevokeTrust, by context id.
   // By context id: the generation that followed the latest check of a PathChange.
   std::map<uint32_t, uint64_t> file_check_generations_;
-  std::set<uint32_t> held_context_ids_;  // CheckBatch has held a batch of each since its latest verdict.
-  uint32_t checked_revision_ = 0;
+  std::set<uint32_t> held_context_ids_;     // CheckBatch has held a batch of each since its latest verdict.
+  std::set<uint32_t> running_context_ids_;  // They have had workers in this launch, and missed no task since.
+  std::map<uint32_t, HeldUnit> held_units_;  // By context id.
+  RangeSet formerly_held_units_;
+  uint32_t checked_revision_;
   std::optional<Reference> reference_;
-  RangeSet requested_units_;  // Of the latest LoadReference.
+  uint64_t reference_generation_ = 0;  // In which it was requested.
+  RangeSet requested_units_;           // Of the latest LoadReference.
   bool is_loading_reference_ = false;
+  // Set while that is a LoadInput: the ids of the checked context and of the unit.
+  std::optional<std::pair<uint32_t, uint64_t>> input_request_;
   bool is_ending_ = false;
   uint32_t task_count_ = 0;
   TimePoint next_update_time_;

@@ -10,11 +10,13 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Pair;
 
 constexpr SiteIndex kHome = 0, kAway = 1;
 constexpr uint64_t kUnitCount = 101;
 
-ValueSample MakeSample(double value) { return {{"flow", {{{0, value}}}}}; }
+// An integer would be taken for a random outcome at first, and repeated more often.
+ValueSample MakeSample(double value) { return {{"flow", {ElementSample{{{0, value / 128}}}}}}; }
 
 // A context is a site and its value of one variable. Each saved result is 100.
 class ContextCheckerTest : public LogClusterTest, private ContextChecker::Environment {
@@ -28,7 +30,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
 
   void StartChecker(const std::string& value) {
     checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this),
-                     ComputeContextId("", {{"$SCALE", value}}), now_);
+                     ComputeContextId("", {{"$SCALE", value}}));
   }
   void RestartMaster(const std::string& value = "1") {
     cluster_.RunUntilIdle();
@@ -52,6 +54,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     batch.context_id = ComputeContextId(job_.sites[site].name, {{"$SCALE", value}});
     batch.generation = generation;
     decision_ = checker_->CheckBatch(batch);
+    if (decision_ == BatchDecision::kAppend) decision_ = checker_->CheckHeldUnit(batch);
     if (decision_ != BatchDecision::kAppend) return {};
     return GetLog().AppendBatch(EncodeResultBatch(batch), batch).new_units;
   }
@@ -89,8 +92,9 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
   std::optional<ContextChecker> checker_;
   std::optional<ContextTask> task_;
-  BatchDecision decision_{};        // Of the latest Save.
-  std::optional<bool> is_restart_;  // Set by EndMaster.
+  std::vector<std::pair<SiteIndex, uint64_t>> executions_;  // The site and the unit of each task.
+  BatchDecision decision_{};                                // Of the latest Save.
+  std::optional<bool> is_restart_;                          // Set by EndMaster.
   TimePoint now_;
 
  private:
@@ -99,7 +103,11 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   void LoadReference(const RangeSet& units) override {
     checker_->HandleReference({{units.front(), {}, MakeSample(100)}});
   }
-  void SendTask(SiteIndex, const ContextTask& task) override { task_ = task; }
+  void LoadInput(uint64_t unit_id) override { checker_->HandleReference({{unit_id}}); }
+  void SendTask(SiteIndex site, const ContextTask& task) override {
+    task_ = task.stage != ReproductionStage::kEnded ? std::optional(task) : std::nullopt;
+    if (task_) executions_.emplace_back(site, task.unit_id);
+  }
   void RevokeAdmissions() override { GetLog().AppendGeneration({}); }
   void EndMaster(bool is_restart, const std::string&) override { is_restart_ = is_restart; }
 };
@@ -278,20 +286,93 @@ TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {
   EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("none of its workers has answered")));
 }
 
-TEST_F(ContextCheckerTest, CostlyCheckIsSkippedWithAWarning) {
+TEST_F(ContextCheckerTest, EndOfTheRunWaitsForTheCheckOfALongUnit) {
   site_view_ = {SessionId(), 60, 1h};
   StartBothSites("2");
-  EXPECT_FALSE(Update(true));
-  EXPECT_FALSE(task_);
-  EXPECT_FALSE(checker_->CanRepeatUnit(kHome));
-  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("would lengthen the run")));
+  EXPECT_TRUE(Update(true));
+  now_ += 2h;
+  EXPECT_TRUE(Update(true));
+  AnswerTasks(109);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
 }
 
-TEST_F(ContextCheckerTest, UnitWithSideEffectsIsNotRepeated) {
-  site_view_.unrepeatable_reason = "units have side effects";
+TEST_F(ContextCheckerTest, UnitWithSideEffectsIsComparedBeforeItIsSaved) {
+  site_view_.has_side_effects = true;
   StartBothSites("2");
-  EXPECT_EQ(AnswerTasks(200), 0);
-  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("side effects")));
+  EXPECT_EQ(Save(kAway, "2", {10, 12}), RangeSet(10, 12));
+  AnswerTasks(100);
+  EXPECT_THAT(executions_, ElementsAre(Pair(kHome, 0), Pair(kAway, 0)));
+  Save(kAway, "2", {0, 5});
+  EXPECT_EQ(decision_, BatchDecision::kDiscard);
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+  EXPECT_FALSE(Update(true));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre());
+}
+
+TEST_F(ContextCheckerTest, TaskIsCancelledIfAnotherSiteSavesTheHeldUnit) {
+  site_view_.has_side_effects = true;
+  StartBothSites("2");
+  Update();
+  ASSERT_TRUE(task_);
+  Save(kHome, "1", {0, 1});
+  EXPECT_EQ(AnswerTasks(100), 0);
+  Save(kAway, "2", {10, 11});
+  Update();
+  EXPECT_EQ(task_.value().unit_id, 10U);
+}
+
+TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
+  site_view_.has_side_effects = true;
+  StartBothSites("2");
+  Update();
+  now_ += 30s;
+  Update();
+  EXPECT_FALSE(task_);
+  Save(kAway, "2", {0, 5});
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+}
+
+TEST_F(ContextCheckerTest, SiteThatComputesEveryUnitIsNotHeld) {
+  site_view_.has_side_effects = true;
+  Admit(kAway, "2");
+  EXPECT_TRUE(Save(kAway, "2", {0, 1}).empty());
+  Save(kAway, "2", {1, kUnitCount});
+  Update();
+  EXPECT_EQ(Save(kAway, "2", {0, 1}), RangeSet(0, 1));
+}
+
+TEST_F(ContextCheckerTest, ResumeRepeatsNoSavedUnitWithSideEffects) {
+  site_view_.has_side_effects = true;
+  StartResume();
+  Update();
+  EXPECT_EQ(Save(kHome, "2", {10, 12}), RangeSet(10, 12));
+  EXPECT_FALSE(Update(true));
+  EXPECT_THAT(executions_, ElementsAre());
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("outside their private directories")));
+}
+
+TEST_F(ContextCheckerTest, SiteThatCannotRunTheSavedUnitIsComparedByOneOfItsOwn) {
+  StartBothSites("2");
+  Update();
+  checker_->HandleResult({task_.value().id, task_.value().context_id, std::nullopt});
+  Update();
+  checker_->HandleResult({task_.value().id, task_.value().context_id, MakeSample(100)});
+  AnswerTasks(109);
+  EXPECT_THAT(executions_.at(1), Pair(kHome, 0));
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+}
+
+TEST_F(ContextCheckerTest, SiteIsCheckedAgainstTheReferenceThatFollowsARetryOfAllUnits) {
+  StartBothSites("2");
+  AnswerTasks(100);
+  GetLog().AppendGeneration({.discarded_units = {0, 10}});
+  Relaunch("3");
+  Admit(kHome, "3");
+  Save(kHome, "3", {0, 5}, GetGeneration());
+  Update();
+  Save(kAway, "2", {5, 10}, GetGeneration());
+  AnswerTasks(109);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(5, 10));
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                                MasterEnvironment& environment, EventScheduler& loop,
-                               const InputFileMonitor& files, DurableRunner run_when_durable, TimePoint now)
+                               const InputFileMonitor& files, DurableRunner run_when_durable)
     : context_(context),
       log_(log),
       node_(node),
@@ -32,12 +32,18 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       loop_(loop),
       files_(files),
       run_when_durable_(std::move(run_when_durable)),
-      checker_(context.job, log, *this, ComputeMasterEnvironmentId(context), now) {}
+      checker_(context.job, log, *this, ComputeMasterEnvironmentId(context)) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
-  return {record.IsActive() ? record.session : std::nullopt, record.load.worker_count,
-          node_.scheduler().GetUnitTime(site), files_.GetUnrepeatableReason()};
+  // A task must follow the directive that names the excluded hosts.
+  const bool has_directive = record.IsActive() && record.directive_time != TimePoint();
+  return {has_directive ? record.session : std::nullopt,
+          record.load.worker_count,
+          node_.scheduler().GetUnitTime(site),
+          files_.has_side_effects(),
+          files_.unobserved_sites().contains(context_.job.sites[site].name),
+          record.contact_time};
 }
 
 void ContextService::LoadReference(const RangeSet& units) {
@@ -47,8 +53,7 @@ void ContextService::LoadReference(const RangeSet& units) {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory);
       loop_.Post([this, reference = ReadReference(reader, units)] {
         if (!reference) return checker_.HandleReference(std::nullopt);
-        reference_ = *reference;
-        environment_.MakeInputs({.units = RangeSet::Of(reference->unit_id), .size_limit = UINT64_MAX});
+        MakeInput(*reference);
       });
     } catch (const Error& error) {
       LogMessage(error.what());
@@ -56,6 +61,11 @@ void ContextService::LoadReference(const RangeSet& units) {
     }
   };
   run_when_durable_([this, read_reference] { reader_thread_->Submit(read_reference); });
+}
+
+void ContextService::MakeInput(ContextChecker::Reference reference) {
+  reference_ = std::move(reference);
+  environment_.MakeInputs({.units = RangeSet::Of(reference_.unit_id), .size_limit = UINT64_MAX});
 }
 
 bool ContextService::HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs) {

@@ -16,7 +16,7 @@ class ContextService : private ContextChecker::Environment {
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
-                 DurableRunner run_when_durable, TimePoint now);
+                 DurableRunner run_when_durable);
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }
@@ -30,6 +30,8 @@ class ContextService : private ContextChecker::Environment {
     return files_.HaveDifferentFiles(trusted_site, site, shares_files);
   }
   void LoadReference(const RangeSet& units) override;
+  void LoadInput(uint64_t unit_id) override { MakeInput({unit_id}); }
+  void MakeInput(ContextChecker::Reference reference);
   void SendTask(SiteIndex site, const ContextTask& task) override;
   void RevokeAdmissions() override;
   void EndMaster(bool is_restart, const std::string& message) override;

@@ -63,7 +63,9 @@ RangeSet SelectResultsOfFailedResumes(const ContextHistory& history) {
 void InvalidateHeldResults(ResultLog& log, uint64_t launch_generation) {
   for (const auto& [id, context] : log.state().contexts.contexts()) {
     ContextRecord record = context.record;
-    if (!record.AwaitsVerdict() || record.epoch >= log.state().launch_epoch ||
+    // Its id fixes its variables, so the check in a later launch is the same one.
+    const bool may_be_corrected = record.has_changed_files || record.min_generation != 0;
+    if (!record.AwaitsVerdict() || !may_be_corrected || record.epoch >= log.state().launch_epoch ||
         record.min_generation >= launch_generation)
       continue;
     record.min_generation = launch_generation;

@@ -4,7 +4,6 @@
 # second is deterministic, and compares the hour with the storm duration 3.0 of its row.
 # Expected: status 2, or at least a message that names the site.
 # CONTROL=1 removes the noise, and uses the duration 2.5.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir away_project

@@ -3,7 +3,6 @@
 # saved unit, the site is cut off for 36 s, and one of its two gateways is killed. The site computes through the cut.
 # Expected: the results of the cut are saved after it, as in release 0.3.0, since the site agrees.
 # CONTROL=1 leaves out the variable.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 compile_scaled_model

@@ -3,7 +3,6 @@
 # with one more variable. The faulty host's worker is the first to connect.
 # Expected: no member runs on the excluded host, and the run has status 0.
 # CONTROL=1 leaves out the variable.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 write_settings 'log_replicas = 0'

@@ -4,7 +4,6 @@
 # shell.
 # Expected: the spooled results are saved, as in release 0.3.0: the code, files and variables are the same, and agree.
 # CONTROL=1 heals the cut without the stop.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 compile_scaled_model

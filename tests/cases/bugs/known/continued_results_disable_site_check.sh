@@ -3,7 +3,6 @@
 # another constant, which gives a 10% higher value.
 # Expected: every result is that of the master's build, or the job has a nonzero status.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

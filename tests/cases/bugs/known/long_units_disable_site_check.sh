@@ -2,7 +2,6 @@
 # Six units of 6 s run at two sites. One site's build computes in single precision, which gives a 9% higher storage.
 # Expected: every result is that of the master's build, or the job has a nonzero status.
 # CONTROL=1 has units of 2 s.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 compile_storage_model

@@ -3,7 +3,6 @@
 # gives a 9% higher storage. Every setting has its default.
 # Expected: every result is that of the master's build, or the job has a nonzero status.
 # CONTROL=1 gives the site a current kernel.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 compile_storage_model

@@ -3,7 +3,6 @@
 # precision, which gives a 9% higher storage.
 # Expected: every result is that of the master's build, or the job has a nonzero status.
 # CONTROL=1 writes no reports.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 compile_storage_model

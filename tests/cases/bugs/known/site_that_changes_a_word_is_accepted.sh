@@ -2,7 +2,6 @@
 # One site has an outdated levee height, so its members print "flooded" in place of "safe".
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir away_project

@@ -2,7 +2,6 @@
 # The table has integer columns. One site has an outdated data file, which changes one of three fields tenfold.
 # Expected: every result has the value of the master's data, or the job has a nonzero status.
 # CONTROL=1 saves only the field that differs.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir away_project

@@ -3,7 +3,6 @@
 # the first call, so the home site repeats its units. The gateway continues during the second call.
 # Expected: the results of both calls.
 # CONTROL=1 pauses nothing.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > sites.toml <<'TOML'

@@ -3,7 +3,6 @@
 # runs are made for 70 s, at most 60 of them.
 # Expected: no run is refused.
 # CONTROL=1 returns the random number itself.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'

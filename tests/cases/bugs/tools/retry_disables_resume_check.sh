@@ -3,7 +3,6 @@
 # in which RAIN_SCALE, which the model reads, has another value.
 # Expected: status 2, "does not reproduce a saved result".
 # CONTROL=1 retries the units 100 to 199.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 { echo x; seq 1 200; } > table.csv

@@ -1,0 +1,118 @@
+// The comparison of two running contexts, for units that have no saved result to reproduce.
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "ensemble/master/contexts/context_checker.h"
+#include "result_log/state/completeness.h"
+
+namespace metacomm {
+
+using enum ContextVerdict;
+
+bool ContextChecker::NeedsUnsavedUnit(const ContextRecord& record) const {
+  const SiteView view = environment_.GetSiteView(FindSite(record).value_or(job_.master_site));
+  // Unobserved units may have side effects, so a saved one is the last resort.
+  return view.has_side_effects ||
+         ((view.is_unobserved || environment_.GetSiteView(job_.master_site).is_unobserved) &&
+          !record.is_resume && !record.has_changed_files && !progress_.has_round_ended);
+}
+
+const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const {
+  const auto get_priority = [&](const ContextRecord& other) {
+    return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.master_site);
+  };
+  const ContextRecord* peer = nullptr;
+  for (const auto& [id, context] : history().contexts()) {
+    const ContextRecord& other = context.record;
+    const std::optional<SiteIndex> site = FindSite(other);
+    if (!running_context_ids_.contains(id) || !site) continue;
+    const SiteView view = environment_.GetSiteView(*site);
+    // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
+    const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
+                                    other.verdict != kFailed && !other.has_replaced_file;
+    if (view.session && (other.IsTrusted() || replaces_reference) &&
+        (peer == nullptr || get_priority(other) > get_priority(*peer)))
+      peer = &other;
+  }
+  return peer;
+}
+
+bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const {
+  const ContextRecord& record = context.record;
+  const auto check = checks_.find(record.id);
+  if (record.verdict != kPending || record.has_changed_files || std::isinf(job_.result_tolerance) ||
+      !NeedsUnsavedUnit(record) || (check != checks_.end() && check->second.HasTriedEnoughUnits()))
+    return false;
+  if (!SelectReferenceUnits(log_.state()).empty())
+    return (!record.is_resume || FindPeer(record) != nullptr) && !CompareWithTrusted(context).empty();
+  // The reference has yet to be selected.
+  const SiteDescription& master_site = job_.sites[job_.master_site];
+  const auto is_candidate = [&](const ContextRecord& other) {
+    return other.verdict == kPending && (other.site == master_site.name || master_site.worker_count == 0);
+  };
+  bool has_earlier_candidate = false;
+  for (const auto& [id, other] : history().contexts()) {
+    if (id == record.id || !is_candidate(other.record)) continue;
+    if (other.record.SharesFiles(record) && ListDifferences(other.record, record).empty()) return false;
+    has_earlier_candidate |= !other.units.empty();
+  }
+  return !is_candidate(record) || (has_earlier_candidate && context.units.empty());
+}
+
+BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
+  const auto* context = history().FindContext(batch.context_id);
+  // A result is not saved without its first fragment.
+  if (context == nullptr || (batch.fragment && batch.fragment->offset != 0)) return BatchDecision::kAppend;
+  const auto held = held_units_.find(batch.context_id);
+  if (held != held_units_.end()) {
+    if (!batch.units.Contains(held->second.units.front())) return BatchDecision::kAppend;
+    const BatchDecision decision = held->second.decision;
+    if (decision != BatchDecision::kHold) held_units_.erase(held);
+    return decision;
+  }
+  if (!NeedsHeldUnit(*context)) return BatchDecision::kAppend;
+  const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
+  if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;
+  formerly_held_units_.Insert(units);
+  held_context_ids_.insert(batch.context_id);
+  held_units_[batch.context_id] = {units};
+  return BatchDecision::kHold;
+}
+
+ContextChecker::HeldUnit* ContextChecker::FindHeldUnit(uint32_t context_id) {
+  const auto held = held_units_.find(context_id);
+  return held != held_units_.end() && held->second.decision == BatchDecision::kHold ? &held->second : nullptr;
+}
+
+void ContextChecker::ReleaseHeldUnit(uint32_t context_id) {
+  // The files that the unit leaves must be those of the execution whose result is saved.
+  if (HeldUnit* held = FindHeldUnit(context_id))
+    held->decision = held->has_run_again ? BatchDecision::kDiscard : BatchDecision::kAppend;
+}
+
+void ContextChecker::UpdateHeldUnits() {
+  if (held_units_.empty()) return;
+  RangeSet missing_units = AssessCompleteness(log_.state(), progress_.open_units).missing_units;
+  std::erase_if(held_units_, [&](const auto& entry) {
+    const uint64_t unit_id = entry.second.units.front();
+    return log_.state().HasOutcome(unit_id) || log_.state().withdrawn_units.Contains(unit_id);
+  });
+  for (const auto& [id, held] : held_units_) missing_units.Erase(held.units);
+  if (missing_units.empty()) SelectReferenceContext(true);
+  const bool has_reference = !SelectReferenceUnits(log_.state()).empty();
+  for (auto& [id, held] : held_units_) {
+    const ContextRecord& record = history().FindContext(id)->record;
+    // If only held units are left, no peer will appear, except that the first one's context becomes the
+    // reference.
+    const bool lacks_peer = missing_units.empty() && FindPeer(record) == nullptr &&
+                            (has_reference || id == held_units_.begin()->first);
+    if (!held.start_time) held.start_time = progress_.now;
+    const bool is_overdue = progress_.now > *held.start_time + 2 * GetStageTimeout(job_.master_site);
+    if (record.verdict != kPending || (!held.has_run_again && (lacks_peer || is_overdue)))
+      ReleaseHeldUnit(id);
+  }
+}
+
+}  // namespace metacomm
