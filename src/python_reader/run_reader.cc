@@ -156,7 +156,7 @@ RunReader::Json RunReader::ReadFailures() {
 RunReader::Reply RunReader::ReadColumn(size_t column_index) {
   Bytes data;
   if (const python::CallRows* rows = results_.GetCallRows()) {
-    python::AbiConverter converter(rows->type()->fields().at(column_index).type, GetNativeAbi());
+    AbiConverter converter(rows->type()->fields().at(column_index).type, GetNativeAbi());
     for (uint64_t row = 0; row < results_.unit_count(); ++row)
       AppendBytes(converter.Convert(rows->GetCell(row, column_index)), data);
     return {python::FormatSchema(rows->type()->fields()[column_index]), std::move(data)};

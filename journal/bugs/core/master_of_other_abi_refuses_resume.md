@@ -20,8 +20,9 @@ fingerprint has the digest of the packed shared input. Neither records that ABI.
 
 ## Fix
 
-Open.
+The log records the first master's ABI. A master of another ABI converts inputs and the shared input to it before it
+hashes them. Another executable still needs --accept-changes.
 
 ## Cost
 
-Unknown.
+One conversion per input on such a master.

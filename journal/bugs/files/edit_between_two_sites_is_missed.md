@@ -19,8 +19,10 @@ path. The new path causes a context check, whose unit does not read the file.
 
 ## Fix
 
-Open.
+A file that has changed since the job began is also compared with the entries of the sites that share it: those with a
+host in common, or with equal stamps for another file of its directory. Without either sign, the two versions count as
+each site's own copy.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,10 @@ resume.
 
 ## Fix
 
-An unobserved member is presumed to read the absolute paths in its command and scripts, which a resume compares.
+The observer now runs on Linux 3.10 on x86-64, so the file is an ordinary input. That was tested with the system calls
+of 3.10 on a current kernel. A member without any observer is presumed to read the absolute paths in its command and
+scripts.
 
 ## Cost
 
-None measured.
+Such sites now pay for observation.

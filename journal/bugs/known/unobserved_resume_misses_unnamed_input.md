@@ -19,8 +19,9 @@ repeated on a resume.
 
 ## Fix
 
-Without the observer, a resume also compares the files that the program's code names.
+The observer now runs on Linux 3.10 on x86-64, so the file is an ordinary input. That was tested with the system calls
+of 3.10 on a current kernel. Without any observer, a file that the command does not name is not compared.
 
 ## Cost
 
-None measured.
+Such sites now pay for observation.

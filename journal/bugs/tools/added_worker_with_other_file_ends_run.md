@@ -20,8 +20,9 @@ ExperimentGuard::CheckBatchFiles then refuses the run, also for an added worker.
 
 ## Fix
 
-Open.
+An added worker presents the digests of its staged files. It is turned away if the site's members have read another
+version of one.
 
 ## Cost
 
-Unknown.
+None measured.

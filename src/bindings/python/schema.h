@@ -1,10 +1,10 @@
-// Types as the Python client writes them (python/metacomm/_values.py), and their conversion between ABIs.
+// Types as the Python client writes them (python/metacomm/_values.py).
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
-#include "datatype/packing.h"
+#include "datatype/abi_converter.h"
 
 namespace metacomm::python {
 
@@ -15,22 +15,5 @@ TypePtr ParseSchema(const nlohmann::json& schema);
 TypePtr ParseResultType(const nlohmann::json& options);
 nlohmann::json FormatSchema(const Type& type);
 nlohmann::json FormatSchema(const Field& field);
-
-// Converts packed values of one type to another ABI.
-class AbiConverter {
- public:
-  AbiConverter(const TypePtr& source_type, const Abi& abi);
-
-  const TypePtr& type() const { return type_; }
-  // The result is `packed` itself, or is valid until the next call.
-  ByteView Convert(ByteView packed);
-
- private:
-  TypePtr type_;
-  std::optional<Unpacker> unpacker_;  // Unset if the formats are the same.
-  std::optional<Packer> packer_;
-  std::vector<std::max_align_t> memory_;
-  Bytes converted_;
-};
 
 }  // namespace metacomm::python

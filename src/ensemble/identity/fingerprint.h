@@ -24,6 +24,8 @@ constexpr const char* kByteOriginComponent =
     "the ABI of MPI_BYTE fields, which may differ only with portable_bytes = true";
 // A worker presents AttemptReport::conflict as this component, and the master then ends the run.
 constexpr const char* kConflictComponent = "conflict";
+// Precedes the ObservedFile::path of a file that an added worker stages. The log has no such component.
+constexpr const char* kStagedPrefix = "staged ";
 constexpr const char* kSiteProgramPrefix = "site's ";  // Of the files of a table run's site `program`.
 
 std::string ComputeDigest(ByteView bytes);

@@ -18,6 +18,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     : context_(context),
       ensemble_(ensemble),
       log_(log),
+      log_directory_(host.file_system, context.data_directory),
       scheduler_(host.scheduler),
       description_hash_(description.GetContentHash()),
       revisions_(context.job, log, log.state().steering.acceptance_id,
@@ -30,7 +31,10 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     fingerprint["shared input"] = ensemble.shared_input_digest;
   } else if (!ensemble.has_custom_fingerprint) {
     fingerprint["shared input"] =
-        description.shared_input_type.empty() ? "none" : ComputeDigest(description.tail);
+        description.shared_input_type.empty()
+            ? "none"
+            : ComputeDigest(
+                  InputHasher(ensemble.shared_input_type, hash_abi_).NormalizeInput(description.tail));
   }
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
@@ -129,13 +133,13 @@ bool ExperimentGuard::HashesInputs() const {
 void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
   if (node_ != nullptr) {
     const bool is_new_revision = generation.revision != log_.state().generations.GetRevision();
-    node_->BeginGeneration(generation);
+    KeepInputHashes(log_, log_directory_, [&] { node_->BeginGeneration(generation); });
     // The next master discards the outcomes, before the program handles any.
     if (is_new_revision && log_.state().steering.recomputes)
       RunWhenDurable(
           [] { throw RestartRequired("--recompute discards the outcomes of the previous revision"); });
   } else {
-    log_.AppendGeneration(generation);
+    KeepInputHashes(log_, log_directory_, [&] { log_.AppendGeneration(generation); });
   }
 }
 
@@ -219,7 +223,8 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
       conflict != request->fingerprint.end())
     RefuseRunningUnits(conflict->second);
   const SiteIndex site = envelope->session.gateway.site;
-  AdmissionVerdict verdict = revisions_.CheckWorker(site, *request);
+  AdmissionVerdict verdict =
+      revisions_.CheckWorker(site, *request, files_.CompareStagedComponents(site, request->fingerprint));
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
     verdict.message = contexts().checker().AdmitContext(site, *request).value_or("");
     if (!verdict.message.empty())
@@ -302,23 +307,12 @@ void ExperimentGuard::HandleCommit(uint64_t sequence) {
 
 void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
   if (!HashesInputs()) return;
-  InputsRecord record;
-  for (const InputBlock& block : inputs) {
-    const RangeSet units = log_.state().inputs.SelectUnrecorded(block.first_unit, block.GetEndUnit());
-    for (const auto& [begin, end] : units.ranges()) {
-      InputHash& hash = record.hashes.emplace_back(InputHash{begin, end});
-      if (block.end_offsets.empty()) {
-        hash.sum = HashUniformInputs(begin, end - begin, block.Slice(begin, end).payload);
-        continue;
-      }
-      for (uint64_t unit_id = begin; unit_id < end; ++unit_id)
-        hash.sum += HashInput(unit_id, block.GetInput(unit_id));
-    }
-  }
+  const InputsRecord record{.hashes = hasher_.HashNewInputs(inputs, log_.state())};
   if (!record.hashes.empty()) log_.AppendInputs(record);
 }
 
 void ExperimentGuard::RecordAuditEnd() {
+  RecordHashAbi(log_, hash_abi_);
   if (log_.state().inputs.verified_version != input_version_)
     log_.AppendInputs({.verified_version = input_version_});
 }
@@ -343,7 +337,12 @@ bool ExperimentGuard::MakeAuditedInput(uint64_t unit_id, Bytes& output) const {
 
 InputAudit ExperimentGuard::MakeInputAudit() const {
   return {earlier_inputs_.ListHashes(0, UINT64_MAX),
-          std::bind_front(&ExperimentGuard::MakeAuditedInput, this)};
+          [this, hasher = hasher_](uint64_t unit_id, Bytes& output) mutable {
+            if (!MakeAuditedInput(unit_id, output)) return false;
+            if (const ByteView input = hasher.NormalizeInput(output); input.data() != output.data())
+              output.assign(input.begin(), input.end());
+            return true;
+          }};
 }
 
 bool ExperimentGuard::AuditsInputsFirst() const {

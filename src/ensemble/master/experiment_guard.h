@@ -5,6 +5,7 @@
 #include "ensemble/ensemble.h"
 #include "ensemble/master/contexts/context_service.h"
 #include "ensemble/master/generations/input_audit.h"
+#include "ensemble/master/generations/input_hasher.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/generations/revision_checker.h"
 #include "ensemble/master/input_file_guard.h"
@@ -90,7 +91,10 @@ class ExperimentGuard {
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   ResultLog& log_;
+  const LogDirectory log_directory_;
   EventScheduler& scheduler_;
+  const Abi hash_abi_ = FindHashAbi(log_.state(), context_.job, *ensemble_.input_type);
+  InputHasher hasher_{ensemble_.input_type, hash_abi_};
   const uint64_t description_hash_;  // Without the generation.
   // A program without a version is assumed to make the same inputs throughout one launch.
   uint64_t input_version_ =

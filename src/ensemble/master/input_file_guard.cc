@@ -198,6 +198,19 @@ InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batc
                    context);
 }
 
+std::vector<std::string> InputFileGuard::CompareStagedComponents(SiteIndex site,
+                                                                 const Fingerprint& fingerprint) const {
+  Fingerprint logged;
+  for (const auto& [name, value] : fingerprint) {
+    if (!name.starts_with(kStagedPrefix)) continue;
+    if (const std::optional<uint64_t> digest =
+            monitor_.FindRequiredDigest(context_.job.sites.at(site).name, name.substr(strlen(kStagedPrefix)),
+                                        log_.state().generations.GetRevision()))
+      logged[name] = fmt::format("{:016x}", *digest);
+  }
+  return ListDifferences(logged, fingerprint);
+}
+
 void InputFileGuard::ForgetSite(const std::string& site) { AddRecord({.site = site, .forgets_site = true}); }
 
 std::vector<std::string> InputFileGuard::ListWarnings() const {

@@ -35,6 +35,9 @@ class InputFileGuard {
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
   Comparison AddBatchFiles(const ResultBatch& batch, const InputFileMonitor::BatchContext& context);
+  // Describes the files that an added worker would stage in another version than the site's members have
+  // read.
+  std::vector<std::string> CompareStagedComponents(SiteIndex site, const Fingerprint& fingerprint) const;
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 

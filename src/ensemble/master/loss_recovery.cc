@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ensemble/master/generations/input_hasher.h"
 #include "result_log/reader/verification.h"
 
 namespace metacomm {
@@ -39,11 +40,13 @@ void DiscardDependentOutcomes(ResultLog& log, const LogDirectory& directory, boo
                            outcome_count - kept_units.size()));
   }
   // Gateways may hold inputs and results of later rounds, and a replica may have the record of a gap.
-  log.AppendGeneration(
-      {.revision = state.generations.GetRevision(),
-       .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),
-       .round_count = job.CountRoundsBelow(unit_count),
-       .gap_count = state.gap_count});
+  KeepInputHashes(log, directory, [&] {
+    log.AppendGeneration(
+        {.revision = state.generations.GetRevision(),
+         .discarded_units = RangeSet(keeps_open_units ? unit_count : 0, kUnitIdLimit).Subtract(kept_units),
+         .round_count = job.CountRoundsBelow(unit_count),
+         .gap_count = state.gap_count});
+  });
 }
 
 }  // namespace metacomm

@@ -21,6 +21,12 @@ std::vector<uint64_t> ListMissingKeys(const std::set<uint64_t>& keys, const Obse
   return missing_keys;
 }
 
+uint64_t ComputeDirectoryKey(const std::string& site, const std::string& other_site,
+                             const std::string& path) {
+  return ComputeChecksum(AsBytes(std::filesystem::path(path).parent_path().native()),
+                         ComputePathKey(site) + ComputePathKey(other_site));
+}
+
 }  // namespace
 
 void InputFileMonitor::SetRevision(uint32_t revision) {
@@ -52,6 +58,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
   }
   Site& site = UpdateSite(record);
   if (record.time < options_.start_time) site.report_time = record.time;
+  site.hosts.insert(record.host);
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     if (file.kind == Kind::kSideEffect) {
@@ -71,8 +78,13 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
     } else if (entry_count_ < kMaxComparedPathCount / (file.is_input() ? 1 : 2) ||
                site.entries.contains(key)) {
       // Files that many units share come first. Those beyond the limit are compared only by a resume.
-      const Entry entry{file.digest, record.unit_count, file.is_input(),
-                        record.acceptance_id == options_.acceptance_id};
+      for (const auto& [name, other_site] : sites_) {
+        const Entry* other = name != record.site ? FindEntry(sites_, name, file) : nullptr;
+        if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
+          shared_directory_keys_.insert(ComputeDirectoryKey(name, record.site, file.path));
+      }
+      const Entry entry{file.digest,       file.stamp,      file.change_time,
+                        record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
       entry_count_ += site.entries.insert_or_assign(key, entry).second ? 1 : 0;
     }
   }
@@ -90,6 +102,35 @@ const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const Sites& sites, c
   if (site == sites.end()) return nullptr;
   const auto entry = site->second.entries.find(ComputePathKey(file.path));
   return entry != site->second.entries.end() ? &entry->second : nullptr;
+}
+
+std::optional<uint64_t> InputFileMonitor::FindRequiredDigest(const std::string& site, const std::string& path,
+                                                             uint32_t revision) const {
+  const Entry* entry = revision == revision_ ? FindEntry(sites_, site, {.path = path}) : nullptr;
+  if (entry == nullptr || (options_.acceptance_id != 0 && !entry->is_of_this_start)) return std::nullopt;
+  return entry->digest;
+}
+
+// Each site may have its own file at a path. They share it if they have a host in common, or have reported
+// equal stamps for a file in its directory.
+const InputFileMonitor::Entry* InputFileMonitor::FindSharedEntry(const LoggedObservation& record,
+                                                                 const ObservedFile& file,
+                                                                 const BatchContext& context) const {
+  if (record.site.empty() || file.kind == Kind::kStaged) return nullptr;
+  for (const auto& [name, site] : sites_) {
+    const Entry* entry = name.empty() ? nullptr : FindEntry(sites_, name, file);
+    // Versions that are both older than the job show no edit.
+    if (entry == nullptr || entry->digest == file.digest ||
+        std::max(entry->change_time, file.change_time) <= site.start_time)
+      continue;
+    const bool has_same_path =
+        file.path.starts_with('/') ||
+        (!site.working_directory.empty() && site.working_directory == context.working_directory);
+    if ((has_same_path && site.hosts.contains(record.host)) ||
+        shared_directory_keys_.contains(ComputeDirectoryKey(name, record.site, file.path)))
+      return entry;
+  }
+  return nullptr;
 }
 
 bool InputFileMonitor::IsBeforeAcceptance(const ObservedFile& file) const {
@@ -234,6 +275,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     comparison.has_changed_listing |=
         file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest;
     if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
+    if (entry == nullptr) entry = FindSharedEntry(record, file, context);
     // A revision that another change has begun accepts no edit after the command either.
     if (entry == nullptr && options_.acceptance_id != 0 && !IsBeforeAcceptance(file))
       entry = FindEntry(previous_sites_, record.site, file);
@@ -248,6 +290,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   if (!comparison.differences.empty()) return comparison;
   const bool has_earlier_units = sites_.contains(record.site);
   Site& site = UpdateSite(record);
+  site.working_directory = context.working_directory;
   // Staged files have no time. If their list has changed, those that no unit has read may be new.
   for (ObservedFile& file : record.files) {
     if (file.kind == Kind::kStaged && comparison.has_changed_listing)

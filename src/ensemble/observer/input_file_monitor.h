@@ -53,6 +53,11 @@ class InputFileMonitor {
   // The logged input at `path` was gone when this master started.
   void RecordRemoval(const std::string& site, const std::string& path);
 
+  // Returns the digest that the site's units must find at `path` in `revision`, or nullopt if any is
+  // accepted.
+  std::optional<uint64_t> FindRequiredDigest(const std::string& site, const std::string& path,
+                                             uint32_t revision) const;
+
   bool has_side_effects() const { return has_side_effects_; }
   // Why some units of a site were not observed, by its name. The empty name stands for a master, or for the
   // units of release 0.2.0.
@@ -65,14 +70,17 @@ class InputFileMonitor {
 
  private:
   struct Entry {
-    uint64_t digest = 0;
+    uint64_t digest = 0, stamp = 0;
+    Duration change_time{};
     uint64_t unit_count = 0;  // Of the job, when it was last logged.
     bool is_input = false;
     bool is_of_this_start = false;  // The acceptance no longer covers it.
     bool is_removed = false;
   };
   struct Site {
-    std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the next two.
+    std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the other keys.
+    std::set<std::string> hosts;
+    std::string working_directory;  // Of its latest batch since this master started.
     // The inputs that all of its units have read, once one has reported them.
     std::optional<std::set<uint64_t>> common_inputs;
     std::map<uint64_t, std::string> removed_common_paths;
@@ -93,6 +101,9 @@ class InputFileMonitor {
 
   Site& UpdateSite(const LoggedObservation& record);
   static const Entry* FindEntry(const Sites& sites, const std::string& site, const ObservedFile& file);
+  // Returns the entry of another site that has read another version of the same file.
+  const Entry* FindSharedEntry(const LoggedObservation& record, const ObservedFile& file,
+                               const BatchContext& context) const;
   bool IsBeforeAcceptance(const ObservedFile& file) const;
   // Whether the units of `record` were added after `entry` was logged, and may read another version.
   bool MayChange(const LoggedObservation& record, const ObservedFile& file, const Entry& entry) const;
@@ -109,6 +120,7 @@ class InputFileMonitor {
   Sites sites_, previous_sites_;  // The latter are those of the previous revision.
   size_t entry_count_ = 0;
   std::unordered_set<uint64_t> output_keys_;
+  std::unordered_set<uint64_t> shared_directory_keys_;  // Each of a directory and two sites.
   bool has_side_effects_ = false;
   std::map<std::string, std::string> unobserved_sites_;
 };

@@ -31,6 +31,23 @@ TEST(InputFileMonitorTest, ComparesEachPathWithinOneSiteAndRevision) {
   EXPECT_THAT(AddRecord(monitor, revised).differences, IsEmpty());
 }
 
+TEST(InputFileMonitorTest, ComparesAnEditedFileBetweenSitesThatShareItsDirectory) {
+  for (const bool is_shared : {false, true}) {
+    InputFileMonitor monitor({});
+    const auto add_file = [&](const std::string& site, const ObservedFile& file) {
+      return AddRecord(monitor, {.site = site, .host = site + "1", .revision = 1, .files = {file}})
+          .differences;
+    };
+    add_file("x86", {Kind::kData, "/data/terrain", 1, 100});
+    add_file("arm", {Kind::kData, "/data/terrain", 1, is_shared ? 100U : 101U});
+    for (const std::string directory : {"/data", "/local"}) {
+      add_file("x86", {Kind::kData, directory + "/rain", 2, 200});
+      EXPECT_EQ(add_file("arm", {Kind::kData, directory + "/rain", 3, 300, 1s}).size(),
+                is_shared && directory == "/data" ? 1U : 0U);
+    }
+  }
+}
+
 TEST(InputFileMonitorTest, FindsTwoVersionsInOneBatch) {
   InputFileMonitor monitor({});
   LoggedObservation record = MakeRecord(1);

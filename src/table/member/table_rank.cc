@@ -178,6 +178,12 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
     // The first word is a path, whose contents count instead.
     fingerprint["arguments of the site's program"] =
         fmt::to_string(std::span(site_program).subspan(site_program.empty() ? 0 : 1));
+    // An added worker may have another working directory, with other versions of the files.
+    if (context.rank < context.job.GetWorldSize()) return fingerprint;
+    for (const InputFile& file : runner->command_files().staged) {
+      const ObservedFile staged = DescribeStagedFile(file, false);
+      fingerprint[kStagedPrefix + staged.path] = fmt::format("{:016x}", staged.digest);
+    }
     return fingerprint;
   };
   ensemble.isolates_units = true;

@@ -31,6 +31,7 @@ const FingerprintRecord* RevisionChecker::FindRecord(const std::string& site) co
 }
 
 void RevisionChecker::AddComponents(const std::string& site, Fingerprint components) {
+  std::erase_if(components, [](const auto& component) { return component.first.starts_with(kStagedPrefix); });
   used_components_[site].insert(components.begin(), components.end());
   if (const FingerprintRecord* record = FindRecord(site))
     components.insert(record->components.begin(), record->components.end());
@@ -110,11 +111,13 @@ std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
   return ListDifferences(common_components, fingerprint);
 }
 
-AdmissionVerdict RevisionChecker::CheckWorker(SiteIndex site, const AdmissionRequest& request) {
+AdmissionVerdict RevisionChecker::CheckWorker(SiteIndex site, const AdmissionRequest& request,
+                                              const std::vector<std::string>& changed_files) {
   using Kind = AdmissionVerdict::Kind;
   const std::string& site_name = job_.sites.at(site).name;
   const FingerprintRecord* record = FindRecord(site_name);
   std::vector<std::string> differences = CompareWithMaster(site, request.fingerprint);
+  differences.insert(differences.end(), changed_files.begin(), changed_files.end());
   const bool agrees_with_master = differences.empty();
   if (agrees_with_master && record != nullptr)
     differences = ListDifferences(record->components, request.fingerprint);

@@ -33,7 +33,8 @@ class RevisionChecker {
   void ForgetSite(const std::string& site);
 
   // The verdict may be sent once the log has committed what it holds.
-  AdmissionVerdict CheckWorker(SiteIndex site, const AdmissionRequest& request);
+  AdmissionVerdict CheckWorker(SiteIndex site, const AdmissionRequest& request,
+                               const std::vector<std::string>& changed_files = {});
   // Why the latest worker of each site was turned away, by site index.
   const std::map<SiteIndex, std::string>& rejections() const { return rejections_; }
 

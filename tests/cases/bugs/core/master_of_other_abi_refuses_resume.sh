@@ -3,7 +3,6 @@
 # The program, its arguments and the value of every input are unchanged. There is no fault.
 # Expected: the resume completes the job, with status 0.
 # CONTROL=1 gives both sites the same ABI.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # members at the second site read it. METACOMM_SITE only makes that placement certain.
 # Expected: status 2, or no result from the edited file.
 # CONTROL=1 lets the first site read the file both times.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 printf '[[site]]\nname = "%s"\nworkers = 1\n' first second > sites.toml

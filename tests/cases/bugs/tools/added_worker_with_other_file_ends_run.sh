@@ -3,7 +3,6 @@
 # it. Nothing that the job started with has changed.
 # Expected: the added workers are turned away, as for another executable or variable, and every unit is saved.
 # CONTROL=1 gives the added workers another script in place of another rain.txt.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir outdated

@@ -1,0 +1,61 @@
+"""A resume compares the input of every unit that has an outcome."""
+
+import pytest
+from table_support import format_numbered_table, list_column, run_table, start_table
+
+
+@pytest.fixture
+def program(compile_program):
+    return compile_program("programs/scaled_additions.c")
+
+
+# From unit 2048 on, the ledger merges the hashes of added units.
+@pytest.mark.parametrize("unit_count", [400, 60_000])
+def test_retry_keeps_the_hashes_of_earlier_added_units(workspace, program, unit_count):
+    options = ["--workers", 2]
+    workspace.run_job(program, unit_count, options=options)
+    changed_unit = unit_count - 101
+    workspace.run_metacomm("retry", "output", "--units", changed_unit + 1, "--yes")
+    environment = {"CHANGED_UNIT": str(changed_unit)}
+    job = workspace.run_job(program, unit_count, options=options, environment=environment, expected_status=2)
+    assert "inputs (among units" in job.read_output()
+    job = workspace.run_job(
+        program, unit_count, options=[*options, "--accept-changes"], environment=environment
+    )
+    expected = [unit_id + 1_000_000 * (unit_id == changed_unit) for unit_id in range(unit_count)]
+    assert [int(row["value"]) for row in job.export_rows()] == expected
+    job.verify_results()
+
+
+def test_refusal_of_an_edit_keeps_the_hashes_of_saved_members(workspace):
+    member_count = 40
+    for index in range(member_count):
+        workspace.write_file(f"rain/{index}", "old")
+    scale, gate = workspace.write_file("scale", "1"), workspace.directory / "gate"
+    script = (
+        f"[ {{x}} -lt 10 ] || until [ -e {gate} ]; do sleep 0.02; done; cat {scale} > /dev/null; cat rain"
+    )
+    arguments = (workspace, format_numbered_table(member_count), "sh", "-c", script)
+    options = ["--input", "rain/{x}:rain"]
+    job = start_table(*arguments, options=options)
+    job.wait_for_saved_count(8)
+    scale.write_text("2")
+    gate.touch()
+    job.wait_for_exit(2)
+    for index in range(member_count):
+        workspace.write_file(f"rain/{index}", "newer")
+    job = run_table(*arguments, options=[*options, "--accept-changes"])
+    assert list_column(job, "stdout") == ["newer"] * member_count
+
+
+def test_masters_of_unlike_abis_compare_values(workspace, program):
+    def run_at(site, **settings):
+        configuration = workspace.write_three_site_configuration(worker_count=1, master_site=site)
+        return workspace.run_job(program, 50, configuration=configuration, **settings)
+
+    run_at("legacy")
+    workspace.run_metacomm("retry", "output", "--units", 30, "--yes")
+    run_at("x86")
+    assert [int(row["value"]) for row in run_at("legacy").export_rows()] == list(range(50))
+    job = run_at("arm", environment={"CHANGED_UNIT": "40"}, expected_status=2)
+    assert "inputs (among units 40)" in job.read_output()
