@@ -78,9 +78,8 @@ def test_limit_is_refused_for_a_program_with_rounds(workspace):
 @pytest.mark.parametrize("has_replicas", [False, True])
 def test_rows_are_appended_without_a_stop(workspace, has_replicas):
     hold_path, command = workspace.write_file("hold", ""), make_command(workspace)
-    # Copies of the held members occupy further workers at doubling intervals.
     configuration = workspace.write_configuration(
-        [{"name": "home", "workers": 10}], log_replicas=2 * has_replicas
+        [{"name": "home", "workers": 3}], log_replicas=2 * has_replicas
     )
     job = start_table(workspace, format_numbered_table(6), *command, configuration=configuration)
     job.wait_for_saved_count(5)

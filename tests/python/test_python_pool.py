@@ -147,14 +147,13 @@ def test_map_adds_rows_to_a_finished_and_to_a_running_job(workspace, python, run
             return 2 * x
 
         table = {"x": list(range(int(sys.argv[1])))}
-        # Copies of the held unit occupy further workers at doubling intervals.
-        print(metacomm.map(simulate, table, output="output", workers=8)["value"][:].tolist())
+        print(metacomm.map(simulate, table, output="output", workers=2)["value"][:].tolist())
     """
     run_script(script, 2)
     hold_path = workspace.write_file("hold", "")
     first_process = workspace.start_command(python, "model.py", 4)
     job = Job(workspace, workspace.directory / "output", first_process)
-    job.wait_for_status(lambda status: status["unit_count"] == 4 and len(job.find_processes("worker")) == 8)
+    job.wait_for_status(lambda status: status["unit_count"] == 4 and len(job.find_processes("worker")) == 2)
     processes = job.find_processes("worker"), job.find_processes("master")
     second_process = workspace.start_command(python, "model.py", 6)
     job.wait_for_saved_count(5)
