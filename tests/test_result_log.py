@@ -63,8 +63,7 @@ def test_damage_is_repaired_from_replica(probe):
     report = job.verify_results(expected_status=1).stdout
     assert "0000000000000000.log at offset" in report
     assert re.search(r"missing: \d+ \(unit ids \d", report)
-    # A master writes no final index while its last record is on its way to a replica.
-    assert ("affecting unit ids" in report) == (job.output_directory / "log/index").exists()
+    assert "affecting unit ids" in report
     probe.finish_job(2)
     assert probe.count_executions() == execution_count
 

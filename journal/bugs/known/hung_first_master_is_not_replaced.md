@@ -18,8 +18,10 @@ launcher/takeover/leadership.cc gives the first master of a launch no start time
 
 ## Fix
 
-Open.
+A slow start must not be cut short, so the origin's agent looks at the process. If it or a descendant has been stopped
+or in uninterruptible sleep for the holder timeout, the agent sends its queued commands to the replicas. One that has a
+log may then be elected.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -20,8 +20,9 @@ a job with replicas has. The copy so counts as moved, and gets no directory_salt
 
 ## Fix
 
-Open.
+Without replicas, a directory whose location is new or unknown asks the gateways' hosts which location they have served
+last. If that is not in its history, it gets a job of its own.
 
 ## Cost
 
-Unknown.
+The first resume after a move or an upgrade makes one more ssh connection to each gateway's host.

@@ -70,11 +70,23 @@ std::set<std::string> ListOpenOrMappedFiles(pid_t pid) {
   return paths;
 }
 
-std::vector<pid_t> ListDescendants() {
+std::vector<pid_t> ListDescendants(pid_t pid) {
   std::vector<pid_t> descendants;
-  AppendChildren(getpid(), descendants);
+  AppendChildren(pid, descendants);
   for (size_t index = 0; index < descendants.size(); ++index) AppendChildren(descendants[index], descendants);
   return descendants;
+}
+
+std::optional<uint64_t> ReadBlockedActivity(pid_t pid) {
+  std::vector<pid_t> processes = ListDescendants(pid);
+  processes.push_back(pid);
+  std::optional<uint64_t> activity;
+  for (const pid_t process : processes) {
+    const ProcessFile status(process, "status");
+    if (status.HasState('T') || status.HasState('D'))
+      activity = activity.value_or(0) + process + status.GetNumber("voluntary_ctxt_switches", 10);
+  }
+  return activity;
 }
 
 }  // namespace metacomm

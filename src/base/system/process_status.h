@@ -2,8 +2,10 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,6 +18,9 @@ class ProcessFile {
   ProcessFile(pid_t pid, std::string_view name);
 
   uint64_t GetNumber(std::string_view key, int base) const;
+  bool HasState(char letter) const {
+    return text_.find(std::string("\nState:\t") + letter) != std::string::npos;
+  }
 
  private:
   std::string text_;
@@ -31,7 +36,11 @@ std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name);
 std::set<std::string> ListFilesOpenForWriting(pid_t pid);
 std::set<std::string> ListOpenOrMappedFiles(pid_t pid);
 
-// Of this process. A parent precedes its children.
-std::vector<pid_t> ListDescendants();
+// A parent precedes its children.
+std::vector<pid_t> ListDescendants(pid_t pid = getpid());
+
+// Returns nullopt unless the process or a descendant is stopped by a signal or in uninterruptible sleep.
+// Otherwise returns a number that changes whenever one of those has run.
+std::optional<uint64_t> ReadBlockedActivity(pid_t pid);
 
 }  // namespace metacomm

@@ -156,7 +156,10 @@ void MasterCore::ApplySteering() {
 
 std::optional<JobState> MasterCore::CheckEnd() {
   // Without a result to save, nothing else waits for the records of this master's revision and job.
-  if (!final_position_) final_position_ = log_->state().end_position;
+  if (!final_position_) {
+    final_position_ = log_->state().end_position;
+    log_->PrepareCheckpoint();
+  }
   if (committed_position_ < *final_position_ || !log_->IsWrittenBack()) return std::nullopt;
   if (!log_->state().steering.pending_retries.empty())
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");

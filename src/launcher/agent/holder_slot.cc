@@ -171,6 +171,7 @@ bool HolderSlot::HandleExit(ProcessState& state) {
 
 bool HolderSlot::UpdateProcessState(ProcessState& state) {
   const HolderMemory memory = record_ != nullptr ? record_->GetHolderMemory() : memory_;
+  if (holder_ && state.role == ProcessRole::kMaster && state.pid != 0) holder_->CheckFirstMaster(state.pid);
   // A replica that was started with only a job directory has met a run.
   if (has_takeover_ && !holder_ && run_.id == 0 && memory.run_id != 0) {
     for (const Path& directory :

@@ -73,6 +73,24 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const s
   return other_job->GetOriginLocation();
 }
 
+// Without replicas, only the gateways know whether a directory that was moved has also been copied.
+std::optional<Path> AskGatewaysForOriginal(const Path& output_directory, const Config& stored,
+                                           const Config& config) {
+  const std::string location = config.settings.GetOriginLocation();
+  if (ReadJobDescription(output_directory / kJobDirectory).GetOriginLocation() == location)
+    return std::nullopt;
+  const uint64_t job_id = stored.settings.job_id;
+  const HolderQuery query{.job_id = job_id,
+                          .run_id = ReadRunFile(output_directory).value_or(RunFile{job_id, {job_id}}).run.id};
+  for (const SiteConfig& site : config.sites) {
+    if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) continue;
+    for (const std::string& other : QueryHolderHosts(site, site.gateway_hosts, query).origin_locations) {
+      if (other != location && !stored.settings.earlier_origins.contains(other)) return other;
+    }
+  }
+  return std::nullopt;
+}
+
 // A changed `replica_hosts` replaces the hosts that it omits, also if they stay in `hosts`.
 void DropReplacedReplicas(const Config& stored, JobDescription& job, Config& config) {
   const std::vector<std::string>& named_hosts = config.named_replica_hosts;
@@ -186,8 +204,11 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
       !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
-  if (!original && !adopts_run)
-    original = AskReplicasForOriginal(output_directory, config.settings.GetOriginLocation(), stored);
+  if (!original && !adopts_run) {
+    original = stored.replica_hosts.empty()
+                   ? AskGatewaysForOriginal(output_directory, stored, config)
+                   : AskReplicasForOriginal(output_directory, config.settings.GetOriginLocation(), stored);
+  }
   if (original && !adopts_run) {
     if (has_other_job_directory || has_manual_site) {
       CheckCopyMayShareJob(output_directory, *original, stored);

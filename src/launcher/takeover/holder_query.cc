@@ -60,6 +60,7 @@ class QueryRound {
     std::ranges::move(answer.runs, std::back_inserter(answer_.runs));
     answer_.has_queued_commands |= answer.has_queued_commands;
     answer_.replica_hosts.merge(answer.replica_hosts);
+    answer_.origin_locations.merge(answer.origin_locations);
     ++answer_.host_count;
     answer_time_ = GetMonotonicTime();
   }
@@ -102,6 +103,8 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
   if (job.job_id != query.job_id && (query.output_directory.empty() ||
                                      Path(run.origin_directory) / "" != Path(query.output_directory) / ""))
     return;
+  if (directory.native().ends_with(fmt::format("-{:016x}", query.run_id ^ job.directory_salt)))
+    answer.origin_locations.insert(job.GetOriginLocation());
   answer.replica_hosts.insert(job.replica_hosts.begin(), job.replica_hosts.end());
   if (!fs::exists(directory / kReplicasDirectory)) return;
   for (const StoredRun& stored : ListStoredRuns(directory / kReplicasDirectory, job.job_id)) {

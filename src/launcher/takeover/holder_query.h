@@ -35,8 +35,9 @@ struct HeldRun {
 struct HolderAnswer {
   std::vector<HeldRun> runs;
   bool has_queued_commands = false;
-  std::set<std::string> replica_hosts;  // Of the matching jobs that had any process on these hosts.
-  METACOMM_FIELDS(runs, has_queued_commands, replica_hosts)
+  std::set<std::string> replica_hosts;     // Of the matching jobs that had any process on these hosts.
+  std::set<std::string> origin_locations;  // Those that the agents of HolderQuery::run_id have served last.
+  METACOMM_FIELDS(runs, has_queued_commands, replica_hosts, origin_locations)
 
   size_t host_count = 0;     // Of those that have answered.
   std::string error;         // Why a host has not answered.

@@ -237,7 +237,7 @@ void Leadership::FollowMasters() {
     void_end_epoch_ = own_.notice->epoch;
     own_.notice.reset();
     outcome_.reset();
-    own_.has_seen_master = false;
+    own_.has_seen_master = has_launch_ = false;
   }
   if (master->phase != HolderPhase::kServingMaster) return;
   own_.has_seen_master = true;
@@ -304,9 +304,9 @@ bool Leadership::IsOutranked() const {
 }
 
 bool Leadership::IsElected() const {
-  // The first master of a launch is the origin's, however long it takes.
+  // The first master of a launch is the origin's, however long it takes, unless it is blocked.
   const bool may_lead =
-      own_.index == kOriginHolder ||
+      own_.index == kOriginHolder || has_launch_ ||
       std::ranges::any_of(GetHolders(), [](const auto& entry) { return entry.second->has_seen_master; });
   if (!may_lead || !HasPreVoted(own_) || !own_.ineligibility.empty()) return false;
   const Duration delay = election_delay_ + (IsOutranked() ? timeout_ : 0s);

@@ -98,6 +98,10 @@ class Leadership {
   void SetFileDigests(FileDigests digests) { own_.file_digests = std::move(digests); }
   void SetIneligibility(std::string ineligibility) { ineligibility_ = std::move(ineligibility); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
+  // The first master of the launch is blocked, and this holder has stored the commands that it would have
+  // applied.
+  void AcceptLaunch() { has_launch_ = own_.synced_position > 0; }
+  bool has_launch() const { return has_launch_; }
   // Returns true if this holder has given up the master, so that the exit says nothing about the job.
   bool HandleMasterExit(MasterExit exit, MasterFault fault, const std::string& failure);
   // `outcome` goes to the other holders. Without it they go on, and elect another master if needed.
@@ -161,6 +165,7 @@ class Leadership {
   std::optional<TimePoint> current_time_;
   TimePoint resumption_time_;  // After the latest pause of this process.
 
+  bool has_launch_ = false;
   std::string ineligibility_;
   std::string failure_;  // Of its latest master; it makes this holder ineligible until failure_expiry_.
   TimePoint failure_expiry_;

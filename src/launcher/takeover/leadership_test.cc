@@ -84,6 +84,18 @@ TEST_F(LeadershipTest, OnlyTheOriginBeginsARunHoweverLongItTakes) {
   EXPECT_EQ(GetMasters(), Masters{0});
 }
 
+TEST_F(LeadershipTest, OnlyAHolderWithALogAndTheLaunchReplacesABlockedFirstMaster) {
+  holders_[0].start_duration = 1h;
+  holders_[1].memory.synced_position = 0;
+  RunFor(kTimeout);
+  holders_[1].leadership->AcceptLaunch();
+  RunFor(10 * kTimeout);
+  EXPECT_EQ(GetMasters(), Masters{0});
+  holders_[2].leadership->AcceptLaunch();
+  RunFor(3 * kTimeout);
+  EXPECT_EQ(GetMasters(), Masters{2});
+}
+
 TEST_F(LeadershipTest, LatestLogWinsAfterTheTimeoutAndTheOriginThenFollows) {
   RunFor(kTimeout);
   holders_[0].leadership.reset();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/system/executable.h"
+#include "base/system/process_status.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/takeover/command_queue.h"
 #include "launcher/takeover/takeover_availability.h"
@@ -175,10 +176,33 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
 
 void LogHolder::HandleCommands(HolderIndex sender, const CommandTransfer& transfer) {
   const auto is_committed = std::make_shared<bool>();
+  const bool has_launch =
+      state_.IsReachable(sender) &&
+      std::ranges::count(transfer.commands, SteeringCommand::Kind::kLaunch, &SteeringCommand::kind) != 0;
   mirror_.RunTask(
       [this, transfer, is_committed] { *is_committed = ApplyCommandTransfer(options_.directory, transfer); },
-      [this, sender, is_committed] {
+      [this, sender, is_committed, has_launch] {
+        if (has_launch) leadership_.AcceptLaunch();
         SendFrame(sender, FrameType::kCommandsStored, Serialize(*is_committed));
+      });
+}
+
+void LogHolder::CheckFirstMaster(pid_t pid) {
+  if (options_.index != kOriginHolder || state_.has_seen_master ||
+      leadership_.report().phase != HolderPhase::kStartingMaster)
+    return;
+  const TimePoint now = GetMonotonicTime();
+  const std::optional<uint64_t> activity = ReadBlockedActivity(pid);
+  const bool is_blocked = std::exchange(blocked_activity_, activity) == activity && activity;
+  if (is_blocked && now < launch_transfer_time_) return;
+  launch_transfer_time_ = now + LivenessTiming(options_.context.job.reissue_timeout).holder_timeout;
+  if (!is_blocked) return;
+  const auto transfer = std::make_shared<CommandTransfer>();
+  mirror_.RunTask(
+      [this, transfer] { transfer->commands = GetLogDirectory(options_.directory).ListCommands(); },
+      [this, transfer] {
+        for (const HolderIndex index : state_.reachable_holders)
+          SendFrame(index, FrameType::kCommands, Serialize(*transfer));
       });
 }
 
@@ -271,7 +295,9 @@ void LogHolder::RegisterDirectory() const {
 }
 
 void LogHolder::AdoptOriginCommand() {
-  if (mirror_.received_command().empty() || !leadership_.report().has_seen_master) return;
+  if (mirror_.received_command().empty() ||
+      !(leadership_.report().has_seen_master || leadership_.has_launch()))
+    return;
   // The supervisor of a replica needs its HolderState, which is written before any received file.
   if (options_.session != 0 && leadership_.report().phase != HolderPhase::kStopping &&
       (!std::exchange(has_asked_for_supervisor_, true) || !state_.outcome))
@@ -292,6 +318,7 @@ std::string LogHolder::DescribeIneligibility() {
   if (!network_.listen_error().empty()) return network_.listen_error();
   if (std::string error = mirror_.GetStoreError(); !error.empty()) return error;
   for (const auto& [name, digest] : mirror_.committed_steering().file_digests) {
+    if (leadership_.has_launch() && !state_.has_seen_master) break;  // The digests are those of an earlier launch.
     if (!known_digests_.contains({name, digest})) return "it lacks the current version of " + name;
   }
   if (options_.index == kOriginHolder) return "";

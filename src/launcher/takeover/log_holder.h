@@ -55,6 +55,10 @@ class LogHolder {
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
 
+  // Call periodically with the running master. If it is the first of the launch, and has been blocked for the
+  // holder timeout, another holder may replace it.
+  void CheckFirstMaster(pid_t pid);
+
   // The agent should stay a moment longer, to learn whether the job has stopped with this holder's log.
   bool IsAwaitingStopConfirmation() const { return GetMonotonicTime() < confirmation_deadline_; }
 
@@ -95,6 +99,8 @@ class LogHolder {
   FileDigests proposed_digests_;
   bool awaits_stop_confirmation_ = false;
   TimePoint confirmation_deadline_;
+  std::optional<uint64_t> blocked_activity_;  // Of the first master.
+  TimePoint launch_transfer_time_;
   uint64_t timer_count_ = 0;
 };
 

@@ -69,6 +69,9 @@ class ResultLog {
 
   // The Append methods and state() may be used once this is true.
   bool IsReady() const { return replicator_.IsReady(); }
+  // The index then has every result so far, also if a later record is still uncommitted when the log is
+  // closed.
+  void PrepareCheckpoint() { store_.PrepareCheckpoint(); }
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
   bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }

@@ -77,6 +77,14 @@ TEST_F(ResultLogTest, CheckpointWaitsForItsCommit) {
   ExpectUnits({0, 1});
 }
 
+TEST_F(ResultLogTest, PreparedCheckpointIsWrittenAlthoughALaterRecordIsUncommitted) {
+  ASSERT_TRUE(SaveUnits(0, 3));
+  GetLog().PrepareCheckpoint();
+  AppendTestBatch(GetLog(), MakeTestBatch({3, 4}, 1, kResultSize));
+  CloseMaster();
+  EXPECT_TRUE(GetDisk().OpenFile("log/index", OpenMode::kRead));
+}
+
 TEST_F(ResultLogTest, ReaderSeesSavedRecordsAfterPowerLoss) {
   ASSERT_TRUE(SaveUnits(0, 3));
   cluster_.StopProcess(kMaster);

@@ -253,6 +253,8 @@ void LogStore::RebuildState() {
 
 void LogStore::Close() {
   Drain();
+  StartCheckpoint();
+  Drain();
   if (commit_point_.position == state_.end_position && checkpoint_position_ < state_.end_position) {
     PrepareCheckpoint();
     StartCheckpoint();

@@ -90,6 +90,8 @@ class LogStore {
   void RebuildState();
   // Writes a final checkpoint if everything is committed.
   void Close();
+  // Takes a checkpoint of the current state, which is written once that is committed.
+  void PrepareCheckpoint();
 
   // `batch` is the parsed body of a kBatch record.
   void Append(RecordType type, const SharedBytes& body, const ResultBatch* batch = nullptr);
@@ -128,7 +130,6 @@ class LogStore {
   void StartFileCheck();
   // Returns false after an error, which it reports.
   bool WriteCommitFile(const CommitPoint& point);
-  void PrepareCheckpoint();
   void StartCheckpoint();
   // Reports `error`, if set. Returns true if it is set or the store has failed.
   bool CheckFailure(const std::optional<Error>& error);

@@ -3,7 +3,6 @@
 # The host stays up.
 # Expected: a replica takes over and saves results within 45 s, which is 15 times reissue_timeout.
 # CONTROL=1 lets the second master of the launch stop instead.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

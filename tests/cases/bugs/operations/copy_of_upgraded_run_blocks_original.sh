@@ -3,7 +3,6 @@
 # the copy, at an ssh site. Then the user does the same with the original. A run of release 0.3.0 behaves alike.
 # Expected: the original resumes with status 0.
 # CONTROL=1 repeats the original's command once before it is copied.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site
