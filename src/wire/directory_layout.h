@@ -17,6 +17,8 @@ constexpr const char* kControlFile = "control.json";  // Only releases 0.1.0 and
 constexpr const char* kTakeoverFile = "takeover.json";
 constexpr const char* kScriptLock = "script.owner";  // Of a Python script that calls metacomm.
 constexpr const char* kTableFile = "table.bin";
+// A table with appended rows, while the replicas copy its input files.
+constexpr const char* kAppendedTableFile = "run/table.bin";
 // Has the table.bin that a launch has replaced, until a master has committed the new one.
 constexpr const char* kPreviousTableDirectory = "table.previous";
 constexpr const char* kFirstCallFile = "calls/0000000000000000.call";

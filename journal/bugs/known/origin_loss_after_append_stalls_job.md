@@ -1,7 +1,7 @@
 # Origin loss after append stalls job
 
 Class: crash or hang. Found by: tester, known bugs.
-Test: `tests/cases/bugs/known/origin_loss_after_append_stalls_job.sh`.
+Tests: `tests/cases/bugs/known/origin_loss_after_append_stalls_job.sh` and `origin_loss_during_append_stalls_job.sh`.
 
 ## Symptom
 
@@ -19,8 +19,9 @@ candidate (launcher/takeover/input_mirror.cc).
 
 ## Fix
 
-Open.
+`--append` first stores the new table as run/table.bin. The replicas copy its inputs beside those of the current table,
+with which they can take over meanwhile. Only then is table.bin replaced.
 
 ## Cost
 
-Unknown.
+The rows are added only after the copy.

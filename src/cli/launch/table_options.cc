@@ -130,6 +130,12 @@ void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const Checkpoi
   // An earlier command may have been killed after it had stored the rows.
   if (row_count == stored->members.row_count() && (!may_append || HasRows(directory, row_count))) return;
   if (!may_append) RefuseAddedRows(*job, directory, stored->members.row_count());
+  if (!job->definition.member_inputs.empty()) {
+    CopyAppendedInputs(directory, [&] {
+      StoreInputFiles(job->definition, directory);
+      StoreTableJob(*job, (directory / kAppendedTableFile).parent_path());
+    });
+  }
   AppendRows(options, kTableFile, row_count, [&](LaunchPlan plan) {
     // From now on, the command with these rows reattaches or rejoins.
     plan.program_checksum = checksum;
@@ -200,7 +206,7 @@ CommandAction DefineTableRank(CLI::App& command) {
   return [argument] { return RunTableRank(*argument); };
 }
 
-const InputMirror::Registration kInputMirror(MirrorInputFiles, MakeInputServer);
+const InputMirror::Registration kInputMirror(MirrorInputFiles, MirrorAppendedInputFiles, MakeInputServer);
 const CommandRegistration kTableRank(kRankCommand, "Run the master or a worker of a table run",
                                      DefineTableRank);
 

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/files/process_lock.h"
 #include "launcher/supervisor/control.h"
+#include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
 #include "result_log/reader/result_reader.h"
@@ -29,6 +30,18 @@ bool HasRows(const Path& directory, uint64_t row_count) {
     if (error.code() != ErrorCode::kNotFound) throw;
     return false;
   }
+}
+
+void CopyAppendedInputs(const Path& directory, const std::function<void()>& store_table) {
+  const auto has_takeover = [&] {
+    return FindLivePlan(directory) && !ReadHolderState(directory).IsStandby() &&
+           ReadJobStatus(directory).takeover.is_available;
+  };
+  if (!has_takeover()) return;
+  store_table();
+  while (std::filesystem::exists(directory / kAppendedTableFile) && has_takeover())
+    std::this_thread::sleep_for(kPollInterval);
+  std::filesystem::remove(directory / kAppendedTableFile);
 }
 
 void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,

@@ -14,4 +14,8 @@ bool HasRows(const Path& directory, uint64_t row_count);
 void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,
                 const std::function<void(LaunchPlan plan)>& store_rows);
 
+// If takeover is available, calls `store_table`, which writes kAppendedTableFile, and waits until the
+// replicas have copied its input files. Takeover then stays available during AppendRows.
+void CopyAppendedInputs(const Path& directory, const std::function<void()>& store_table);
+
 }  // namespace metacomm

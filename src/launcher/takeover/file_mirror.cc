@@ -18,9 +18,10 @@ namespace {
 constexpr size_t kPartSize = size_t{4} << 20;
 constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
-constexpr std::array kMirroredFiles = {
-    kTableFile,         kLaunchPlanFile,      kMasterStatusFile, kProcessesFile,       kRunStatusFile,
-    kStatusHistoryFile, kMasterVariablesFile, kMasterInputFile,  kMasterInputSizeFile, kMasterCommandFile};
+constexpr std::array kMirroredFiles = {kTableFile,           kAppendedTableFile,   kLaunchPlanFile,
+                                       kMasterStatusFile,    kProcessesFile,       kRunStatusFile,
+                                       kStatusHistoryFile,   kMasterVariablesFile, kMasterInputFile,
+                                       kMasterInputSizeFile, kMasterCommandFile};
 
 // The log has their digests. The launch plan names the sites that were added.
 constexpr std::array kDefiningFiles = {kTableFile, kLaunchPlanFile, kFirstCallFile};
@@ -184,7 +185,7 @@ void FileMirror::WriteFile(const std::string& name, std::string contents) {
 }
 
 void FileMirror::StoreFile(const std::string& name, const std::string& contents) {
-  const bool is_input = name == kTableFile || IsCallFile(name);
+  const bool is_input = name == kAppendedTableFile || name == kTableFile || IsCallFile(name);
   try {
     if (IsCallFile(name)) GetPosixFileSystem().CreateDirectories(directory_ / kCallDirectory);
     // The table has the contents of input files, whose permissions only the origin knows.
@@ -201,6 +202,7 @@ void FileMirror::StoreFile(const std::string& name, const std::string& contents)
            .is_private = name.starts_with("run/") || name.ends_with(".function") || is_private_table});
     }
     failed_writes_.erase(name);
+    if (name == kAppendedTableFile) has_new_appended_table_ = true;
   } catch (const std::exception& error) {
     failed_writes_[name] = contents;
     if (IsStatusFile(name)) return;

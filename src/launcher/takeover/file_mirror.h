@@ -42,6 +42,8 @@ class FileMirror {
   bool has_launcher() const { return has_launcher_; }
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
   std::string GetStoreError();
+  // Returns whether a kAppendedTableFile has been stored since the last call.
+  bool PollAppendedTable() { return has_new_appended_table_.exchange(false); }
 
  private:
   struct Version {
@@ -74,6 +76,7 @@ class FileMirror {
   bool has_scanned_as_master_ = false;
   std::string received_command_;
   std::atomic<bool> has_launcher_ = false;
+  std::atomic<bool> has_new_appended_table_ = false;
   // These five belong to thread_.
   Inventory scanned_inventory_;
   std::map<std::string, uint64_t> stamps_, inventory_stamps_;

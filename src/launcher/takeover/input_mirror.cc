@@ -1,11 +1,14 @@
 #include "launcher/takeover/input_mirror.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
+#include "base/checksum.h"
 #include "base/serialization.h"
 #include "base/system/background_thread.h"
+#include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
@@ -27,7 +30,7 @@ struct InputMessage {
 };
 
 struct RegisteredFunctions {
-  std::function<void(const Path&, const InputMirror::RequestHandler&)> prepare_inputs;
+  InputMirror::PrepareFunction prepare_inputs, prepare_appended_inputs;
   std::function<InputMirror::RequestHandler(const Path&)> make_server;
 };
 
@@ -51,7 +54,8 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
   std::string PollPreparation(const FileDigests& digests) {
     const std::lock_guard lock(mutex_);
     const bool has_changed = digests != checked_digests_;
-    if (!is_checking_ && (has_changed || GetMonotonicTime() >= next_check_time_)) {
+    if (!is_checking_ &&
+        (std::exchange(is_requested_, false) || has_changed || GetMonotonicTime() >= next_check_time_)) {
       is_checking_ = true;
       checked_digests_ = digests;
       if (has_changed) failure_ = kUncheckedMessage;
@@ -59,6 +63,9 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     }
     return has_changed ? kUncheckedMessage : failure_;
   }
+
+  void RequestPreparation() { is_requested_ = true; }
+  uint64_t appended_table_digest() const { return appended_table_digest_; }
 
   void ServeRequest(const InputMessage& request, const std::function<void(const SharedBytes&)>& send_reply) {
     InputMessage reply{request.serial_number};
@@ -106,11 +113,29 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
     return {reply.body.view().begin(), reply.body.view().end()};
   }
 
+  // A failure is no obstacle to a takeover with the current table.
+  void PrepareAppendedInputs() {
+    const std::optional<std::string> table = ReadFileIfExists(directory_ / kAppendedTableFile);
+    const uint64_t digest = table ? ComputeChecksum(AsBytes(*table)) : 0;
+    // A server loads the appended table only after a request has failed.
+    for (int attempt = 0; attempt < 2 && digest != appended_table_digest_; ++attempt) {
+      try {
+        GetRegisteredFunctions().prepare_appended_inputs(directory_,
+                                                         std::bind_front(&State::FetchReply, this));
+        break;
+      } catch (const std::exception& error) {
+        if (attempt > 0) LogMessage(error.what());
+      }
+    }
+    appended_table_digest_ = digest;
+  }
+
   void PrepareInputs() {
     const TimePoint start_time = GetMonotonicTime();
     std::string failure;
     try {
       GetRegisteredFunctions().prepare_inputs(directory_, std::bind_front(&State::FetchReply, this));
+      PrepareAppendedInputs();
     } catch (const std::exception& error) {
       failure = error.what();
     }
@@ -124,6 +149,8 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
 
   const Path directory_;
   const std::function<bool(const SharedBytes&)> send_request_;
+  bool is_requested_ = false;  // Used only on the loop.
+  std::atomic<uint64_t> appended_table_digest_ = 0;
   std::mutex server_mutex_;
   RequestHandler server_;
   std::mutex mutex_;  // For the rest.
@@ -137,10 +164,11 @@ class InputMirror::State : public std::enable_shared_from_this<State> {
   std::condition_variable reply_arrived_;
 };
 
-InputMirror::Registration::Registration(
-    std::function<void(const Path&, const RequestHandler&)> prepare_inputs,
-    std::function<RequestHandler(const Path&)> make_server) {
-  GetRegisteredFunctions() = {std::move(prepare_inputs), std::move(make_server)};
+InputMirror::Registration::Registration(PrepareFunction prepare_inputs,
+                                        PrepareFunction prepare_appended_inputs,
+                                        std::function<RequestHandler(const Path&)> make_server) {
+  GetRegisteredFunctions() = {std::move(prepare_inputs), std::move(prepare_appended_inputs),
+                              std::move(make_server)};
 }
 
 InputMirror::InputMirror(EventLoop& loop, Path directory,
@@ -153,6 +181,10 @@ std::string InputMirror::PollPreparation(const FileDigests& digests) {
   return GetRegisteredFunctions().prepare_inputs ? state_->PollPreparation(digests)
                                                  : "this build of metacomm has no table runs";
 }
+
+void InputMirror::RequestPreparation() { state_->RequestPreparation(); }
+
+uint64_t InputMirror::GetAppendedTableDigest() const { return state_->appended_table_digest(); }
 
 void InputMirror::HandleRequest(const SharedBytes& message,
                                 std::function<void(const SharedBytes&)> send_reply) {

@@ -15,13 +15,14 @@ class InputMirror {
  public:
   // Returns the reply to a request, or throws.
   using RequestHandler = std::function<Bytes(const SharedBytes& request)>;
+  using PrepareFunction = std::function<void(const Path& directory, const RequestHandler& fetch)>;
 
-  // Builds that have table runs define one static instance. Both functions take a holder's directory, and may
+  // Builds that have table runs define one static instance. The functions take a holder's directory, and may
   // block.
   struct Registration {
     // `prepare_inputs` throws unless a master could then read its inputs. Its `fetch` reaches the result of
-    // `make_server` on the master's holder.
-    Registration(std::function<void(const Path& directory, const RequestHandler& fetch)> prepare_inputs,
+    // `make_server` on the master's holder. `prepare_appended_inputs` does the same for kAppendedTableFile.
+    Registration(PrepareFunction prepare_inputs, PrepareFunction prepare_appended_inputs,
                  std::function<RequestHandler(const Path& directory)> make_server);
   };
 
@@ -32,6 +33,10 @@ class InputMirror {
   // Returns the error of the latest preparation, or an empty string after a success. Starts another if it is
   // due, or if `digests`, those of the files that define the job, have changed.
   std::string PollPreparation(const FileDigests& digests);
+  // Makes the next preparation due.
+  void RequestPreparation();
+  // Returns the checksum of the latest kAppendedTableFile whose preparation has succeeded or failed, or 0.
+  uint64_t GetAppendedTableDigest() const;
   // Calls `send_reply` later, on the loop.
   void HandleRequest(const SharedBytes& message, std::function<void(const SharedBytes&)> send_reply);
   void HandleReply(const SharedBytes& message);

@@ -44,7 +44,8 @@ struct HolderReport {
   bool is_disk_full = false;
   bool is_current = false;  // It has what a serving master had less than a timeout ago.
   FileDigests file_digests;
-  std::string ineligibility;  // Why it cannot run the master; empty if it can.
+  uint64_t appended_table_digest = 0;  // See InputMirror.
+  std::string ineligibility;           // Why it cannot run the master; empty if it can.
   // Of a master: since its latest commit or, while it starts, since the end of the time that it has for that.
   Duration idle_time{};
   Duration start_duration{};        // The longest that it knows a master to have taken.
@@ -58,8 +59,9 @@ struct HolderReport {
   bool lacks_results = false;  // It is the origin, and its log ends before that of the run that has ended.
   METACOMM_FIELDS(index, start_time, session, host, origin_location, phase, epoch, synced_epoch,
                   synced_position, voter_mask, is_voter, is_disk_full, is_current, file_digests,
-                  ineligibility, idle_time, start_duration, failed_start_count, was_refused, has_seen_master,
-                  has_timed_out, latest_origin_start_time, has_launcher, notice, lacks_results)
+                  appended_table_digest, ineligibility, idle_time, start_duration, failed_start_count,
+                  was_refused, has_seen_master, has_timed_out, latest_origin_start_time, has_launcher, notice,
+                  lacks_results)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;
@@ -96,6 +98,7 @@ class Leadership {
   // The committed end that this holder's log has, perhaps from an earlier launch.
   void SetCommittedEnd(const RunEnd& end);
   void SetFileDigests(FileDigests digests) { own_.file_digests = std::move(digests); }
+  void SetAppendedTableDigest(uint64_t digest) { own_.appended_table_digest = digest; }
   void SetIneligibility(std::string ineligibility) { ineligibility_ = std::move(ineligibility); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
   // The first master of the launch is blocked, and this holder has stored the commands that it would have

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/checksum.h"
 #include "base/system/executable.h"
 #include "base/system/process_status.h"
 #include "ensemble/master/requested_steering.h"
@@ -318,7 +319,8 @@ std::string LogHolder::DescribeIneligibility() {
   if (!network_.listen_error().empty()) return network_.listen_error();
   if (std::string error = mirror_.GetStoreError(); !error.empty()) return error;
   for (const auto& [name, digest] : mirror_.committed_steering().file_digests) {
-    if (leadership_.has_launch() && !state_.has_seen_master) break;  // The digests are those of an earlier launch.
+    if (leadership_.has_launch() && !state_.has_seen_master)
+      break;  // The digests are those of an earlier launch.
     if (!known_digests_.contains({name, digest})) return "it lacks the current version of " + name;
   }
   if (options_.index == kOriginHolder) return "";
@@ -351,6 +353,25 @@ void LogHolder::CommitFileDigests() {
   }
 }
 
+// Removes kAppendedTableFile, which `--append` awaits, once each replica that could take over has copied its
+// inputs.
+void LogHolder::ConfirmAppendedTable() {
+  std::set<uint64_t> digests;
+  for (const auto& [index, holder] : leadership_.GetHolders()) {
+    if (index != options_.index && index != kOriginHolder && holder->is_voter &&
+        holder->ineligibility.empty())
+      digests.insert(holder->appended_table_digest);
+  }
+  if (digests.size() > 1 || digests.contains(0)) return;
+  mirror_.RunTask(
+      [path = options_.directory / kAppendedTableFile, digests] {
+        const std::optional<std::string> table = ReadFileIfExists(path);
+        if (table && (digests.empty() || digests.contains(ComputeChecksum(AsBytes(*table)))))
+          GetPosixFileSystem().RemoveFile(path);
+      },
+      [] {});
+}
+
 void LogHolder::WriteStatus() {
   TakeoverStatus status = DescribeTakeover(options_.context.job, leadership_);
   status.updated_at = static_cast<double>(GetUnixMicroseconds()) * 1e-6;
@@ -362,10 +383,12 @@ void LogHolder::HandleTimer() {
   if (mirror_.file_digests().size() < leadership_.report().file_digests.size()) RequestFilesAgain();
   known_digests_.insert(mirror_.file_digests().begin(), mirror_.file_digests().end());
   leadership_.SetFileDigests(mirror_.file_digests());
+  leadership_.SetAppendedTableDigest(input_mirror_.GetAppendedTableDigest());
   const bool is_status_due = timer_count_++ % kStatusTimerCount == 0;
   if (is_status_due) RegisterDirectory();
   if (is_status_due || (!origin_command_ && !has_asked_for_supervisor_)) {
     AdoptOriginCommand();
+    if (mirror_.PollAppendedTable()) input_mirror_.RequestPreparation();
     leadership_.SetIneligibility(DescribeIneligibility());
     leadership_.SetLauncher(mirror_.has_launcher());
   }
@@ -376,6 +399,7 @@ void LogHolder::HandleTimer() {
   mirror_.StartScan(is_master);
   if (leadership_.report().phase == HolderPhase::kStopping) return;
   CommitFileDigests();
+  if (is_status_due && is_master) ConfirmAppendedTable();
   if (is_status_due) WriteStatus();
 }
 

@@ -74,6 +74,7 @@ class LogHolder {
   void UpdateOriginMarker();
   void SendReports();
   void SendFilesNow();
+  void ConfirmAppendedTable();
   void RegisterDirectory() const;
   void AdoptOriginCommand();
   std::string DescribeIneligibility();

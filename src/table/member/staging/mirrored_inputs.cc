@@ -24,7 +24,8 @@ constexpr std::string_view kOriginalsMarker = "has-originals";
 struct InputRequest {
   std::string sha256;
   uint64_t first_index = 0;  // A byte offset or a unit id.
-  METACOMM_FIELDS(sha256, first_index)
+  uint64_t row_count = 0;    // A batch ends there at the latest.
+  METACOMM_FIELDS(sha256, first_index, row_count)
 };
 
 // The inputs of consecutive units. Its file is named by the unit id after the last.
@@ -44,6 +45,21 @@ TableJob LoadRequiredJob(const fs::path& directory) {
   std::optional<TableJob> job = LoadTableJob(directory);
   if (!job) throw Error(ErrorCode::kNotFound, "table.bin is missing");
   return std::move(*job);
+}
+
+// Returns the job of kAppendedTableFile if it has the rows of `job` and further ones.
+std::optional<TableJob> LoadAppendedJob(const TableJob& job, const fs::path& directory) {
+  std::optional<TableJob> appended = LoadTableJob((directory / kAppendedTableFile).parent_path());
+  const uint64_t row_count = job.members.row_count();
+  if (!appended || appended->members.row_count() <= row_count ||
+      ComputeInputVersion(*appended, row_count) != ComputeInputVersion(job))
+    return std::nullopt;
+  return appended;
+}
+
+TableJob LoadLongestJob(const fs::path& directory) {
+  const TableJob job = LoadRequiredJob(directory);
+  return LoadAppendedJob(job, directory).value_or(job);
 }
 
 fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory,
@@ -72,8 +88,6 @@ void MirrorSharedFiles(const TableJob& job, const fs::path& directory, const Inp
   };
   CheckFreeSpace(directory, static_cast<double>(GetUnstoredSize(job.definition, directory)));
   StoreInputFiles(job.definition, directory, read_from_master);
-  // Otherwise the master of this directory does that, once it has committed the table.
-  if (!fs::exists(directory / kPreviousTableDirectory)) RemoveOtherInputFiles(job.definition, directory);
 }
 
 // A host that has once seen every file as it was at the start shares the files with the origin. One that is
@@ -117,7 +131,7 @@ void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const In
   const uint64_t first_unit_id = batch_ends.empty() ? 0 : *batch_ends.rbegin();
   double copied_size = 0;
   for (uint64_t end = first_unit_id; end < row_count;) {
-    const SharedBytes reply = fetch(Serialize(InputRequest{"", end}));
+    const SharedBytes reply = fetch(Serialize(InputRequest{"", end, row_count}));
     end += Deserialize<InputBatch>(reply).inputs.size();
     copied_size += static_cast<double>(reply.size());
     const double mean_size = copied_size / static_cast<double>(end - first_unit_id);
@@ -130,22 +144,23 @@ void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const In
 class InputServer {
  public:
   explicit InputServer(const fs::path& directory)
-      : job_(LoadRequiredJob(directory)),
+      : job_(LoadLongestJob(directory)),
         shared_files_(ListSharedFiles(job_.definition, directory)),
         member_inputs_(job_, directory) {}
 
   Bytes HandleRequest(const InputRequest& request) {
-    return request.sha256.empty() ? PackBatch(request.first_index)
+    return request.sha256.empty() ? PackBatch(request.first_index,
+                                              std::min<uint64_t>(request.row_count, job_.members.row_count()))
                                   : ReadPiece(shared_files_.at(request.sha256), request.first_index);
   }
 
  private:
-  Bytes PackBatch(uint64_t unit_id) {
+  Bytes PackBatch(uint64_t unit_id, uint64_t row_count) {
     // The caller then makes a new server, which has the appended rows.
-    if (unit_id >= job_.members.row_count())
+    if (unit_id >= row_count)
       throw Error(ErrorCode::kNotFound, "the input files of the appended rows are not served yet");
     InputBatch batch;
-    for (uint64_t size = 0; size < kReplySize && unit_id < job_.members.row_count(); ++unit_id)
+    for (uint64_t size = 0; size < kReplySize && unit_id < row_count; ++unit_id)
       size += batch.inputs.emplace_back(member_inputs_.PackInput(unit_id)).size();
     batch.checksum = batch.ComputeInputChecksum();
     return Serialize(batch);
@@ -171,6 +186,26 @@ void MirrorInputFiles(const fs::path& directory, const InputRequestHandler& fetc
   const TableJob job = LoadRequiredJob(directory);
   MirrorSharedFiles(job, directory, fetch);
   if (!job.definition.member_inputs.empty()) MirrorMemberInputs(job, directory, fetch);
+  if (LoadAppendedJob(job, directory)) return;
+  // Otherwise the master of this directory does that, once it has committed the table.
+  if (!fs::exists(directory / kPreviousTableDirectory)) RemoveOtherInputFiles(job.definition, directory);
+  while (const auto earlier_copy = FindCopyOfEarlierRows(job, directory)) fs::remove_all(*earlier_copy);
+}
+
+void MirrorAppendedInputFiles(const fs::path& directory, const InputRequestHandler& fetch) {
+  const TableJob job = LoadRequiredJob(directory);
+  const std::optional<TableJob> appended = LoadAppendedJob(job, directory);
+  if (!appended) return;
+  MirrorSharedFiles(*appended, directory, fetch);
+  const fs::path current_copy = GetCopyDirectory(job, directory),
+                 next_copy = GetCopyDirectory(*appended, directory);
+  if (fs::create_directories(next_copy)) {
+    for (const uint64_t end : ListBatchEnds(current_copy)) {
+      const std::string name = FormatSegmentName(end, kBatchExtension);
+      fs::create_hard_link(current_copy / name, next_copy / name);
+    }
+  }
+  MirrorMemberInputs(*appended, directory, fetch);
 }
 
 InputRequestHandler MakeInputServer(const fs::path& directory) {

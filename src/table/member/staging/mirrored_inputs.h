@@ -15,6 +15,9 @@ using InputRequestHandler = std::function<Bytes(const SharedBytes& request)>;
 // then.
 void MirrorInputFiles(const std::filesystem::path& directory, const InputRequestHandler& fetch);
 
+// Does the same for kAppendedTableFile, and keeps the files of the current table usable.
+void MirrorAppendedInputFiles(const std::filesystem::path& directory, const InputRequestHandler& fetch);
+
 // Returns what answers `fetch` from the master's `directory`. It is not thread-safe.
 InputRequestHandler MakeInputServer(const std::filesystem::path& directory);
 

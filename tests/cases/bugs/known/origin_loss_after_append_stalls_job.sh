@@ -3,7 +3,6 @@
 # The replicas have the inputs of all earlier rows, most of which are not computed yet.
 # Expected: a replica takes over and saves further results within 40 s.
 # CONTROL=1 waits until takeover is available again.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 origin_home=disks/127.0.0.1/home
