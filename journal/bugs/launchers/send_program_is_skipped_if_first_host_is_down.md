@@ -25,4 +25,4 @@ start an old build.
 
 ## Cost
 
-A run does not start while a whole site with `send_program` is unreachable, unless that site is left out.
+A run does not start while a whole site with `send_program` is unreachable and lacks the current program.
