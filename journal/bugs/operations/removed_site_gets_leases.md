@@ -19,8 +19,8 @@ for site_autonomy, every open unit below the highest saved one. Site a gets thos
 
 ## Fix
 
-Open.
+The scheduler neither waits for a retired site nor presumes that it holds leases.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -8,7 +8,7 @@ namespace metacomm {
 
 namespace {
 
-bool IsWaiting(const SiteRecord& site) { return site.contact == SiteContact::kWaiting; }
+bool IsWaiting(const SiteRecord& site) { return site.contact == SiteContact::kWaiting && !site.is_retired; }
 
 // A new revision accepts no result of an earlier one.
 void SetCurrentGeneration(EnsembleDescription& ensemble, const GenerationHistory& history) {
@@ -41,7 +41,10 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
       attempts_(job, log, sites_) {
   timings_.Validate();
   SetCurrentGeneration(ensemble_, log.generations);
-  for (SiteRecord& site : sites_) site.contact_time = now;
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    sites_[index].contact_time = now;
+    sites_[index].is_retired = job.sites[index].IsRetired();
+  }
   sites_.at(job.master_site).is_remote = false;
 }
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # The origin is lost, and a replica finishes the table run. The origin returns with its disk. The user repeats the
 # command there to get the results, and adds a --check that every result passes.
-# Expected: every saved result is kept, or the command is refused.
+# Expected: every saved result is kept, at most after one repetition of the command.
 # CONTROL=1 adds no check.
 source "$(dirname "$0")/hosts_common.sh"
 
@@ -23,7 +23,11 @@ restore_host 127.0.0.1
 [ -n "${CONTROL:-}" ] || table_options+=(--check 'grep -q done')
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_exit 45 || report_setup_error "run has not ended within 45 s"
-[ $exit_status = 0 ] || report_pass "exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
+if grep -q 'repeat this command' 127.0.0.1.log; then
+  start_run 127.0.0.1 "${table_options[@]}"
+  wait_for_exit 45 || report_setup_error "the repeated run has not ended within 45 s"
+fi
+[ $exit_status = 0 ] || report_failure "exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
 export_results 127.0.0.1 > resumed.csv
 replaced_count=$(grep -cvxFf resumed.csv saved.csv)
 ((replaced_count == 0)) && report_pass "every saved result was kept"

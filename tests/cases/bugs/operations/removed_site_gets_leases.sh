@@ -2,7 +2,6 @@
 # A table has run at the sites a and b. The user retries most units, and resumes without site b. The master then pauses.
 # Expected: site a starts at least 50 of the remaining units during the pause.
 # CONTROL=1 keeps site b, without workers.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 # write_sites NAME WORKER_COUNT...
