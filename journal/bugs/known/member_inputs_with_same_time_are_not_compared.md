@@ -18,9 +18,9 @@ The master compares only the size and modification time of such a file before it
 
 ## Fix
 
-The stamp of an `--input` has the contents of each file of up to 64 KiB, and the change time of a larger one. A master
-that starts from an older `table.bin` keeps the old stamps.
+The stamp of an `--input` has the contents of its files. A master that starts from an older `table.bin` keeps the old
+stamps.
 
 ## Cost
 
-Each start reads the small files. A chmod of a larger one during a run fails its members, which a retry computes.
+Each start reads every `--input` file once.

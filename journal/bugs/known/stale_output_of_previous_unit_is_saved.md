@@ -21,7 +21,7 @@ names another unit, if the reader has not written it too.
 A mark records whether another unit has read the contents, and whether units have left different contents at the path.
 Reading such a file without writing it, and without a lock, is a conflict. If only one unit had written the file by
 then, it looks like a cache, and the result is saved; the next writer of other contents then ends the run.
-Python, and programs with `plan_next_round` or `handle_result`, are exempt, since their units may pass files to later
+Programs with `plan_next_round` or `handle_result`, are exempt, since their units may pass files to later
 rounds (`test_units_may_pass_files_to_later_rounds`).
 
 ## Cost

@@ -20,8 +20,8 @@ MemberStager::StageCellFiles puts only the link's destination into cell_files, a
 
 ## Fix
 
-Open.
+A cell's file behind a link is reported and tested for modification under the link's name too.
 
 ## Cost
 
-Unknown.
+None known; not measured.

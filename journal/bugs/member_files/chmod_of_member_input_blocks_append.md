@@ -19,8 +19,8 @@ StampFiles uses the change time of a file above 64 KiB, and IsExtendedTableJob c
 
 ## Fix
 
-Open.
+The stamp of an `--input` has the contents of all its files.
 
 ## Cost
 
-Unknown.
+Each start reads every `--input` file once.

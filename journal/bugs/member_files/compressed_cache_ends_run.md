@@ -18,8 +18,8 @@ FileRules::MoveEntry sets is_varying for good, so every later reader has a confl
 
 ## Fix
 
-Open.
+A rename is not compared with contents that arrived after its attempt began: both units have missed the cache.
 
 ## Cost
 
-Unknown.
+An edit of the source between two such fillings is found only through the source itself.

@@ -21,8 +21,9 @@ Unknown.
 
 ## Fix
 
-Open.
+A process counts as the writer only if it holds a WAL_READ_LOCK when it takes WAL_WRITE_LOCK, as a transaction does and
+a rebuild of the index does not.
 
 ## Cost
 
-Unknown.
+None known; not measured.

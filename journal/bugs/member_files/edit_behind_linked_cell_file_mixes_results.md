@@ -19,8 +19,8 @@ is tested; and the link's destination is not IsNamedBy the cell.
 
 ## Fix
 
-Open.
+A cell's file behind a link is reported and tested for modification under the link's name too.
 
 ## Cost
 
-Unknown.
+None known; not measured.

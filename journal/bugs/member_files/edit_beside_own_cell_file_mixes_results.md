@@ -19,8 +19,8 @@ is reported with change_time 0, so the master does not check it as a path that h
 
 ## Fix
 
-Open.
+A member that has read a file beside its cell's is refused if that was modified after the run started.
 
 ## Cost
 
-Unknown.
+None known; not measured.

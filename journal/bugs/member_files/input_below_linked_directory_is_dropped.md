@@ -19,8 +19,8 @@ link, as if the link's destination had that file too.
 
 ## Fix
 
-Open.
+A link is staged as copies, as in release 0.3.0, if a file at or below it would be missing at its destination.
 
 ## Cost
 
-Unknown.
+None known; not measured.

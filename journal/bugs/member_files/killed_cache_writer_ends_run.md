@@ -21,8 +21,8 @@ CompareWithEarlierUnit sets is_varying for good.
 
 ## Fix
 
-Open.
+Earlier contents count only if their writer has read them back, or another unit has read them.
 
 ## Cost
 
-Unknown.
+None known; not measured.

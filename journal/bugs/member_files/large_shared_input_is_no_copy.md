@@ -20,8 +20,9 @@ it from the member's other link.
 
 ## Fix
 
-Open.
+The copy before a write replaces all names of the inode in the scratch directory. An open with O_NOFOLLOW, as by gzip,
+also gets a copy if the disk has the space.
 
 ## Cost
 
-Unknown.
+`tar` and `cp -r` cause a copy too.

@@ -20,8 +20,8 @@ staged. ClaimTarget then skips the contents that were sent for the link.
 
 ## Fix
 
-Open.
+A link is staged as copies, as in release 0.3.0, if a file at or below it would be missing at its destination.
 
 ## Cost
 
-Unknown.
+A model that writes its output through such a link fails until the old output is removed.

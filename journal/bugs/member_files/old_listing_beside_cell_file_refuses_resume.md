@@ -20,8 +20,8 @@ truncated it before.
 
 ## Fix
 
-Open.
+A cell's file that the member has truncated or removed before any read is no input.
 
 ## Cost
 
-Unknown.
+None known; not measured.

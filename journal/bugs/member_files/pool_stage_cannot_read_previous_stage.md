@@ -21,8 +21,9 @@ MoveEntry exempts a Pool.
 
 ## Fix
 
-Open.
+In Python, another unit's file counts only if the same function has written it and read it back. Programs with
+`plan_next_round` or `handle_result` are exempt.
 
 ## Cost
 
-Unknown.
+A stale output in such programs is not detected, as in release 0.3.0.

@@ -19,8 +19,8 @@ FileRules::LockFile puts only exclusive locks into held_locks_, so RecordForeign
 
 ## Fix
 
-Open.
+Any lock on another small file that is still open exempts the read of another unit's file.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -19,8 +19,8 @@ HDF5 calls flock on each file that it opens, and FileRules::FinishForeignRead ex
 
 ## Fix
 
-Open.
+A lock on the file itself exempts no reader if the writer has truncated the file and read it back.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -20,8 +20,8 @@ with.
 
 ## Fix
 
-Open.
+A removal keeps the mark's is_varying, and the earlier contents for the comparison with what the attempt writes there.
 
 ## Cost
 
-Unknown.
+One digest for each removal of another unit's output, until the contents differ.

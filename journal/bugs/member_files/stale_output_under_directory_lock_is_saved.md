@@ -20,8 +20,9 @@ writes and reads back.
 
 ## Fix
 
-Open.
+Open. The members make the same system calls as correct ones that share a best score under a lock, where each reads the
+file and some rewrite it first. Refusing the one would refuse the other.
 
 ## Cost
 
-Unknown.
+None.

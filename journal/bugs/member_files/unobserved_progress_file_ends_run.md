@@ -19,8 +19,9 @@ worker's first attempt or only grows.
 
 ## Fix
 
-Open.
+A path that follows `>` or `tee` in the command or its script is no input. One that members overwrite now and then by
+other means still ends the run: without the observer, that cannot be told from an edit.
 
 ## Cost
 
-Unknown.
+None known; not measured.

@@ -18,8 +18,9 @@ MemberRunner::CheckInputUse reports every target that resolves to a file that wa
 
 ## Fix
 
-Open.
+A file is an input under a link's name only if the member has opened or entered that path. Otherwise it is a listing, so
+a change causes a check of a saved unit, which covers `realpath`.
 
 ## Cost
 
-Unknown.
+None known; not measured.

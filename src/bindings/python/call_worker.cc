@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/checksum.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_protocol.h"
 #include "bindings/python/python_api.h"
@@ -10,6 +11,7 @@
 #include "ensemble/checkpoint/checkpoint_session.h"
 #include "ensemble/context/value_sample.h"
 #include "ensemble/ensemble.h"
+#include "ensemble/observer/observer.h"
 #include "mpi/datatype/datatype.h"
 
 namespace metacomm::python {
@@ -65,6 +67,7 @@ class CallWorker {
     changed_definition_ = SharedBytes::Copy(changed_definition);
     CallDefinition definition = PoolInput{changed_definition_}.GetDefinition(first_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
+    Observer::GetInstance().SetFunction(ComputeChecksum(definition.function));
     input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
     const Json header = {{"options", Json::parse(definition.options)},
                          {"is_table", is_table},

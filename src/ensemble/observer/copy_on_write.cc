@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 
 void CopyOnWrite::SetSharedInodes(const SharedInodes& inodes) {
   paths_.clear();
+  scratch_path_ = inodes.scratch_path;
   copies_for_update_ = inodes.copies_for_update;
   for (const std::string& path : inodes.paths) {
     if (struct stat status{}; stat(path.c_str(), &status) == 0) paths_[{status.st_dev, status.st_ino}] = path;
@@ -21,10 +22,11 @@ void CopyOnWrite::SetSharedInodes(const SharedInodes& inodes) {
 }
 
 void CopyOnWrite::PrepareOpen(const std::string& path, int flags) const {
-  const bool is_update = (flags & O_ACCMODE) == O_RDWR && (flags & (O_TRUNC | O_APPEND)) == 0;
+  // gzip and xz read with O_NOFOLLOW, and refuse a file that has other links.
+  const bool is_update = (flags & O_ACCMODE) != O_WRONLY && (flags & (O_TRUNC | O_APPEND)) == 0;
   struct stat status{};
-  if (paths_.empty() || (flags & O_ACCMODE) == O_RDONLY || (flags & O_EXCL) != 0 ||
-      (is_update && !copies_for_update_) || stat(path.c_str(), &status) != 0)
+  if (paths_.empty() || (flags & (O_ACCMODE | O_NOFOLLOW)) == O_RDONLY || (flags & O_PATH) != 0 ||
+      (flags & O_EXCL) != 0 || (is_update && !copies_for_update_) || stat(path.c_str(), &status) != 0)
     return;
   const auto shared = paths_.find({status.st_dev, status.st_ino});
   if (shared == paths_.end()) return;
@@ -43,6 +45,17 @@ void CopyOnWrite::PrepareOpen(const std::string& path, int flags) const {
   }
   fs::last_write_time(copy_path, fs::last_write_time(shared_path));
   fs::rename(copy_path, link);
+  // The member may have given the file further names.
+  std::vector<fs::path> other_links;
+  for (const fs::directory_entry& entry :
+       fs::recursive_directory_iterator(scratch_path_, fs::directory_options::skip_permission_denied)) {
+    if (std::error_code error; !entry.is_symlink(error) && fs::equivalent(entry, shared_path, error))
+      other_links.push_back(entry);
+  }
+  for (const fs::path& other_link : other_links) {
+    fs::create_hard_link(link, copy_path);
+    fs::rename(copy_path, other_link);
+  }
 }
 
 }  // namespace metacomm

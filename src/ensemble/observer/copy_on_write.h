@@ -16,6 +16,7 @@ class CopyOnWrite {
 
  private:
   std::map<std::pair<uint64_t, uint64_t>, std::string> paths_;  // By device and inode number.
+  std::string scratch_path_;
   bool copies_for_update_ = false;
 };
 

@@ -67,6 +67,10 @@ std::string DescribeForeignRead(const std::string& path) {
       path);
 }
 
+bool MayBeLockFile(const FileState& file) {
+  return file.type != Type::kRegular || file.size <= kMaxLockFileSize;
+}
+
 // Programs also lock by creating a file or a directory such as "trace.lock", but not "block_3".
 bool HasLockName(std::string_view path) {
   const std::string_view name = GetFileName(path);
@@ -141,6 +145,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     return std::nullopt;
   }
   const bool can_read = (flags & O_ACCMODE) == O_RDWR, is_truncated = (flags & O_TRUNC) != 0;
+  if (is_truncated) RecordPrivateOverwrite(path);
   std::optional<std::string> resolved_path = ResolveSharedPath(path, true, can_read && !is_truncated);
   if (!resolved_path) return std::nullopt;
   const FileState file = environment_.ReadState(*resolved_path);
@@ -169,8 +174,21 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   return can_read && !is_exclusive ? resolved_path : std::nullopt;
 }
 
+void FileRules::RecordPrivateOverwrite(const std::string& path) {
+  if (!IsBelowAny(path, directories_.privates) ||
+      report_.private_overwrites.size() >= kMaxRememberedPathCount)
+    return;
+  // The rename of a directory counts as a read of its files.
+  for (std::string prefix = path; !prefix.empty(); prefix.resize(prefix.rfind('/'))) {
+    if (report_.private_reads.contains(prefix)) return;
+  }
+  report_.private_overwrites.insert(path);
+}
+
 void FileRules::EnterDirectory(const std::string& path) {
   const std::optional<std::string> resolved_path = ResolveSharedPath(path, true, false);
+  if (IsBelowAny(path, directories_.privates) && environment_.ResolvePath(path, true) != path)
+    report_.private_reads.insert(path);
   if (resolved_path && resolved_path != path && !HasOwnLink(path) &&
       link_times_.size() < kMaxEnteredLinkCount)
     link_times_[*resolved_path + '/'] = environment_.ReadPathTime(path);
@@ -225,6 +243,22 @@ std::optional<WriterMark> FileRules::FindCoveringMark(const FileState& file) {
   return mark && mark->Covers(file, revision_) ? mark : std::nullopt;
 }
 
+// Where units may depend on each other, only the work file of one function is known to be no message.
+bool FileRules::IsIndependentOf(const WriterMark& mark) const {
+  return unit_id_ && mark.revision != 0 && mark.unit_id != *unit_id_ &&
+         (!allows_changes_ || (function_id_ != 0 && mark.function_id == function_id_ && mark.is_read_back));
+}
+
+bool FileRules::HasReaderLock(const std::string& path) {
+  if (FindProtectingLock(path) == UINT64_MAX ||
+      std::ranges::any_of(held_locks_, [&](const auto& lock) { return !locked_files_.contains(lock.first); }))
+    return true;
+  return !locked_files_.empty() && std::ranges::any_of(list_open_files_(), [&](const std::string& open_path) {
+    return open_path != path && locked_files_.contains(open_path) &&
+           MayBeLockFile(environment_.ReadState(open_path));
+  });
+}
+
 // Whether the attempt also writes the file is known only at its end.
 void FileRules::RecordForeignRead(const FileState& file) {
   const auto known = known_digests_.find(file.path);
@@ -232,8 +266,7 @@ void FileRules::RecordForeignRead(const FileState& file) {
       (known != known_digests_.end() && known->second.stamp == file.stamp))
     return;
   const std::optional<WriterMark> mark = FindCoveringMark(file);
-  if (mark && mark->revision != 0 && mark->unit_id != *unit_id_ && !FindProtectingLock(file.path, true))
-    foreign_reads_[file.path] = *mark;
+  if (mark && IsIndependentOf(*mark) && !HasReaderLock(file.path)) foreign_reads_[file.path] = *mark;
 }
 
 std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
@@ -307,15 +340,9 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
       });
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
-  if (mark && mark->revision != 0 && mark->unit_id != *unit_id_) {
-    output.has_earlier_unit = true;
-    if (replaces_contents && !allows_changes_ && file.type == Type::kRegular && !mark->is_varying &&
-        (mark->stamp || mark->has_reader) && mark->Covers(file, revision_)) {
-      output.earlier_digest = environment_.ComputeDigest(file);
-      output.has_earlier_reader = mark->has_reader;
-    }
-  }
+  output.has_earlier_unit |= mark && mark->revision != 0 && mark->unit_id != *unit_id_;
   if (replaces_contents) {
+    RecordEarlierVersion(file, mark);
     open_outputs_[file.path] = thread_id_;
     open_file_listing_count_ = 0;
   }
@@ -329,12 +356,18 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   return output;
 }
 
+// Contents that nobody has read may be those of a killed writer.
+void FileRules::RecordEarlierVersion(const FileState& file, const std::optional<WriterMark>& mark) {
+  if (mark && IsIndependentOf(*mark) && file.type == Type::kRegular && !mark->is_varying &&
+      ((mark->stamp && mark->is_read_back) || mark->has_reader) && mark->Covers(file, revision_))
+    earlier_versions_[file.path] = {environment_.ComputeDigest(file), mark->has_reader, file.change_time};
+}
+
 // `digest` is of the attempt's own contents.
-void FileRules::CompareWithEarlierUnit(const std::string& path, Output& output,
-                                       std::optional<uint64_t> digest) {
-  const std::optional<uint64_t> earlier_digest = std::exchange(output.earlier_digest, std::nullopt);
-  if (!earlier_digest || !digest || digest == earlier_digest) return;
-  if (output.has_earlier_reader) report_.conflict = DescribeForeignRead(path);
+void FileRules::CompareWithEarlierUnit(const std::string& path, std::optional<uint64_t> digest) {
+  const auto earlier = earlier_versions_.extract(path);
+  if (!earlier || !digest || digest == earlier.mapped().digest) return;
+  if (earlier.mapped().has_reader) report_.conflict = DescribeForeignRead(path);
   environment_.UpdateMark(path, [](std::optional<WriterMark> mark) {
     if (mark) mark->is_varying = true;
     return mark;
@@ -361,7 +394,7 @@ void FileRules::RecordClosedFiles() {
   });
 }
 
-std::optional<uint64_t> FileRules::FindProtectingLock(const std::string& path, bool skips_closed_files) {
+std::optional<uint64_t> FileRules::FindProtectingLock(const std::string& path) {
   // SQLite locks DATABASE, and also writes DATABASE-journal or DATABASE-wal.
   const size_t suffix_offset = path.rfind('-');
   if (suffix_offset != std::string::npos && locked_files_.contains(path.substr(0, suffix_offset)))
@@ -370,9 +403,7 @@ std::optional<uint64_t> FileRules::FindProtectingLock(const std::string& path, b
   for (const auto& [lock_path, index] : held_locks_) {
     const FileState lock = environment_.ReadState(lock_path);
     if (lock_path == path && HasLockName(path)) return UINT64_MAX;
-    if (lock_path != path && (lock.type != Type::kRegular || lock.size <= kMaxLockFileSize) &&
-        !(skips_closed_files && locked_files_.contains(lock_path) && !list_open_files_().contains(lock_path)))
-      latest_index = std::max(latest_index.value_or(0), index);
+    if (lock_path != path && MayBeLockFile(lock)) latest_index = std::max(latest_index.value_or(0), index);
   }
   return latest_index;
 }
@@ -510,7 +541,11 @@ void FileRules::MoveEntry(const std::string& old_path, const std::optional<std::
     output.digest = ComputeContentDigest(source);
     output.source_writer = writer;
     open_outputs_.erase(*target_path);
-    CompareWithEarlierUnit(*target_path, output, output.digest);
+    // Units that have both missed a cache may store equal data in different bytes.
+    const auto earlier = earlier_versions_.find(*target_path);
+    const bool is_concurrent =
+        earlier != earlier_versions_.end() && earlier->second.change_time + kMaxClockLag > start_time_;
+    CompareWithEarlierUnit(*target_path, allows_changes_ || is_concurrent ? std::nullopt : output.digest);
   } else if (source.type == Type::kRegular) {
     // Later reads are private.
     ReadFile(source.path, Kind::kData);
@@ -519,6 +554,7 @@ void FileRules::MoveEntry(const std::string& old_path, const std::optional<std::
 }
 
 void FileRules::RemoveFile(const std::string& path) {
+  RecordPrivateOverwrite(path);
   const std::optional<std::string> resolved_path = ResolveSharedPath(path, false, false);
   if (!resolved_path) return;
   held_locks_.erase(*resolved_path);
@@ -526,15 +562,21 @@ void FileRules::RemoveFile(const std::string& path) {
   if (const auto output = outputs_.extract(file.path)) {
     // What the attempt has both written and removed is a temporary file.
     CheckConflict(file.path, output.mapped());
+    foreign_reads_.erase(file.path);
   } else if (file.type == Type::kMissing) {
     return;
   } else if (unit_id_ && !IsInSharedMemory(file.path)) {
     report_.has_side_effects = true;
   }
   if (file.type == Type::kDirectory) return;
-  environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>&) {
-    return WriterMark{attempt_id_, unit_id_.value_or(0), false, unit_id_ ? revision_ : 0};
+  const auto mark = environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
+    return WriterMark{
+        .attempt_id = attempt_id_,
+        .unit_id = unit_id_.value_or(0),
+        .revision = unit_id_ ? revision_ : 0,
+        .is_varying = unit_id_ && previous && previous->is_varying && previous->Covers(file, revision_)};
   });
+  RecordEarlierVersion(file, mark);
 }
 
 std::optional<std::string> FileRules::CreateEntry(const std::string& path) {
@@ -575,17 +617,18 @@ void FileRules::WriteDatabase(const std::string& resolved_path) {
     RecordWrite(environment_.ReadState(resolved_path), WriteMode::kMap);
 }
 
-bool FileRules::IsSecondAppender(const std::string& path, Duration start_time) {
+bool FileRules::IsSecondAppender(const std::string& path) {
   const std::optional<std::string> resolved_path =
       unit_id_ ? ResolveSharedPath(path, true, false) : std::nullopt;
   if (!resolved_path || outputs_.contains(*resolved_path)) return false;
   const std::optional<WriterMark> mark = environment_.ReadMark(*resolved_path);
   return mark && mark->is_running && IsOtherExecution(*mark) &&
-         environment_.ReadState(*resolved_path).change_time > start_time;
+         environment_.ReadState(*resolved_path).change_time > start_time_;
 }
 
 void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mark) {
-  if (outputs_.contains(path) || locked_files_.contains(path)) return;
+  // HDF5 locks each file that it opens.
+  if (outputs_.contains(path) || (locked_files_.contains(path) && !mark.is_read_back)) return;
   if (mark.is_varying) report_.conflict = DescribeForeignRead(path);
   if (mark.has_reader) return;
   environment_.UpdateMark(path, [&](std::optional<WriterMark> current) {
@@ -636,12 +679,15 @@ void FileRules::FinishOutput(const std::string& path, Output& output) {
   CheckConflict(path, output);
   if (!output.is_overwritten && !output.is_appended) return;
   const FileState file = environment_.ReadState(path);
-  if (output.earlier_digest) CompareWithEarlierUnit(path, output, ComputeContentDigest(file));
-  const bool is_shared = output.is_shared_update || !output.is_overwritten || locked_files_.contains(path);
+  if (earlier_versions_.contains(path)) CompareWithEarlierUnit(path, ComputeContentDigest(file));
+  const bool is_shared = output.is_shared_update || !output.is_overwritten ||
+                         (locked_files_.contains(path) && !(output.is_replaced && output.is_read_back));
   environment_.UpdateMark(path, [&](std::optional<WriterMark> mark) {
     if (!mark || (mark->attempt_id != attempt_id_ && !mark->stamp)) return std::optional<WriterMark>();
     // This attempt may have gone on writing after a later writer had ended.
     mark->is_running = false;
+    mark->is_read_back = output.is_read_back && !is_shared;
+    mark->function_id = function_id_;
     mark->stamp = is_shared ? std::nullopt : std::optional(static_cast<uint32_t>(file.stamp));
     return mark;
   });
@@ -698,6 +744,7 @@ AttemptReport FileRules::TakeReport() {
   link_times_.clear();
   held_locks_.clear();
   open_outputs_.clear();
+  earlier_versions_.clear();
   for (auto* paths : {&descriptor_reads_, &locked_files_}) paths->clear();
   has_fixed_output_path_ = false;
   ++attempt_id_;

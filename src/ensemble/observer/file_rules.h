@@ -23,6 +23,10 @@ struct FileState {
   Duration change_time{}, modification_time{};  // Since the Unix epoch.
 };
 
+// A file's times come from a coarser clock.
+constexpr Duration kMaxClockLag = 10ms;
+constexpr uint16_t kMaxFunctionId = 0x7ff;
+
 // The attempt that has last written a file.
 struct WriterMark {
   uint64_t attempt_id = 0;
@@ -33,6 +37,8 @@ struct WriterMark {
   std::optional<uint32_t> stamp;
   bool has_reader = false;  // Another unit has read these contents without a lock, and not written the file.
   bool is_varying = false;  // Units have left different contents there.
+  bool is_read_back = false;  // By the attempt itself, as a result is.
+  uint16_t function_id = 0;   // See FileRules::SetFunctionId.
 
   // Whether the job has written what `file` holds, in `current_revision`. Otherwise the file is an input.
   bool Covers(const FileState& file, uint32_t current_revision) const {
@@ -106,6 +112,10 @@ class FileRules {
     revision_ = revision;
     allows_changes_ = allows_changes;
   }
+  // Identifies the function that a Python unit calls. It is at most kMaxFunctionId, and 0 in other programs.
+  void SetFunctionId(uint16_t function_id) { function_id_ = function_id; }
+  // Of the attempt, since the Unix epoch.
+  void SetStartTime(Duration time) { start_time_ = time; }
   // The thread whose operations follow.
   void SetThread(int thread_id) { thread_id_ = thread_id; }
 
@@ -133,8 +143,8 @@ class FileRules {
   // A transaction is about to write to the write-ahead log of an SQLite database.
   void WriteDatabase(const std::string& resolved_path);
   // Whether opening `path` to append would be the attempt's first write of a file that a running execution of
-  // the same unit has written after `start_time`, since the Unix epoch.
-  bool IsSecondAppender(const std::string& path, Duration start_time);
+  // the same unit has written since the attempt began.
+  bool IsSecondAppender(const std::string& path);
 
   // Records the contents of the files that the thread has written, unless they are still open. A later
   // change then shows a writer whose marks are elsewhere.
@@ -162,6 +172,12 @@ class FileRules {
     uint64_t stamp = 0, digest = 0;
     Duration path_time{};  // Zero until it is read.
   };
+  // What another unit had left at a path that the attempt has written or removed.
+  struct EarlierVersion {
+    uint64_t digest = 0;
+    bool has_reader = false;
+    Duration change_time{};
+  };
   struct Output {
     uint64_t initial_stamp = 0;
     bool is_overwritten = false;
@@ -178,8 +194,6 @@ class FileRules {
     uint64_t write_index = 0;               // In the order of writes and locks.
     std::optional<KnownDigest> closed_version;
     std::optional<WriterMark> source_writer;   // Another attempt, which had written the source of a rename.
-    std::optional<uint64_t> earlier_digest;    // Of what an earlier unit had left, and
-    bool has_earlier_reader = false;           // whether a unit has read that.
     std::optional<Duration> lost_access_time;  // When a descriptor that had not read it was lost.
   };
   enum class WriteMode : uint8_t { kAppend, kUpdate, kMap, kReplace };
@@ -207,14 +221,19 @@ class FileRules {
   // Returns nullopt if the job has written the file.
   std::optional<uint64_t> FindInputDigest(const FileState& file);
   Output& RecordWrite(const FileState& file, WriteMode mode);
-  void CompareWithEarlierUnit(const std::string& path, Output& output, std::optional<uint64_t> digest);
+  // Whether the running unit is not meant to use what the attempt of `mark` has written.
+  bool IsIndependentOf(const WriterMark& mark) const;
+  void RecordEarlierVersion(const FileState& file, const std::optional<WriterMark>& mark);
+  // Also a shared lock counts, but none that close(2) has released.
+  bool HasReaderLock(const std::string& path);
+  void RecordPrivateOverwrite(const std::string& path);
+  void CompareWithEarlierUnit(const std::string& path, std::optional<uint64_t> digest);
   void MoveEntry(const std::string& old_path, const std::optional<std::string>& source_path,
                  const std::optional<std::string>& target_path);
   void RecordReadBack(const std::string& path, Output& output);
   bool IsInSharedMemory(const std::string& path) const;
-  // Returns when the attempt took the latest lock that protects the file, as a write_index. With
-  // `skips_closed_files`, it spends the time to find the locks that close(2) has released.
-  std::optional<uint64_t> FindProtectingLock(const std::string& path, bool skips_closed_files = false);
+  // Returns when the attempt took the latest lock that protects the file, as a write_index.
+  std::optional<uint64_t> FindProtectingLock(const std::string& path);
   bool HasOwnContents(const std::string& path, const Output& output);
   void CheckConflict(const std::string& path, const Output& output);
   void ReportRemovedInputs();
@@ -230,17 +249,20 @@ class FileRules {
   std::optional<uint64_t> unit_id_;
   uint32_t revision_ = 0;
   bool allows_changes_ = false;
+  uint16_t function_id_ = 0;
+  Duration start_time_ = Duration::max();
   int thread_id_ = 0;
   uint64_t operation_count_ = 0;
 
   // Of the current attempt.
   AttemptReport report_;
   std::map<std::string, Input> inputs_;    // By the path that was opened.
-  std::map<std::string, Output> outputs_;  // By resolved path, as are the next five.
+  std::map<std::string, Output> outputs_;  // By resolved path, as are the next six.
   std::set<std::string> descriptor_reads_, locked_files_;
   std::map<std::string, uint64_t> held_locks_;       // See FindProtectingLock.
   std::map<std::string, WriterMark> foreign_reads_;  // Of what other units have written.
   std::map<std::string, int> open_outputs_;          // The threads that have opened them.
+  std::map<std::string, EarlierVersion> earlier_versions_;
   int open_file_listing_count_ = 0;
   std::map<std::string, Duration> link_times_;  // Of EnterDirectory, by the resolved path and a slash.
   bool has_fixed_output_path_ = false;

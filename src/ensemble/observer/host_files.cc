@@ -52,14 +52,15 @@ void WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) 
   std::ignore = pwrite(table.get(), &slot, sizeof slot, GetSlotOffset(key));
 }
 
-// The last value has four flags, the revision in 28 bits, and the stamp.
-constexpr uint64_t kRunningFlag = 1, kReaderFlag = 2, kVaryingFlag = 4, kStampFlag = 8;
+// The last value has five flags, the function in 11 bits, the revision in 16 bits, and the stamp.
+constexpr uint64_t kRunningFlag = 1, kReaderFlag = 2, kVaryingFlag = 4, kStampFlag = 8, kReadBackFlag = 16;
 
 Values PackMark(const WriterMark& mark) {
   return {mark.attempt_id, mark.unit_id,
           (mark.is_running ? kRunningFlag : 0) | (mark.has_reader ? kReaderFlag : 0) |
-              (mark.is_varying ? kVaryingFlag : 0) | (mark.stamp ? kStampFlag : 0) | mark.revision << 4 |
-              uint64_t{mark.stamp.value_or(0)} << 32};
+              (mark.is_varying ? kVaryingFlag : 0) | (mark.stamp ? kStampFlag : 0) |
+              (mark.is_read_back ? kReadBackFlag : 0) | uint64_t{mark.function_id} << 5 |
+              mark.revision << 16 | uint64_t{mark.stamp.value_or(0)} << 32};
 }
 
 std::optional<WriterMark> ReadMarkSlot(const FileDescriptor& table, uint64_t key) {
@@ -70,10 +71,12 @@ std::optional<WriterMark> ReadMarkSlot(const FileDescriptor& table, uint64_t key
       attempt_id,
       unit_id,
       (bits & kRunningFlag) != 0,
-      static_cast<uint32_t>(bits) >> 4,
+      static_cast<uint32_t>(bits) >> 16,
       (bits & kStampFlag) != 0 ? std::optional(static_cast<uint32_t>(bits >> 32)) : std::nullopt,
       (bits & kReaderFlag) != 0,
-      (bits & kVaryingFlag) != 0};
+      (bits & kVaryingFlag) != 0,
+      (bits & kReadBackFlag) != 0,
+      static_cast<uint16_t>(bits >> 5 & kMaxFunctionId)};
 }
 
 FileDescriptor OpenTable(const std::string& path) {

@@ -49,20 +49,23 @@ inline uint64_t ComputePathKey(const std::string& path) { return ComputeChecksum
 // What a rank and its descendants have done since the previous report.
 struct AttemptReport {
   std::vector<ObservedFile> files;
-  std::set<std::string> private_reads;  // The absolute paths that were read in the private directories.
+  std::set<std::string> private_reads;       // The absolute paths that were read in the private directories.
+  std::set<std::string> private_overwrites;  // Those that were truncated or removed before any read.
   bool has_side_effects = false;
   // If any of these is not empty, the attempt is discarded.
   std::string interruption;         // It is repeated.
   std::string conflict;             // The run ends with this message.
   std::string unobservable_reason;  // The worker starts again without the observer.
-  METACOMM_FIELDS(files, private_reads, has_side_effects, interruption, conflict, unobservable_reason)
+  METACOMM_FIELDS(files, private_reads, private_overwrites, has_side_effects, interruption, conflict,
+                  unobservable_reason)
 };
 
 // The files to which the staged files of a member are links.
 struct SharedInodes {
   std::vector<std::string> paths;
   bool copies_for_update = false;  // Also for O_RDWR, with which Fortran opens the files that it only reads.
-  METACOMM_FIELDS(paths, copies_for_update)
+  std::string scratch_path;
+  METACOMM_FIELDS(paths, copies_for_update, scratch_path)
 };
 
 // What a checkpoint of the running attempt would depend on.

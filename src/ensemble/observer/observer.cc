@@ -243,6 +243,10 @@ void Observer::SetRevision(uint32_t revision, bool allows_changes) {
   page_->allows_changes = allows_changes;
 }
 
+void Observer::SetFunction(uint64_t digest) {
+  if (is_active()) page_->function_id = digest % kMaxFunctionId + 1;
+}
+
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
   if (!is_active()) return;
   constexpr auto kOrder = std::memory_order_relaxed;

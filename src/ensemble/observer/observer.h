@@ -40,6 +40,8 @@ class Observer {
   void RedirectPaths(std::map<std::string, std::string> copy_paths);
   // See FileRules::SetRevision.
   void SetRevision(uint32_t revision, bool allows_changes);
+  // The following units call the Python function with this `digest`.
+  void SetFunction(uint64_t digest);
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();

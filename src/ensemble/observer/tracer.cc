@@ -83,16 +83,6 @@ bool IsPrivilegedProgram(const std::string& path) {
          (status.st_mode & S_ISUID) != 0 || getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
 }
 
-// SQLite's WAL_WRITE_LOCK in DATABASE-shm. A reader takes it too, to fill that file while its header is
-// empty.
-bool IsDatabaseWriteLock(const std::string& path, const struct flock& lock) {
-  constexpr off_t kWriteLockOffset = 120;
-  if (lock.l_type != F_WRLCK || lock.l_start != kWriteLockOffset || !path.ends_with("-shm")) return false;
-  uint32_t version = 0;
-  std::ifstream(path).read(reinterpret_cast<char*>(&version), sizeof version);
-  return version != 0;
-}
-
 MountTable ReadMounts(pid_t thread_id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/mountinfo", thread_id)), text, '\0');
@@ -283,6 +273,8 @@ class Tracer {
     if (page_.is_in_attempt && !attempt_start_time_)
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
     rules_.SetRevision(page_.revision, page_.allows_changes);
+    rules_.SetFunctionId(page_.function_id);
+    rules_.SetStartTime(attempt_start_time_.value_or(Duration::max()));
   }
 
   AttemptReport TakeReport() {
@@ -410,7 +402,7 @@ class Tracer {
         struct flock lock{.l_type = F_UNLCK};
         ReadTraceeMemory(thread_id, arguments[2], &lock, sizeof lock);
         const std::string path = ReadDescriptorPath(thread_id, arguments[0]);
-        if (IsDatabaseWriteLock(path, lock)) rules_.WriteDatabase(path.substr(0, path.rfind('-')));
+        if (path.ends_with("-shm")) RecordDatabaseLock(thread_id, path, lock);
         return rules_.LockFile(path, lock.l_type == F_WRLCK   ? LockType::kExclusive
                                      : lock.l_type == F_RDLCK ? LockType::kShared
                                                               : LockType::kUnlocked);
@@ -457,13 +449,27 @@ class Tracer {
 
   // Both executions would otherwise read the lines of both. The kernel skips the call of a killed thread.
   bool KillSecondAppender(pid_t thread_id, const std::string& path) {
-    if (!attempt_start_time_ || IsRankThread(thread_id) ||
-        !rules_.IsSecondAppender(path, *attempt_start_time_))
-      return false;
+    if (!attempt_start_time_ || IsRankThread(thread_id) || !rules_.IsSecondAppender(path)) return false;
     interruption_ = "another execution of this unit is writing " + path;
     RecordKill(thread_id);
     kill(thread_id, SIGKILL);
     return true;
+  }
+
+  // SQLite takes WAL_WRITE_LOCK in DATABASE-shm to write, and also to rebuild that file. Only in the first
+  // case does it hold a WAL_READ_LOCK.
+  void RecordDatabaseLock(pid_t thread_id, const std::string& path, const struct flock& lock) {
+    constexpr off_t kWriteLockOffset = 120, kFirstReadLockOffset = 123, kLastReadLockOffset = 127;
+    const std::pair key(path, ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
+    std::set<off_t>& offsets = database_read_locks_[key];
+    if (lock.l_type == F_RDLCK && lock.l_start >= kFirstReadLockOffset && lock.l_start <= kLastReadLockOffset)
+      offsets.insert(lock.l_start);
+    if (lock.l_type == F_UNLCK) offsets.erase(lock.l_start);
+    if (offsets.empty()) {
+      database_read_locks_.erase(key);
+    } else if (lock.l_type == F_WRLCK && lock.l_start == kWriteLockOffset) {
+      rules_.WriteDatabase(path.substr(0, path.rfind('-')));
+    }
   }
 
   void CopySharedInode(const std::string& path, int flags) {
@@ -683,6 +689,8 @@ class Tracer {
   std::set<FileVersion> abandoned_versions_;
   Duration termination_time_{};  // See AttemptSnapshot.
   std::set<std::string> pinned_paths_;
+  std::map<std::pair<std::string, uint64_t>, std::set<off_t>>
+      database_read_locks_;                              // By path and process id.
   std::map<std::string, std::string> copy_paths_;        // See Observer::RedirectPaths.
   std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.

@@ -35,6 +35,7 @@ struct ObserverPage {
   std::atomic<uint32_t> unit_id_low, unit_id_high;  // A 32-bit host has no lock-free atomic of 64 bits.
   std::atomic<uint32_t> revision;                   // See FileRules::SetRevision for this and the next.
   std::atomic<bool> allows_changes;
+  std::atomic<uint32_t> function_id;          // See FileRules::SetFunctionId.
   std::atomic<bool> records_abandoned_files;  // See AttemptSnapshot. It costs a stop per process.
   // From the observer. The rank clears the last one.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.

@@ -261,8 +261,22 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
     if (problem) result = {Kind::kFailure, *problem};
     has_read_own_file_ |= !problem;
   }
+  // Returns whether the file is an input. A link that no observed path has may still have been resolved, as
+  // by realpath.
+  const auto report_file = [&](const std::string& target, const ObservedFile& file) {
+    const std::string destination = scratch.ResolveTarget(target);
+    if (scratch.own_files().contains(destination) || !scratch.files().contains(destination) ||
+        (is_observed && !use.WasRead(destination)))
+      return false;
+    const bool is_input = !is_observed || use.WasRead(target);
+    report_.files.push_back(
+        is_input ? file : ObservedFile{ObservedFile::Kind::kListing, file.path + " (link)", file.digest});
+    return is_input;
+  };
   for (const auto& [target, file] : line.cell_files) {
-    if (!is_observed || use.WasRead(target)) report_.files.push_back(file);
+    if (is_observed && report_.private_overwrites.contains(scratch_prefix_ + target)) continue;
+    if (report_file(target, file) && line.modified_targets.contains(target))
+      result = {Kind::kRefusal, DescribeModifiedCellFile(target)};
   }
   ObservedFile names{
       Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
@@ -270,10 +284,7 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) {
       if (file.target.find("__pycache__/") == std::string::npos) names.digest += ComputePathKey(file.target);
-      const std::string destination = scratch.ResolveTarget(file.target);
-      if (!scratch.own_files().contains(destination) && scratch.files().contains(destination) &&
-          (!is_observed || use.WasRead(destination)))
-        report_.files.push_back(DescribeStagedFile(file, files == &definition_.shared_inputs));
+      report_file(file.target, DescribeStagedFile(file, files == &definition_.shared_inputs));
     }
   }
   // A member may list its directory, or test for a file.

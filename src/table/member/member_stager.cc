@@ -31,6 +31,11 @@ bool IsNamedBy(const std::string& word, const fs::path& target) {
 
 }  // namespace
 
+std::string DescribeModifiedCellFile(const std::string& target) {
+  return "files that cells name were modified after the run started, such as " + target +
+         "; restart the run to use the new versions";
+}
+
 MemberStager::MemberStager(const MemberDefinition& definition, Options options)
     : definition_(definition),
       options_(std::move(options)),
@@ -78,18 +83,22 @@ void MemberStager::StopSharing(const std::string& target) {
 void MemberStager::StageCellFiles(const std::string& word, ScratchDirectory& scratch, CommandLine& command) {
   FileSelection selection;
   SelectMemberFiles(word, options_.working_directory, selection);
-  scratch.AddLinks(selection.links);
+  std::set<std::string> targets;
+  for (const auto& [target, source_path] : selection.source_paths) targets.insert(target);
+  scratch.AddLinks(selection.links, targets);
   for (const auto& [target, source_path] : selection.source_paths) {
     const std::string resolved_path = host_files_.ResolvePath(source_path, true);
     const FileState source = host_files_.ReadState(resolved_path);
-    if (!scratch.AddCopy(target, source_path)) continue;
-    if (IsNamedBy(word, target) && pinned_files_.IsModified(source_path)) {
-      throw ModifiedFileError("files that cells name were modified after the run started, such as " + target +
-                              "; restart the run to use the new versions");
+    const bool is_new = !scratch.HasTarget(target);
+    const bool is_copied = scratch.AddCopy(target, source_path);
+    if (!is_copied && !(is_new && scratch.IsBehindLink(target))) continue;
+    if (pinned_files_.IsModified(source_path)) {
+      if (IsNamedBy(word, target)) throw ModifiedFileError(DescribeModifiedCellFile(target));
+      command.modified_targets.insert(target);
     }
     // The digest is that of the copy, unless the source has provably stayed the same.
     uint64_t digest = host_files_.ComputeDigest(source);
-    if (host_files_.ReadState(resolved_path).stamp != source.stamp)
+    if (is_copied && host_files_.ReadState(resolved_path).stamp != source.stamp)
       digest = host_files_.ComputeDigest(host_files_.ReadState(scratch.path() + '/' + target));
     command.cell_files[target] = {ObservedFile::Kind::kData, fs::path(source_path).lexically_normal(), digest,
                                   source.stamp};
@@ -108,7 +117,14 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     scratch.AddContents(file.target, AsBytes(file_templates_[index].Render(unit_id, cells)),
                         file.is_executable);
   }
-  scratch.AddLinks(input.links);
+  std::set<std::string> targets;
+  if (!input.links.empty() || !definition_.shared_links.empty() || !files.links.empty()) {
+    for (const MemberInput::File& file : input.files) targets.insert(file.target);
+    for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
+      for (const InputFile& file : *common_files) targets.insert(file.target);
+    }
+  }
+  scratch.AddLinks(input.links, targets);
   for (const MemberInput::File& file : input.files) {
     const SharedBytes contents =
         file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);
@@ -119,13 +135,13 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
       scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
-  for (const InputLinks* links : {&definition_.shared_links, &files.links}) scratch.AddLinks(*links);
+  for (const InputLinks* links : {&definition_.shared_links, &files.links}) scratch.AddLinks(*links, targets);
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
     for (const InputFile& file : *common_files)
       scratch.AddInputFile(file, sharing_.targets.contains(file.target));
   }
   if (std::vector<std::string> paths = scratch.ListSharedPaths(); !paths.empty())
-    Observer::GetInstance().SetSharedInodes({std::move(paths), sharing_.has_space});
+    Observer::GetInstance().SetSharedInodes({std::move(paths), sharing_.has_space, scratch.path()});
   for (const auto* directories : {&input.directories, &definition_.shared_directories, &files.directories}) {
     for (const std::string& target : *directories) scratch.AddDirectory(target);
   }

@@ -21,6 +21,7 @@ class MemberStager {
     std::vector<std::string> arguments;
     std::string executable_digest;                   // The SHA-256, if the file is readable.
     std::map<std::string, ObservedFile> cell_files;  // The sources of what the cells name, by target.
+    std::set<std::string> modified_targets;          // Those of them that have changed since the run started.
   };
 
   struct Options {
@@ -60,5 +61,7 @@ class MemberStager {
   PinnedFiles pinned_files_;
   std::vector<TextTemplate> argument_templates_, file_templates_;
 };
+
+std::string DescribeModifiedCellFile(const std::string& target);
 
 }  // namespace metacomm

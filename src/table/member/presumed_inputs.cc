@@ -14,8 +14,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxEntryCount = 50'000;
 constexpr uint64_t kTailSize = 4 << 10, kMaxScriptSize = 1 << 20;
-// A file's times come from a coarser clock.
-constexpr Duration kMaxClockLag = 10ms;
 
 // Of the bytes before the offset `size`.
 uint64_t ComputeTailChecksum(const std::string& path, uint64_t size) {
@@ -32,9 +30,24 @@ bool IsHostPath(const std::string& path) {
                              [&](const char* prefix) { return path.starts_with(prefix); });
 }
 
+// Leaves out the words that follow ">" or "tee" anywhere in `texts`.
+std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
+  std::set<std::string> words = ListWords(texts);
+  for (const std::string& text : texts) {
+    for (const std::string_view prefix : {">", " tee "}) {
+      for (size_t offset = text.find(prefix); offset != std::string::npos;
+           offset = text.find(prefix, offset + 1)) {
+        const size_t begin = std::min(text.find_first_not_of(" \t\"'", offset + prefix.size()), text.size());
+        words.erase(text.substr(begin, text.find_first_of(" \t\n\"';)|&", begin) - begin));
+      }
+    }
+  }
+  return words;
+}
+
 std::set<std::string> ListScriptWords(const FileState& file) {
   if (file.type != FileState::Type::kRegular || file.size > kMaxScriptSize || !IsScript(file.path)) return {};
-  return ListWords({ReadFileIfExists(file.path).value_or("")});
+  return ListInputWords({ReadFileIfExists(file.path).value_or("")});
 }
 
 }  // namespace
@@ -62,7 +75,7 @@ void PresumedInputs::ReportFiles(const SpawnRequest& process, Duration start_tim
   if (entries_.size() > kMaxEntryCount) entries_.clear();
   std::vector<std::string> arguments = process.arguments;
   arguments.front() = process.executable;
-  std::set<std::string> words = ListWords(arguments), visited_words;
+  std::set<std::string> words = ListInputWords(arguments), visited_words;
   while (!words.empty()) {
     const std::string word = words.extract(words.begin()).value();
     if (!visited_words.insert(word).second) continue;

@@ -13,6 +13,8 @@
 #include "base/checksum.h"
 #include "base/files/file_system.h"
 #include "base/quantity.h"
+#include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/host_files.h"
 #include "ensemble/protocol/input_store.h"
 #include "table/input/text.h"
 #include "table/member/staging/file_cache.h"
@@ -31,8 +33,16 @@ constexpr uint64_t kMaxFileSize = kMaxInputSize - (6 << 20);
 constexpr uint64_t kMaxUnsharedRowCount = 4;
 constexpr uint64_t kMinRepeatedFileSize = 4 << 10, kMaxRepeatedSize = uint64_t{4} << 30;
 constexpr size_t kMaxRepeatedFileCount = 10'000;
-// Each start reads the files up to this size. Of a larger one, the change time counts, which chmod also sets.
-constexpr int64_t kMaxStampedContentSize = 64 << 10;
+constexpr size_t kMaxCachedChecksumCount = 100'000;
+
+// Many rows may name one file.
+uint64_t ComputeCachedChecksum(const std::string& path) {
+  thread_local std::map<std::pair<std::string, uint64_t>, uint64_t> checksums;  // By path and stamp.
+  if (checksums.size() >= kMaxCachedChecksumCount) checksums.clear();
+  const auto [entry, is_new] = checksums.try_emplace({path, ReadFileState(path, true).stamp});
+  if (is_new) entry->second = ComputeFileChecksum(path).value_or(0);
+  return entry->second;
+}
 
 [[noreturn]] void RefuseInput(uint64_t unit_id, const std::string& problem) {
   throw Error(ErrorCode::kInvalidArgument, fmt::format("--input of unit {}: {}", unit_id, problem));
@@ -48,11 +58,11 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_t
       RefuseInput(unit_id, fmt::format("{}: {}", source_path, std::strerror(errno)));
     writer.WriteString(target);
     writer.WriteVarint(status.st_size);
-    if (!has_time_stamps && status.st_size <= kMaxStampedContentSize) {
-      writer.WriteVarint(ComputeChecksum(AsBytes(ReadFile(source_path))));
+    if (has_time_stamps) {
+      for (const int64_t value : {int64_t{status.st_mtim.tv_sec}, int64_t{status.st_mtim.tv_nsec}})
+        writer.WriteVarint(value);
     } else {
-      const timespec& time = has_time_stamps ? status.st_mtim : status.st_ctim;
-      for (const int64_t value : {int64_t{time.tv_sec}, int64_t{time.tv_nsec}}) writer.WriteVarint(value);
+      writer.WriteVarint(ComputeCachedChecksum(source_path));
     }
     size += status.st_size + target.size();
   }

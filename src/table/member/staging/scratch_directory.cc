@@ -87,11 +87,25 @@ bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
   });
 }
 
-void ScratchDirectory::AddLinks(const InputLinks& links) {
+// Another option may add a file below the link, and an old output is not staged.
+bool ScratchDirectory::HidesFile(const std::string& target, const InputLink& link,
+                                 const std::set<std::string>& targets) const {
+  for (auto file = targets.lower_bound(target); file != targets.end() && file->starts_with(target); ++file) {
+    const std::string suffix = file->substr(target.size());
+    if (!suffix.empty() && !suffix.starts_with('/')) continue;
+    const std::string destination = fs::path(link.destination + suffix).lexically_normal();
+    if (!files_.contains(destination) && (!targets.contains(destination) || IsReserved(destination)))
+      return true;
+  }
+  return false;
+}
+
+void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets) {
   for (const auto& [target, link] : links) {
     const bool is_needed =
         link.is_internal || own_files_.contains(link.destination) || outputs_.contains(link.destination);
-    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target))
+    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target) ||
+        HidesFile(target, link, targets))
       continue;
     const fs::path directory = fs::path(target).parent_path();
     if (!directory.empty()) AddDirectory(directory);

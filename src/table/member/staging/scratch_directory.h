@@ -26,8 +26,8 @@ class ScratchDirectory {
   void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
   // Call after adding the member's own files, and before the files to which the links lead. A link is left
   // out if an earlier file or an output is at or below its target. One that is not internal must lead to such
-  // a file.
-  void AddLinks(const InputLinks& links);
+  // a file. It is also left out if it would hide one of `targets`, the files that are yet to be added.
+  void AddLinks(const InputLinks& links, const std::set<std::string>& targets);
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
   // With `may_share`, the file is a link to the cache's copy. `file` must outlive this object.
@@ -39,6 +39,7 @@ class ScratchDirectory {
   const std::set<std::string>& files() const { return files_; }
   // Those of AddContents and AddDirectoryEntry.
   const std::set<std::string>& own_files() const { return own_files_; }
+  bool IsBehindLink(std::string target) const;
   // Returns `target` without the links of AddLinks.
   std::string ResolveTarget(const std::string& target) const;
   // Whether `target` is a symbolic link to the cache, whose readers the observer cannot tell.
@@ -69,10 +70,11 @@ class ScratchDirectory {
 
   // Returns false if the target is taken, or is reached through a link.
   bool ClaimTarget(const std::string& target);
-  bool IsBehindLink(std::string target) const;
   bool IsReserved(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileOrOutputAt(const std::string& target) const;
+  bool HidesFile(const std::string& target, const InputLink& link,
+                 const std::set<std::string>& targets) const;
   void ShareInputFile(const InputFile& file);
   void ApplyMetadata(const InputFile& file);
   void RecordOutputMatch(const std::string& target);

@@ -3,7 +3,6 @@
 # recharge_v1.txt. After the run, the user points the links to recharge_v2.txt, and appends rows.
 # Expected: status 2.
 # CONTROL=1 overwrites recharge_v1.txt instead.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 for basin in basin_{1..8}; do

@@ -3,7 +3,6 @@
 # link, as from `cp -al`, has the same effect.
 # Expected: the rows are added, since no file has other contents.
 # CONTROL=1 omits the chmod.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir rain

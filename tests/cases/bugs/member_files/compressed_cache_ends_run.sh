@@ -3,7 +3,6 @@
 # in its header, as zip files and NetCDF histories do.
 # Expected: status 0, with every member saved.
 # CONTROL=1 stores no time, with `gzip -n`.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir cache

@@ -3,7 +3,6 @@
 # run, the user updates the parameter, and appends rows.
 # Expected: status 2.
 # CONTROL=1 has one worker.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 command -v sqlite3 > /dev/null || report_setup_error "sqlite3 is not installed"
 

@@ -3,7 +3,6 @@
 # files.
 # Expected: a nonzero status.
 # CONTROL=1 makes rain/current a directory.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_rain() { for x in $(seq 12); do echo "$1" > "rain/current/$x.txt"; done; }

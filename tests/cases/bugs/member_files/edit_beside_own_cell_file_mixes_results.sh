@@ -3,7 +3,6 @@
 # the user regenerates every basin's recharge.txt.
 # Expected: a nonzero status. Release 0.3.0 fails the later members.
 # CONTROL=1 lets the cells name the directories.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_recharge() { for basin in basin_*; do echo "$1" > "$basin/recharge.txt"; done; }

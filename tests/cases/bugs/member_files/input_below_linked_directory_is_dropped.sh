@@ -3,7 +3,6 @@
 # with the target data/pumping.txt, as a second --shared-input or as a second --input.
 # Expected: results with the pumping, as from release 0.3.0, or a refusal.
 # CONTROL=1 makes data a directory.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir -p model/data_v2

@@ -3,7 +3,6 @@
 # exists. The member that writes it is killed halfway, and another one writes it again, completely.
 # Expected: status 0, with every member saved, as with release 0.3.0. No member reads the partial cache.
 # CONTROL=1 omits the kill.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir cache

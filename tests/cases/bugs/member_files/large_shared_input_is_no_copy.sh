@@ -3,7 +3,6 @@
 # requires with `ln`; the model updates it under that name, and the wrapper reads it under the first.
 # Expected: the values of a run in a copy of the directory.
 # CONTROL=1 has 3 MB.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model

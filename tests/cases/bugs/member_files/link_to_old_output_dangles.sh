@@ -3,7 +3,6 @@
 # initial_state.txt if that exists, and writes state.txt, which is a declared output.
 # Expected: the values of a `cp -a` copy, as from release 0.3.0, or a refusal.
 # CONTROL=1 makes initial_state.txt a copy.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model

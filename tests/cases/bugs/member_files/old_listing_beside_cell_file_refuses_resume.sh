@@ -3,7 +3,6 @@
 # listing, and then extracts the result from it. The user runs the model by hand once more, and appends rows.
 # Expected: status 0, with every member saved.
 # CONTROL=1 omits the second run by hand.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir basin

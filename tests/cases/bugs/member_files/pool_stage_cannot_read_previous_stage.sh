@@ -3,7 +3,6 @@
 # second scores each member's file. The calls do not overlap, and the next round uses the same file names.
 # Expected: the scores of a serial loop, as from release 0.3.0.
 # CONTROL=1 puts the round into the file names.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 cat > script.py <<'PYTHON'

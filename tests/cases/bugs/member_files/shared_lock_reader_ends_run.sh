@@ -3,7 +3,6 @@
 # log only, and some rewrite it under `flock -x`. No result depends on the file.
 # Expected: status 0, with every member saved.
 # CONTROL=1 lets the readers take an exclusive lock.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 echo 0 > best.txt

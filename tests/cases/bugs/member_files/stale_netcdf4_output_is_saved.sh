@@ -2,7 +2,6 @@
 # The units of one Python worker take turns with heads.nc. For every fourth, the model stops before it writes the file.
 # Expected: a RefusedError.
 # CONTROL=1 writes NetCDF 3, which takes no lock.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 unset HDF5_USE_FILE_LOCKING
 

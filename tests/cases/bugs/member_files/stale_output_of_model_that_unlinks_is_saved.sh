@@ -3,7 +3,6 @@
 # do. For every fifth member, it stops early with status 0.
 # Expected: no member is saved with another member's value, or the job has a nonzero status.
 # CONTROL=1 lets the model truncate its output.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir project

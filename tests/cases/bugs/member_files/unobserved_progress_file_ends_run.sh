@@ -3,7 +3,6 @@
 # reads the file, and nobody else changes it.
 # Expected: status 0, with every member saved.
 # CONTROL=1 starts without the progress file.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 printf '%s\n' 'observe = false' '[[site]]' 'name = "home"' 'workers = 1' > sites.toml

@@ -3,7 +3,6 @@
 # run, the user points latest to v2, and appends rows.
 # Expected: status 0, with every member saved.
 # CONTROL=1 leaves the link alone.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir -p model/v1 model/v2
