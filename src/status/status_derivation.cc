@@ -118,6 +118,13 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
       site.state = SiteState::kWaiting;
     if (has_ended && status.saved_count + status.failed_count == status.unit_count)
       site.queued_count = site.backlog_count = site.backlog_bytes = 0;
+    if (run.mode == JobMode::kMpi && !has_ended && site.state != SiteState::kStopped) {
+      const auto lost = run.lost_sites.find(site.name);
+      const bool is_lost = lost != run.lost_sites.end();
+      site.state = is_lost ? SiteState::kUnreachable : SiteState::kConnected;
+      site.last_contact_seconds =
+          is_lost ? std::max(unix_time - static_cast<double>(lost->second) / 1e6, 0.0) : 0;
+    }
   }
   if (!has_ended) AddPendingReasons(run.pending_reasons, status);
   status.links.clear();

@@ -20,8 +20,9 @@ only an ensemble's master reports the states of sites and links.
 
 ## Fix
 
-Open.
+The gateways of an MPI job tell their agents which sites have been unreachable for `reissue_timeout`. The agent of rank
+0 passes that to the supervisor, which derives the sites' states and events from it.
 
 ## Cost
 
-Unknown.
+None measured.

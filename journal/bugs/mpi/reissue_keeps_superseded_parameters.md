@@ -19,8 +19,9 @@ kOther, which a message with a stop tag has.
 
 ## Fix
 
-Open.
+The log cannot drop these messages, because a worker may count its stop messages. Once it has 64 steps, it keeps
+messages of 64 KiB or more, other than tasks, in unlinked files in the output directory.
 
 ## Cost
 
-Unknown.
+One synced write for each such message, and its size on disk.

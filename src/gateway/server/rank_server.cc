@@ -76,6 +76,7 @@ class RankServer::Implementation {
 
   void SetRunState(RunState state) {
     state.has_master |= restarter_ ? restarter_->HasMaster(clock_.GetTime()) : !membership_.joined.empty();
+    if (!membership_.joined.empty()) state.lost_sites = UpdateSiteContacts();
     if (std::exchange(run_state_, state) == state) return;
     for (const auto& [id, client] : clients_) {
       if (client.connection->GetPeer().role == ClientRole::kAgent)
@@ -149,6 +150,11 @@ class RankServer::Implementation {
     TimePoint heard_time;  // On clock_.
     TimePoint sent_time;
     TimePoint active_time = heard_time;  // Of its latest frame other than a heartbeat.
+  };
+
+  struct SiteContact {
+    TimePoint time;  // On clock_.
+    uint64_t unix_microseconds = 0;
   };
 
   static bool IsEnsembleRole(ClientRole role) {
@@ -388,6 +394,20 @@ class RankServer::Implementation {
     }
   }
 
+  LostSites UpdateSiteContacts() {
+    const SiteContact now{clock_.GetTime(),
+                          static_cast<uint64_t>(std::chrono::system_clock::now().time_since_epoch() / 1us)};
+    for (const GatewayId peer : remote_peers_) {
+      if (router_.IsReachable(peer) || !site_contacts_.contains(peer.site)) site_contacts_[peer.site] = now;
+    }
+    LostSites lost_sites;
+    for (const auto& [site, contact] : site_contacts_) {
+      if (now.time - contact.time >= job_.reissue_timeout)
+        lost_sites[job_.sites[site].name] = contact.unix_microseconds;
+    }
+    return lost_sites;
+  }
+
   Connectivity GetConnectivity() const {
     const auto is_reachable = [this](GatewayId peer) { return router_.IsReachable(peer); };
     const auto get_host = [this](GatewayId peer) {
@@ -505,6 +525,7 @@ class RankServer::Implementation {
   Callbacks callbacks_;
   std::vector<GatewayId> site_peers_;
   std::vector<GatewayId> remote_peers_;
+  std::map<SiteIndex, SiteContact> site_contacts_;
   std::unordered_map<ClientId, Client> clients_;
   std::unordered_map<ClientId, Client*> direct_clients_;  // Those that are not behind an agent.
   std::map<RankKey, ClientId> ranks_;                     // MPI ranks sort last.

@@ -139,6 +139,10 @@ void NodeAgent::FollowSite() {
   for (const auto& process : processes_) {
     ProcessState& state = process->state;
     if (state.has_ended) continue;
+    if (state.role == ProcessRole::kMaster) {
+      const std::optional<LostSites> sites = site_monitor_->FindLostSites();
+      if (sites && std::exchange(state.lost_sites, *sites) != *sites) callbacks_.on_state(state);
+    }
     if (process->is_idle_spare && site_monitor_->IsSpareNeeded(state.index)) {
       WriteLog(state, "this spare starts, because a gateway of the site does not answer");
       process->is_idle_spare = false;

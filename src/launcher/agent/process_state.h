@@ -7,6 +7,7 @@
 #include "status/job_status.h"
 #include "wire/identity.h"
 #include "wire/process_record.h"
+#include "wire/run_state.h"
 
 namespace metacomm {
 
@@ -37,10 +38,11 @@ struct ProcessState {
   // For a master or replica.
   std::optional<uint32_t> holder_index;
   bool is_idle_spare = false;
+  LostSites lost_sites;  // For rank 0 of an MPI job.
 
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
                   failure_count, exit, is_aborted, is_finished, failure, final_state, final_message,
-                  holder_index, is_idle_spare, pending_reason, is_released)
+                  holder_index, is_idle_spare, pending_reason, is_released, lost_sites)
 };
 
 struct AgentCallbacks {

@@ -59,6 +59,17 @@ std::optional<RunState> SiteMonitor::GetFinalState() const {
   return clock_.GetTime() - end_time_ >= kFinishTimeout ? final_state_ : std::nullopt;
 }
 
+std::optional<LostSites> SiteMonitor::FindLostSites() const {
+  std::optional<LostSites> sites;
+  for (const Gateway& gateway : gateways_) {
+    if (!gateway.state) continue;
+    const LostSites& reported_sites = gateway.state->lost_sites;
+    if (!sites) sites = reported_sites;
+    std::erase_if(*sites, [&](const auto& site) { return !reported_sites.contains(site.first); });
+  }
+  return sites;
+}
+
 std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
   const TimePoint time = clock_.GetTime();
   if (time - gateway_time_ > gateway_timeout_) {

@@ -26,6 +26,8 @@ class SiteMonitor {
   bool IsSpareNeeded(size_t gateway_index) const;
   // Set shortly after a gateway has announced the end; workers that heard it have finished by then.
   std::optional<RunState> GetFinalState() const;
+  // Returns those that every connected gateway has lost, or nullopt if none is connected.
+  std::optional<LostSites> FindLostSites() const;
   // Says why this host should assume that it has missed the end of the run.
   std::optional<std::string> DescribeLossOfRun() const;
 

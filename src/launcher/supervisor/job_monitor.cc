@@ -309,6 +309,13 @@ std::map<std::string, std::string> JobMonitor::ListPendingReasons() const {
   return reasons;
 }
 
+LostSites JobMonitor::ListLostSites() const {
+  for (const auto& [key, group] : groups_) {
+    if (key.first == ProcessRole::kMaster) return group.at(kMasterRank).state.lost_sites;
+  }
+  return {};
+}
+
 Incarnation JobMonitor::GetMasterIncarnation() const {
   Incarnation incarnation = 0;
   for (const auto& [key, group] : groups_) {

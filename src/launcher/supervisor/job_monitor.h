@@ -53,6 +53,7 @@ class JobMonitor {
   std::vector<ProcessStatus> ListProcesses() const;
   // By site: why Slurm has not granted an allocation.
   std::map<std::string, std::string> ListPendingReasons() const;
+  LostSites ListLostSites() const;
   // 0 if the master has not been started here.
   Incarnation GetMasterIncarnation() const;
 

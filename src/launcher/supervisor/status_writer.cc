@@ -57,7 +57,8 @@ RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
           .master_incarnation = monitor.GetMasterIncarnation(),
           .started_at = started_at_,
           .notified = notified_,
-          .pending_reasons = monitor.ListPendingReasons()};
+          .pending_reasons = monitor.ListPendingReasons(),
+          .lost_sites = monitor.ListLostSites()};
 }
 
 JobStatus StatusWriter::DeriveStatus(const RunStatus& run) const {
@@ -78,7 +79,8 @@ void StatusWriter::RecordHistory(const JobStatus& status) {
 void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   JobStatus status = DeriveStatus(BuildRunStatus(monitor));
   if (HasEnded(status.state) || monitor.outcome()) return;
-  AddDiskWarning(output_directory_, status);
+  const bool is_ensemble = status.mode == JobMode::kEnsemble;
+  if (is_ensemble) AddDiskWarning(output_directory_, status);
   if (status.updated_at >= started_at_) RecordHistory(status);
   // The origin may have been lost before its master's first status was mirrored.
   if (notified_.master_host.empty() && status.previous_master_host.empty() &&
@@ -88,7 +90,7 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   const NotifiedConditions previous = notified_;
   for (JobEvent& event : DetectEvents(status, notified_)) NotifyOfEvent(std::move(event));
   if (notified_ != previous) written_revision_ = 0;
-  observed_status_ = std::move(status);
+  if (is_ensemble) observed_status_ = std::move(status);
 }
 
 void StatusWriter::NotifyOfEvent(JobEvent event) {
@@ -144,7 +146,7 @@ void StatusWriter::NotifyOfMissingMaster() {
 
 void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
   if (is_standby_) return NotifyOfMissingMaster();
-  if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() == ProcessMode::kEnsemble) {
+  if (GetMonotonicTime() >= next_observation_time_ && monitor.mode() != ProcessMode::kUnknown) {
     next_observation_time_ = GetMonotonicTime() + 1s;
     ObserveStatus(monitor);
   }

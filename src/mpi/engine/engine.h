@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <set>
 #include <thread>
 
 #include "messaging/messenger.h"
@@ -207,6 +208,8 @@ class Engine final : private MessageReceiver {
   std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
   std::atomic<uint32_t> pending_operation_count_ = 0;
+  std::set<const Request*>
+      stalled_operations_;  // Under [mpi_reissue]: those that wait for the next delivery.
   std::set<Rank> dead_processes_;
   std::atomic<uint32_t> failure_event_count_ = 0;
   const std::atomic<bool>& is_tolerant_;

@@ -35,6 +35,7 @@ void Engine::StartReissue(Lock& lock) {
                                                .receipt = receipt},
                                               block.type);
         message->block.bytes = block.bytes;
+        stalled_operations_.clear();
         MatchMessage(envelope.address, std::move(message));
         messenger_.NotifyWaiters();
       },
@@ -87,12 +88,12 @@ void Engine::ReportStall(Lock& /*lock*/, Stall::Kind kind, const Context& contex
                          int tag) {
   const auto sender =
       source == MPI_ANY_SOURCE ? std::nullopt : std::optional(context.group->members()[source]);
-  // The thread of a non-blocking collective operation may yet repeat a send.
-  const uint32_t awaited_count =
-      thread_operation != nullptr && thread_operation->is_awaited_operation ? 1 : 0;
-  if (kind == Stall::Kind::kExclusive && std::cmp_greater(+pending_operation_count_, awaited_count) &&
-      process_.rank != kMasterRank)
-    kind = Stall::Kind::kAnyOf;
+  if (thread_operation != nullptr && stalled_operations_.insert(thread_operation).second)
+    messenger_.NotifyWaiters();
+  // The program, or the thread of a non-blocking collective operation, may yet repeat a send.
+  const bool may_send = pending_operation_count_ > stalled_operations_.size() ||
+                        (thread_operation != nullptr && !thread_operation->is_awaited_operation);
+  if (kind == Stall::Kind::kExclusive && may_send && process_.rank != kMasterRank) kind = Stall::Kind::kAnyOf;
   reissue_->HandleStall({kind, MakeAddress(context.id, lane), sender, tag});
 }
 

@@ -10,6 +10,7 @@
 #include "mpi/common/process_exit.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
+#include "mpi/reissue/spill_file.h"
 #include "mpi/reissue/trial_recorder.h"
 #include "mpi/reissue/worker_log.h"
 #include "wire/process_record.h"
@@ -21,6 +22,8 @@ namespace {
 constexpr size_t kMinForwardedSize = 64;
 // A log of this many steps shows a table that declares too little.
 constexpr size_t kWarningLogSize = 10'000;
+// From this many steps on, a log keeps its large messages other than tasks on disk.
+constexpr size_t kSpillingLogSize = 64;
 // Rank 0 is taken to be blocked if it still waits or polls this long after the latest message.
 constexpr Duration kIdleTimeout = 1s;
 // Ends a job whose task takes down every host that runs it.
@@ -96,6 +99,11 @@ class MasterEndpoint final : public ReissueEndpoint {
       if (block.type) header.type.description = SerializeType(*block.type);
       Transmit(header.recipients[0].process.rank, Serialize(header), block);
     }
+    if (std::ranges::none_of(destinations,
+                             [&](Rank rank) { return workers_[rank].log.size() >= kSpillingLogSize; }))
+      return;
+    const SharedBytes spilled = SpillToFile(block.bytes, environment_.process.output_directory);
+    for (const Rank rank : destinations) workers_[rank].log.ReplaceLatestBytes(spilled);
   }
 
   void SendAcceptance(Rank sender, uint64_t transfer_id) override {
@@ -155,7 +163,10 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void AddInput(Rank sender, Envelope envelope, Block block) {
     Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
-    SendStep(worker, worker.log.AddInput(envelope, std::move(block)));
+    const Step& input = worker.log.AddInput(envelope, std::move(block));
+    SendStep(worker, input);
+    if (input.role != MessageRole::kTask && worker.log.size() >= kSpillingLogSize)
+      worker.log.ReplaceLatestBytes(SpillToFile(input.block.bytes, environment_.process.output_directory));
   }
 
   void SendStep(Worker& worker, const Step& step, std::optional<uint64_t> position = {}) {

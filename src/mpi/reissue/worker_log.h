@@ -22,6 +22,10 @@ class WorkerLog {
 
   // `block` must own its bytes. The result is valid until the input is consumed.
   const Step& AddInput(const Envelope& envelope, Block block);
+  // Gives the latest input other storage with the same bytes.
+  void ReplaceLatestBytes(SharedBytes bytes) {
+    unconsumed_inputs_.at(input_count_).block.bytes = std::move(bytes);
+  }
   // Returns null if the input has been consumed.
   const Step* FindUnconsumedInput(uint64_t id) const;
   // Throws kProtocol if no such input is unconsumed.

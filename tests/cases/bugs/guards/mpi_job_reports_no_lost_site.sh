@@ -3,7 +3,6 @@
 # waits in MPI_Barrier.
 # Expected: the event site_unreachable or stalled.
 # CONTROL=1 runs a table in place of the MPI program.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > barriers.c <<'C'

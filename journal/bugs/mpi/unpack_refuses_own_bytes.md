@@ -1,0 +1,24 @@
+# Unpack refuses own bytes
+
+Class: other. Found by: developer, MPI.
+Test: `tests/cases/bugs/mpi/unpack_refuses_own_bytes.sh`.
+
+## Symptom
+
+Rank 0 receives packed MPI_BYTE data from a stand-in for ppc32, and never unpacks it. It then packs bytes of its own,
+and MPI_Unpack refuses those.
+
+Expected: exit status 0.
+
+## Cause
+
+A packed buffer does not record the origin of its bytes, so the process has one flag for all its buffers.
+
+## Fix
+
+Open. A program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Pack
+MPI_UNSIGNED_CHAR instead, or set `portable_bytes`.
+
+## Cost
+
+Unknown.
