@@ -1,0 +1,26 @@
+# Upgrade makes repeated recompute discard results
+
+Class: lost data. Found by: tester, fixes of revisions.
+Test: `tests/cases/bugs/revisions/upgrade_makes_repeated_recompute_discard_results.sh`.
+
+## Symptom
+
+A user's run script has had --recompute since the job's first start, with release 0.3.0. After the upgrade, the user
+repeats it with the same files and variables. RELEASE_PREFIX must name the installation of release 0.3.0. CONTROL=1 uses
+the current release for every start.
+
+Expected: nothing is computed again, as when release 0.3.0 repeats the command.
+
+Observed: "continuing as revision 2", and all saved results are discarded.
+
+## Cause
+
+RevisionChecker::IsRecomputedRevision recognizes a log of release 0.3.0 only if GetRevision() > 1.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.
