@@ -50,7 +50,8 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const s
        QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}).runs) {
     if (run.stored.run.id != run_file->run.id) continue;
     JobDescription job = ParseJobDescription(run.job_files.at(kJobFile));
-    const std::string held_location = job.GetOriginLocation();
+    std::string held_location = job.GetOriginLocation();
+    if (run.is_live && !run.awaits_origin && IsRelocated(output_directory)) return held_location;
     const bool is_own = held_location == location || stored.settings.earlier_origins.contains(held_location);
     if ((!is_own || ReadOriginDirectory(output_directory) != output_directory) &&
         IsOtherDirectoryOfRun(run.origin_directory, output_directory))
