@@ -20,8 +20,9 @@ basin_1.txt, which units with side effects cannot check.
 
 ## Fix
 
-Open.
+A staged file can be a replacement only if a listing has changed. Its newer time alone causes a check, where one is
+possible.
 
 ## Cost
 
-Unknown.
+None known; not measured.

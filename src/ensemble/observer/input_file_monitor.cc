@@ -161,7 +161,7 @@ PathChange InputFileMonitor::DescribeNewFile(const ObservedFile& file, bool is_r
 }
 
 std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const LoggedObservation& record,
-                                                            bool is_new_context) {
+                                                            bool is_new_context, bool has_changed_listing) {
   const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
   if (list == record.files.end()) return std::nullopt;
   // A spool may repeat the reports of an earlier launch's workers.
@@ -177,7 +177,8 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
     if (entry == site.entries.end()) {
       // Another PATH also selects a program that was always there.
       const bool is_selected_code = is_first_report && is_new_context && file.kind != Kind::kData;
-      if (file.is_input() &&
+      // A staged file that was only edited has been in every member's directory.
+      if (file.is_input() && (file.kind != Kind::kStaged || has_changed_listing || is_selected_code) &&
           (file.change_time > std::max(site.start_time, site.replacement_time) || is_selected_code))
         return DescribeNewFile(file, true);
     } else if (file.kind == Kind::kRemoved && !entry->second.is_removed &&
@@ -291,12 +292,13 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   const bool has_earlier_units = sites_.contains(record.site);
   Site& site = UpdateSite(record);
   site.working_directory = context.working_directory;
-  // Staged files have no time. If their list has changed, those that no unit has read may be new.
+  // If the list of staged files has changed, those that no unit has read may be new.
   for (ObservedFile& file : record.files) {
     if (file.kind == Kind::kStaged && comparison.has_changed_listing)
       file.change_time = site.start_time + 1ns;
   }
-  std::optional<PathChange>& change = comparison.path_change = FindReplacement(site, record, context.is_new);
+  std::optional<PathChange>& change = comparison.path_change =
+      FindReplacement(site, record, context.is_new, comparison.has_changed_listing);
   if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};

@@ -109,7 +109,8 @@ class InputFileMonitor {
   bool MayChange(const LoggedObservation& record, const ObservedFile& file, const Entry& entry) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
-  std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context);
+  std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context,
+                                            bool has_changed_listing);
   std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
   bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
   static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);

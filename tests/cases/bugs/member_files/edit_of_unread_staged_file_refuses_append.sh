@@ -3,7 +3,6 @@
 # members of basin 1 are saved, the user corrects basin 2's file, which none of them has read, and appends its rows.
 # Expected: status 0, with every member saved.
 # CONTROL=1 corrects the file before the first run.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model archive
