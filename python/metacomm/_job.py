@@ -50,6 +50,11 @@ def make_job_environment(script_environment: dict[str, str]) -> dict[str, str]:
     return {name: value for name, value in environment.items() if not name.startswith(prefixes)}
 
 
+def make_command_error(status: int, output: bytes) -> Error:
+    text = output.decode(errors="replace").strip()
+    return RefusedError(text) if status == EXIT_INVALID_USAGE else StoppedError(text)
+
+
 class LaunchedJob:
     """`metacomm run`, as a child of this process."""
 
@@ -69,6 +74,19 @@ class LaunchedJob:
             return {}
         command = [COMMAND_PATH, "status", str(self.output_directory), "--json"]
         return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+
+    def restore_calls(self, config_path: str) -> None:
+        """Copies the call files from the replicas, if those have a run that the output directory has lost."""
+        options = ["--config", config_path, "--output", str(self.output_directory)]
+        completed = subprocess.run(
+            [COMMAND_PATH, "restore-calls", *options, "--", *make_rank_command(self.working_directory)],
+            cwd=self.working_directory,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            start_new_session=True,
+        )
+        if completed.returncode != SUCCESS:
+            raise make_command_error(completed.returncode, completed.stderr)
 
     def start(self) -> None:
         command = [COMMAND_PATH, "run", "--quiet", "--output", str(self.output_directory), *self.options]
@@ -109,10 +127,10 @@ class LaunchedJob:
         self.process = None
         with self.messages:
             self.messages.seek(0)
-            text = self.messages.read().decode(errors="replace").strip()
+            output = self.messages.read()
         if status in (SUCCESS, ERROR_UNIT_FAILED, -signal.SIGKILL):
             return None
-        return RefusedError(text) if status == EXIT_INVALID_USAGE else StoppedError(text)
+        return make_command_error(status, output)
 
     def stop(self, keeps_job: bool = False) -> None:
         """With `keeps_job`, ends only the command."""

@@ -23,6 +23,7 @@ from .errors import Error, RefusedError, UnitsFailedError
 
 # A job that ends without a call's outcomes is started again, since it may have ended just before the call.
 MAX_START_COUNT = 2
+FIRST_CALL_FILE = f"calls/{0:016x}.call"
 
 
 def make_failure_error(messages: dict[int, str], unit_count: int, directory: Path) -> UnitsFailedError:
@@ -143,12 +144,21 @@ class Session:
             self.client.send_request("discard_unstarted_call")
         if not self.is_enclosed:
             self.job.environment = dict(os.environ)
+        if not self.must_start and not (self.output_directory / FIRST_CALL_FILE).exists():
+            self.restore_legacy_calls()
         shared_strings = list_strings(dict(self.shared or {}))
         job_state = JobState(
             self.job.working_directory, self.job.environment, self.script_arguments, shared_strings
         )
         self.has_legacy_digests: bool = self.client.send_request("has_legacy_digests")[0]
         self.functions = FunctionCache(job_state, self.has_legacy_digests)
+
+    def restore_legacy_calls(self) -> None:
+        """After the loss of the directory, a script can write its calls again only in the current format."""
+        if isinstance(self.job, LaunchedJob) and "--config" in self.job.options:
+            self.job.restore_calls(self.job.options[self.job.options.index("--config") + 1])
+            if not self.client.send_request("has_legacy_digests")[0]:
+                self.client.send_request("discard_unstarted_call")
 
     def unlock_directory(self) -> None:
         self.client.send_request("unlock_directory")

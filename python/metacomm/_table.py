@@ -13,7 +13,7 @@ from ._columns import pack_table, store_table_index
 from ._job import LaunchedJob
 from ._progress import ProgressBar
 from ._script_check import ScriptCheck
-from ._session import Options, Session, make_failure_error
+from ._session import FIRST_CALL_FILE, Options, Session, make_failure_error
 from .errors import Error
 from .results import Results
 
@@ -32,7 +32,7 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
     checked_count, was_call_replaced = 0, False
-    path = session.output_directory / "calls" / f"{0:016x}.call"
+    path = session.output_directory / FIRST_CALL_FILE
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
     first_epoch = session.client.send_request("get_epoch")[0]

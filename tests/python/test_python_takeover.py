@@ -67,6 +67,44 @@ class HeldScript:
         self.hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
 
 
+LEGACY_PREAMBLE = """
+import enum, metacomm._library
+
+if not os.path.exists("is_upgraded"):
+    send_request = metacomm._library.Client.send_request
+    metacomm._library.Client.send_request = lambda client, name, *parts, **fields: (
+        (True, b"") if name == "has_legacy_digests" else send_request(client, name, *parts, **fields)
+    )
+
+# The digests of release 0.3.0 lack the attribute.
+Soil = enum.Enum("Soil", "CLAY")
+Soil.CLAY.factor = 2
+"""
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize("interface", ["map", "pool"])
+def test_run_with_legacy_digests_resumes_on_an_empty_disk(workspace, python, interface, is_stopped):
+    workspace.environment["METACOMM_POOL_IDLE_SECONDS"] = "3"
+    script = HeldScript(workspace, python, interface)
+    text = script.command[1].read_text().replace("return 2 * x", "return Soil.CLAY.factor * x")
+    script.command[1].write_text(text.replace("import signal\n", LEGACY_PREAMBLE))
+    script.start()
+    script.wait_for_held_unit()
+    script.lose_origin()
+    workspace.write_file("is_upgraded", "")
+    if is_stopped:
+        script.hold_path.unlink()
+        wait_until(lambda: not any(map(script.hosts.find_processes, HOSTS)), timeout=90)
+
+    process = script.start()
+    if not is_stopped:
+        wait_until((script.hosts.get_output_directory(ORIGIN) / "log/commit").exists)
+        script.hold_path.unlink()
+    assert process.wait(60) == 0, process.log_path.read_text()
+    assert process.log_path.read_text() == "correct values\n"
+
+
 def test_map_ends_on_another_host(workspace, python):
     script = HeldScript(workspace, python, "map")
     script.start()

@@ -7,6 +7,8 @@
 #include "cli/launch/table_options.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/job_outcome.h"
+#include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/run_restoration.h"
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/supervisor/row_append.h"
@@ -106,6 +108,30 @@ CommandAction DefineRun(CLI::App& command) {
   };
 }
 
+// A Python script needs its run's call files before it can describe a call.
+CommandAction DefineRestoreCalls(CLI::App& command) {
+  const auto arguments = std::make_shared<RunArguments>();
+  command.group("");
+  command.add_option("--config", arguments->config_path)->required();
+  command.add_option("--output", arguments->options.output_directory)->required();
+  AddProgramOption(command, arguments->options.program);
+  return [arguments] {
+    const RunOptions& options = arguments->options;
+    Config config = LoadConfig(arguments->config_path);
+    config.sites = {config.sites[std::exchange(config.master_site, 0)]};
+    const SiteConfig& site = config.sites.front();
+    if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual ||
+        config.replica_hosts.empty())
+      return 0;
+    DeployToSites(config, options.program);
+    const OutputDirectoryLock directory(options.output_directory);
+    RestoreRun(directory.path(), {},
+               {.config = config, .master_command = GetRankCommand(site, options.program)});
+    RestoreCallFiles(directory.path(), config);
+    return 0;
+  };
+}
+
 CommandAction DefinePreflight(CLI::App& command) {
   const auto timeout = std::make_shared<std::string>("10min");
   command.add_option("--wait", *timeout, "How long each site may take to compute a unit; default: 10min")
@@ -120,6 +146,8 @@ CommandAction DefinePreflight(CLI::App& command) {
 
 const CommandRegistration kPreflight("preflight", "Try one unit at each site, and project the whole run",
                                      DefinePreflight);
+const CommandRegistration kRestoreCalls("restore-calls", "Copy a lost Python run's calls from its replicas",
+                                        DefineRestoreCalls);
 const CommandRegistration kRun("run", "Start, resume or reattach to a job", DefineRun, kExitInterrupted);
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <thread>
 
 #include "ensemble/master/requested_steering.h"
@@ -111,6 +112,24 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   WriteJobFiles(output_directory / kJobDirectory, latest->job_files);
   WriteRunFile(output_directory, {latest->job_id, latest->stored.run});
   if (!own_run) GetLogDirectory(output_directory).RemoveLatestMarker();
+}
+
+void RestoreCallFiles(const Path& output_directory, const Config& config) {
+  const std::optional<RunFile> own_run = ReadRunFile(output_directory);
+  if (!own_run || !HasStartedRun(output_directory)) return;
+  std::vector<HeldRun> runs =
+      ListHeldRuns(config, {.job_id = own_run->job_id, .reads_call_files = true}, false);
+  std::erase_if(runs, [&](const HeldRun& run) {
+    return run.stored.run.id != own_run->run.id || run.call_files.empty();
+  });
+  const auto latest = std::ranges::max_element(runs, {}, [](const HeldRun& run) { return run.stored.epoch; });
+  if (latest == runs.end()) return;
+  const Path directory = (output_directory / kFirstCallFile).parent_path();
+  GetPosixFileSystem().CreateDirectories(directory);
+  // The first call is written last, since its presence stands for all files.
+  for (const auto& [name, contents] : std::views::reverse(latest->call_files)) {
+    ReplaceFile(directory / Path(name).filename(), contents, {.is_private = true});
+  }
 }
 
 }  // namespace metacomm

@@ -11,4 +11,8 @@ namespace metacomm {
 // is no run to adopt.
 void RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request);
 
+// If `output_directory` has a run, copies the call files of its Python script from the replica with the
+// latest epoch.
+void RestoreCallFiles(const Path& output_directory, const Config& config);
+
 }  // namespace metacomm

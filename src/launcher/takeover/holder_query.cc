@@ -79,6 +79,15 @@ class QueryRound {
   TimePoint answer_time_;
 };
 
+std::map<std::string, std::string> ReadCallFiles(const Path& holder) {
+  std::map<std::string, std::string> files;
+  std::error_code is_missing;
+  for (const Path& path : fs::directory_iterator((holder / kFirstCallFile).parent_path(), is_missing)) {
+    if (!IsTemporaryPath(path)) files[path.filename()] = ReadFile(path);
+  }
+  return files;
+}
+
 // `directory` is that of an agent.
 void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderAnswer& answer) {
   const JobDescription job = ReadJobDescription(directory / kJobDirectory);
@@ -88,6 +97,7 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     if (run.origin_directory.empty()) run.origin_directory = ReadOriginDirectory(holder);
     if (const std::optional<MasterCommand> master = ReadMasterCommand(holder))
       run.master_command = master->command;
+    if (query.reads_call_files && job.job_id == query.job_id) run.call_files.merge(ReadCallFiles(holder));
     const HolderState state = ReadHolderState(holder);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;

@@ -16,7 +16,9 @@ struct HolderQuery {
   std::vector<SteeringCommand> commands;
   std::set<std::string> origin_locations;  // Only holders that serve one of these do so.
   bool releases_run = false;               // They also remove kAwaitsOriginFile.
-  METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run)
+  bool reads_call_files = false;
+  METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run,
+                  reads_call_files)
 };
 
 // A run of which a host has a replica.
@@ -29,7 +31,9 @@ struct HeldRun {
   bool is_live = false;
   // The run has gone on or has stopped without its output directory, which may so lack saved results.
   bool awaits_origin = false;
-  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, master_command, is_live, awaits_origin)
+  std::map<std::string, std::string> call_files;  // By name, if the query has reads_call_files.
+  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, master_command, is_live, awaits_origin,
+                  call_files)
 };
 
 struct HolderAnswer {
