@@ -1,6 +1,6 @@
 # Check fails units that had succeeded
 
-Class: other. Found by: tester, fixes of revisions.
+Class: other. Found by: tester, revisions and the site check.
 Test: `tests/cases/bugs/revisions/check_fails_units_that_had_succeeded.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Random outcome of long unit fails site
 
-Class: other. Found by: tester, fixes of revisions.
+Class: other. Found by: tester, revisions and the site check.
 Test: `tests/cases/bugs/revisions/random_outcome_of_long_unit_fails_site.sh`.
 
 ## Symptom

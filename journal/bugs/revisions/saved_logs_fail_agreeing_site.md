@@ -1,6 +1,6 @@
 # Saved logs fail agreeing site
 
-Class: other. Found by: tester, fixes of revisions.
+Class: other. Found by: tester, revisions and the site check.
 Test: `tests/cases/bugs/revisions/saved_logs_fail_agreeing_site.sh`.
 
 ## Symptom

@@ -1,6 +1,6 @@
 # Upgrade makes repeated recompute discard results
 
-Class: lost data. Found by: tester, fixes of revisions.
+Class: lost data. Found by: tester, revisions and the site check.
 Test: `tests/cases/bugs/revisions/upgrade_makes_repeated_recompute_discard_results.sh`.
 
 ## Symptom

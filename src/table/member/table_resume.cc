@@ -86,8 +86,8 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous)
     ComputeCellFileChecksums(*unchanged_job);
   }
   RangeSet rows;
-  for (uint64_t row = 0; row < std::min(job.members.row_count(), previous.cell_file_checksums.size());
-       ++row) {
+  for (uint64_t row = 0;
+       row < std::min<uint64_t>(job.members.row_count(), previous.cell_file_checksums.size()); ++row) {
     if (HaveDifferentCellFiles(unchanged_job ? *unchanged_job : job, previous, row) &&
         job.members.GetPackedRow(row) == previous.members.GetPackedRow(row))
       rows.Insert(row);

@@ -1,4 +1,5 @@
-/* With LD_PRELOAD, adds CLOCK_OFFSET_SECONDS to CLOCK_REALTIME, so that a case runs at a chosen time of day. */
+/* With LD_PRELOAD, adds CLOCK_OFFSET_SECONDS to CLOCK_REALTIME, so that a case runs at a chosen time of day.
+ */
 #define _GNU_SOURCE
 #include <stdlib.h>
 #include <sys/syscall.h>
