@@ -42,6 +42,12 @@ def test_summary_refuses_members_whose_elements_differ_in_meaning(workspace, exp
     assert summarize_field(job, "q", "--by-position").q_count.values.tolist() == [[2, 2], [2, 2]]
 
 
+def test_summary_of_different_units_has_no_units(workspace):
+    job = run_grid_members(workspace, "grid.assign_attrs(units='ft')")
+    assert "units" not in summarize_field(job, "q", "--by-position").q_mean.attrs
+    assert summarize_field(job, "q", "--by-position", "--units", 1).q_mean.units == "ft"
+
+
 def test_summary_accepts_a_member_that_ends_early(workspace):
     job = run_grid_members(workspace, "grid[:1]")
     assert summarize_field(job, "q").q_count.values.tolist() == [[2, 2], [1, 1]]

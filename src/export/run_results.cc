@@ -135,6 +135,26 @@ void RunResults::RestrictLayouts(const RangeSet& units) {
   RemoveUnusedLayouts(saved_units);
 }
 
+void RunResults::RestoreShapes() {
+  const auto is_flattened = [](const ResultVariable& variable) {
+    return variable.attributes.contains(kOwnShapeAttribute);
+  };
+  std::vector<ResultVariable> variables = job_layout_->variables();
+  if (std::ranges::none_of(variables, is_flattened)) return;
+  std::vector<ResultLayout> own_layouts;
+  own_layouts.reserve(layouts_.size());
+  for (const auto& [type_id, layout] : layouts_) own_layouts.emplace_back(layout.type());
+  for (const ResultVariable& united : UniteVariables(own_layouts)) {
+    std::ranges::replace_if(
+        variables,
+        [&](const ResultVariable& variable) {
+          return variable.name == united.name && variable.is_text == united.is_text;
+        },
+        united);
+  }
+  for (auto& [type_id, layout] : layouts_) layout = ResultLayout(ResultLayout(layout.type()), variables);
+}
+
 void RunResults::UniteLayouts() {
   const auto get_dimensions = [](const ResultVariable& variable) {
     return variable.GetAttribute(kDimensionsAttribute);

@@ -42,6 +42,9 @@ class RunResults {
   // Removes the layouts that no result of `units` has, if their annotations could otherwise describe those
   // results. Other results cannot be read afterwards, and references to layouts become invalid.
   void RestrictLayouts(const RangeSet& units);
+  // After RestrictLayouts, undoes the flattening that only the removed layouts needed. Variables keep their
+  // indices.
+  void RestoreShapes();
   const std::vector<std::string>& site_names() const { return site_names_; }
   // Returns the index as text if the job description is not readable.
   std::string GetSiteName(SiteIndex site) const;

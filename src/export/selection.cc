@@ -129,7 +129,9 @@ class Condition {
     // A missing value has no order, but equals the marker that the CSV export shows.
     const bool is_equality = operator_.find_first_of("<>") != 0;
     ScanField(results, units, path, is_equality, [&](uint64_t unit_id, long double value) {
-      if (Accepts(value <=> number)) matches.Insert(unit_id);
+      const bool is_nan_match = is_equality && std::isnan(value) && std::isnan(number);
+      if (Accepts(is_nan_match ? std::partial_ordering::equivalent : value <=> number))
+        matches.Insert(unit_id);
     });
     return matches;
   }

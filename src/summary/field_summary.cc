@@ -147,6 +147,13 @@ FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t v
   }
   for (double& threshold : options.thresholds) threshold = MatchRoundedValue(threshold, source.precision);
   FieldSummary summary{variable_index, saved_units.size(), source.shape, source.units};
+  // Statistics of values in different units have none.
+  if (options.is_by_position && results.layouts().size() > 1) {
+    results.reader().ScanResults(saved_units, [&](uint64_t, const StoredResult& result) {
+      if (results.GetLayout(result.type_id).variables()[variable_index].units != source.units)
+        summary.units.clear();
+    });
+  }
   uint64_t element_count = source.GetElementCount();
   if (source.is_ragged) {
     const uint64_t length =

@@ -18,8 +18,8 @@ CellReader::IsBareExponent in text_cells.cc now ignores the shape if a column is
 
 ## Fix
 
-Open.
+With a column and a whole shape, any row without such a cell gives the width of all rows, and so verifies the exponent.
 
 ## Cost
 
-Unknown.
+A file with such a cell in every row needs `widths`.

@@ -19,8 +19,8 @@ with that line's width, not with the width of the rows.
 
 ## Fix
 
-Open.
+A number is a name only if no row is wide enough for that index. One with a leading zero that can be both fails.
 
 ## Cost
 
-Unknown.
+Such a column needs its plain index.

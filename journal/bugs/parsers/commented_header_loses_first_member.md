@@ -18,8 +18,9 @@ ResolveCommentedHeader in record_reader.cc prefers a row without numbers if any 
 
 ## Fix
 
-Open.
+Without a used name, words below a comment of their width are the header only if they are several and all above numbers.
+If only some are above numbers, the table is refused.
 
 ## Cost
 
-Unknown.
+Such a table needs `--header-line`.

@@ -18,8 +18,8 @@ Variable::ParseDoubles in netcdf.cc refuses text in the valid_* attributes as it
 
 ## Fix
 
-Open.
+A `valid_*` attribute that is not numbers sets no bound, as in netCDF4.
 
 ## Cost
 
-Unknown.
+None measured.

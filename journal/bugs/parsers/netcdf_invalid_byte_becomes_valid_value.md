@@ -19,8 +19,8 @@ TypedArray::MarkInvalidValues chooses the default fill value even if it is insid
 
 ## Fix
 
-Open.
+If the default fill value of an integer type is within the valid range, the marker is the type's limit outside it.
 
 ## Cost
 
-Unknown.
+None measured.

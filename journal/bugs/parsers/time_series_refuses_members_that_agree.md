@@ -19,8 +19,8 @@ RunResults::RestrictLayouts keeps the flattening and kOwnShapeAttribute that Uni
 
 ## Fix
 
-Open.
+For `--time-series`, `RunResults::RestoreShapes` unites the shapes of only the selected results.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ CountMarginCells in text_reader.cc.
 
 ## Fix
 
-Open.
+The rule is removed: `missing` does not make a final delimiter a cell.
 
 ## Cost
 
-Unknown.
+A last column that is empty in every row is saved only with a shape of two dimensions, such as `Nx3`.

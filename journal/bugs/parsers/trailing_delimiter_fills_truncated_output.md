@@ -19,8 +19,9 @@ CountMarginCells in text_reader.cc counts the cells after the final delimiters i
 
 ## Fix
 
-Open.
+The count of a shape never makes a final delimiter a cell. It makes a leading one a cell only in a single row, and not
+for tabs or bars.
 
 ## Cost
 
-Unknown.
+None measured.

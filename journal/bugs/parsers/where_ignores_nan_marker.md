@@ -18,8 +18,8 @@ Condition in selection.cc compares with <=>, for which NaN is unordered.
 
 ## Fix
 
-Open.
+For `=` and `!=`, NaN equals NaN.
 
 ## Cost
 
-Unknown.
+None measured.

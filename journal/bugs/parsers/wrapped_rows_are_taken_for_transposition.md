@@ -19,8 +19,8 @@ transposition, also with three dimensions or a variable length.
 
 ## Fix
 
-Open.
+Only a whole shape of two dimensions has a transposition.
 
 ## Cost
 
-Unknown.
+None measured.

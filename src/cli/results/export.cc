@@ -48,6 +48,7 @@ int RunExport(ExportOptions options) {
                                 SelectVariables(results, options.field_names)};
   const Completeness completeness = AssessSelection(results, options.filter);
   results.RestrictLayouts(contents.units);
+  if (!options.netcdf.time_series.empty()) results.RestoreShapes();
   if (uses_standard_output) {
     ExportCsv(results, contents, options.csv, std::cout);
   } else {

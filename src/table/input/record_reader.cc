@@ -49,7 +49,7 @@ void RemoveCommentMarker(std::vector<std::string>& names, char delimiter, const 
 struct HeaderCandidate {
   TableLayout layout;
   std::map<std::string, size_t> matched_indices;  // By expected name in lower case.
-  bool has_number = false;
+  size_t number_count = 0;
   size_t row_index = 0;  // The number of sampled rows up to this record.
   std::tuple<size_t, bool, size_t> score;
 };
@@ -63,8 +63,8 @@ HeaderCandidate DescribeCandidate(const RecordReader& reader, char delimiter,
   for (size_t index = 0; index < names.size(); ++index) {
     if (!expected_names.ListMatches(names[index]).empty())
       candidate.matched_indices.emplace(ToLowerCase(names[index]), index);
-    candidate.has_number |=
-        NormalizeNumber(names[index], '.', buffer) || NormalizeNumber(names[index], ',', buffer);
+    if (NormalizeNumber(names[index], '.', buffer) || NormalizeNumber(names[index], ',', buffer))
+      ++candidate.number_count;
   }
   candidate.layout.has_expected_name = !candidate.matched_indices.empty();
   return candidate;
@@ -108,20 +108,27 @@ std::vector<HeaderCandidate> ListCandidates(std::string_view text, char delimite
 TableLayout ResolveCommentedHeader(const HeaderCandidate& comment,
                                    std::span<const HeaderCandidate> candidates) {
   TableLayout layout = comment.layout;
-  const auto is_row_of_numbers = [](const HeaderCandidate& other) {
-    return !other.layout.is_comment && other.has_number;
-  };
+  size_t max_number_count = 0;
+  for (const HeaderCandidate& row : candidates) {
+    if (!row.layout.is_comment) max_number_count = std::max(max_number_count, row.number_count);
+  }
   for (const HeaderCandidate& other : candidates) {
     if (&other == &comment || other.row_index != comment.row_index + (other.layout.is_comment ? 0 : 1) ||
         other.matched_indices.size() != comment.matched_indices.size() ||
         other.layout.column_names.size() != layout.column_names.size())
       continue;
-    if (!other.layout.is_comment && !other.has_number &&
-        (layout.has_expected_name || std::ranges::any_of(candidates, is_row_of_numbers)))
-      return other.layout;
-    if (layout.has_expected_name ? other.matched_indices != comment.matched_indices
-                                 : other.layout.is_comment && layout.column_names.size() > 1 &&
-                                       !other.has_number && other.layout.column_names != layout.column_names)
+    if (!other.layout.is_comment && other.number_count == 0 &&
+        (layout.has_expected_name || max_number_count > 0)) {
+      layout = other.layout;
+      // The words may be a row too, unless they are several and all above numbers.
+      if (!layout.has_expected_name && max_number_count < std::max<size_t>(layout.column_names.size(), 2))
+        layout.alternative_line = comment.layout.header_line;
+      return layout;
+    }
+    if (layout.has_expected_name
+            ? other.matched_indices != comment.matched_indices
+            : other.layout.is_comment && layout.column_names.size() > 1 && other.number_count == 0 &&
+                  other.layout.column_names != layout.column_names)
       layout.alternative_line = other.layout.header_line;
   }
   return layout;

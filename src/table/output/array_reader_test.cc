@@ -129,6 +129,8 @@ TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
             "2x2: 1 -1 -3e+38 4");
   EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value -9999.9\n1 -9999.900390625 -9999.8 4\n"),
             "2x2: 1 -1 -9999.8 4");
+  EXPECT_EQ(ReadToText(",missing=-1", header + "NODATA_value 99999999\n1 99999999 100000001 4\n"),
+            "2x2: 1 -1 100000001 4");
   EXPECT_THAT(ReadToText("", header + "NODATA_value -9x\n1 2 3 4\n"), HasSubstr("missing=VALUE"));
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
   EXPECT_THAT(ReadToText("", header + "1.25 2.25\n3.25 4.2"), HasSubstr("without a final line end"));

@@ -38,6 +38,20 @@ void AddNumberCoordinate(const std::string& dimension_name, CType c_type, const 
   for (const Number value : values) coordinate.AppendNumber(value);
 }
 
+double ReadRoundedValue(ScalarFormat format, const uint8_t* element) {
+  if (const std::optional<double> value = ReadDouble(format, element)) return *value;
+  std::string text;
+  AppendScalarText(format, element, text);
+  return ParseNumber<double>(text).value_or(NAN);
+}
+
+Bytes GetIntegerLimit(ScalarFormat format, bool is_maximum) {
+  Bytes element(format.size, is_maximum ? 0xff : 0);
+  if (format.encoding == Encoding::kSigned)
+    (format.byte_order == ByteOrder::kBig ? element.front() : element.back()) ^= 0x80;
+  return element;
+}
+
 template <typename Float>
 TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type) {
   constexpr auto kMarker = static_cast<Float>(kDefaultFloatFillValue);
@@ -105,6 +119,14 @@ void TypedArray::UnifyMissingValues() {
   if (missing_value.empty() || !format.is_float()) return;
   const double marker = ReadDouble(format, missing_value.data()).value_or(0);
   if (marker == 0 || !std::isfinite(marker)) return;
+  // As in GDAL, a grid of 32-bit integers has not been rounded to floats.
+  const auto is_int32 = [](double value) {
+    return value == std::trunc(value) && value >= INT32_MIN && value <= INT32_MAX;
+  };
+  bool is_exact = is_int32(marker);
+  for (size_t offset = 0; is_exact && offset < elements.size(); offset += format.size)
+    is_exact = is_int32(ReadRoundedValue(format, &elements[offset]));
+  if (is_exact) return;
   const double tolerance =
       std::abs(marker) >= kMinMagnitude ? kTolerance : std::numeric_limits<float>::epsilon() / 2;
   for (size_t offset = 0; offset < elements.size(); offset += format.size) {
@@ -121,17 +143,14 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
     maximum = static_cast<float>(maximum);
   }
   for (size_t offset = 0; offset < elements.size(); offset += format.size) {
-    std::optional<double> value = ReadDouble(format, &elements[offset]);
-    if (std::string text; !value) {
-      AppendScalarText(format, &elements[offset], text);
-      value = ParseNumber<double>(text);
-    }
-    if (!value || !(*value < minimum || *value > maximum)) continue;
+    const double value = ReadRoundedValue(format, &elements[offset]);
+    if (!(value < minimum || value > maximum)) continue;
     if (missing_value.empty()) {
       missing_value = GetDefaultFillValue(format);
-      // A byte may have that value as data.
-      if (ContainsElement(missing_value))
-        missing_value.assign(&elements[offset], &elements[offset] + format.size);
+      // Within the valid range, any member may have that integer as data.
+      const double marker = ReadRoundedValue(format, missing_value.data());
+      if (format.is_integer() && minimum <= marker && marker <= maximum)
+        missing_value = GetIntegerLimit(format, value > maximum);
     }
     std::ranges::copy(missing_value, &elements[offset]);
   }

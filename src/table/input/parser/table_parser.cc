@@ -193,7 +193,9 @@ class TableParser {
             reader.line_number() - 1,
             "a blank line in a table of one column may be an empty cell; remove it or fill it in");
       }
-      if (reader.StartsWithNumberSign() && !IsMissingValueMarker(cells[0]) && !profiles_[0].is_declared_text)
+      const bool may_be_comment =
+          reader.StartsWithNumberSign() || (column_count == 1 && cells[0].starts_with("# "));
+      if (may_be_comment && !IsMissingValueMarker(cells[0]) && !profiles_[0].is_declared_text)
         marked_rows.push_back(row);
       table_.line_numbers.push_back(reader.line_number());
       if (const auto column = reader.malformed_cell_index()) {
@@ -217,7 +219,8 @@ class TableParser {
       ThrowInvalidArgument(layout_.header_line, "the table has no rows below its header");
     if (!marked_rows.empty() && marked_rows.size() < table_.line_numbers.size()) {
       RefuseValue(marked_rows[0], 0,
-                  "may start a comment or a row; put a space after the # of a comment, or keep the row with "
+                  "may start a comment or a row; start a comment with an unquoted # and a space, or keep the "
+                  "row with "
                   "--text-column " +
                       QuoteText(table_.members.column_names()[0]));
     }
@@ -250,17 +253,25 @@ class TableParser {
   }
 
   // Whether a record has the width of the rows and, if they have numbers, a number where they do.
+  // A title such as "Experiment 12" has as many words in place of numbers.
   bool MayBeRow(const RecordReader& reader) {
     const std::vector<std::string_view>& cells = reader.cells();
     if (cells.size() < profiles_.size() || reader.filled_count() > profiles_.size() ||
         reader.StartsWithNumberSign())
       return false;
     bool has_numeric_column = false;
+    size_t number_count = 0, word_count = 0;
     for (size_t column = 0; column < profiles_.size(); ++column) {
       if (profiles_[column].number_count == 0) continue;
-      if (IsNumber(cells[column])) return true;
       has_numeric_column = true;
+      if (IsNumber(cells[column])) {
+        ++number_count;
+      } else if (profiles_[column].is_numeric() && !cells[column].empty() &&
+                 !IsMissingValueMarker(cells[column])) {
+        ++word_count;
+      }
     }
+    if (number_count > (layout_.delimiter == kWhitespaceDelimiter ? word_count : 0)) return true;
     return !has_numeric_column && reader.filled_count() == profiles_.size() &&
            (profiles_.size() > 1 || cells[0].find(' ') == std::string_view::npos);
   }
@@ -401,15 +412,17 @@ class TableParser {
   }
 
   // Another column, which may have labels or lists, does not make "1.250" the number 1250, unless the
-  // delimiter shows that convention too.
-  void CheckGroupSeparators(char decimal_mark) const {
+  // delimiter shows that convention too. A column that no placeholder uses stays as written.
+  void CheckGroupSeparators(char decimal_mark) {
     const bool is_comma = decimal_mark == ',';
     if (is_comma == (layout_.delimiter == ';')) return;
     for (size_t column = 0; column < profiles_.size(); ++column) {
-      const ColumnProfile& profile = profiles_[column];
+      ColumnProfile& profile = profiles_[column];
       const std::optional<uint64_t> row =
           is_comma ? profile.ambiguous_point_row : profile.ambiguous_comma_row;
-      if (profile.is_numeric() && row && !(is_comma ? profile.comma_row : profile.point_row))
+      if (!profile.is_numeric() || !row || (is_comma ? profile.comma_row : profile.point_row)) continue;
+      ++profile.text_count;
+      if (is_used_[column])
         RefuseValue(*row, column, "is ambiguous; select --decimal-mark point or --decimal-mark comma");
     }
   }

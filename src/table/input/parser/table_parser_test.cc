@@ -78,6 +78,20 @@ TEST(TableParserTest, RefusesRowsWithTwoReadings) {
   EXPECT_EQ(ParseToText("Title\nk n\n1 2\n", {}), "k|n|\n1|2|");
 }
 
+TEST(TableParserTest, CommentNeitherAddsNorDropsAMember) {
+  EXPECT_THAT(ParseToText("# horizon\nbaseline\n2050\n", {}), HasSubstr("--header-line"));
+  EXPECT_THAT(ParseToText("k\ndry\n\"# note, one\"\nwet\n", {"k"}), HasSubstr("a comment or a row"));
+}
+
+TEST(TableParserTest, TitleMayHaveANumber) {
+  EXPECT_EQ(ParseToText("Experiment 12\nk n\n1 2\n", {"k"}), "k|n|\n1|2|");
+  EXPECT_THAT(ParseToText("dry 12\nk n\nwet 2\n", {"k"}), HasSubstr("above the header"));
+}
+
+TEST(TableParserTest, UnusedAmbiguousColumnStaysAsWritten) {
+  EXPECT_EQ(ParseToText("k\tn\n1.234\t1,5\n", {"n"}), "k|n|\n1.234|1.5|");
+}
+
 TEST(TableParserTest, TextStaysAsWritten) {
   EXPECT_EQ(
       ParseToText("id,gauge,note\n1D2,07152000,\" a \"\"b\"\",\r\nc\"\n3d4,07163000,\n", {"id", "gauge"}),

@@ -87,8 +87,8 @@ struct Variable {
     return text.size() > kMaxAttributeSize ? "" : text.substr(0, text.find('\0'));
   }
 
-  // Some writers store numbers as text, with CDL's suffix for a float.
-  std::vector<double> ParseDoubles(const char* name) const {
+  // Some writers store numbers as text, with CDL's suffix for a float. Returns nullopt for other text.
+  std::optional<std::vector<double>> ParseDoubles(const char* name) const {
     std::string text = ReadText(name);
     std::ranges::replace(text, ',', ' ');
     std::vector<double> values;
@@ -96,7 +96,7 @@ struct Variable {
       if (word.empty()) continue;
       std::optional<double> value = ParseNumber<double>(word);
       if (!value && word.ends_with('f')) value = ParseNumber<double>(word.substr(0, word.size() - 1));
-      if (!value) RefuseAttribute(name);
+      if (!value) return std::nullopt;
       values.push_back(*value);
     }
     return values;
@@ -104,18 +104,18 @@ struct Variable {
 
   [[noreturn]] void RefuseAttribute(const char* name) const {
     throw InvalidOutput(fmt::format(
-        "has a NetCDF attribute {} that is not {}; correct it, or save the file with --output-file", name,
-        name == std::string_view("valid_range") ? "two numbers" : "one number"));
+        "has a NetCDF attribute {} that is not one number; correct it, or save the file with --output-file",
+        name));
   }
 
-  // Returns `count` numbers, or none if the attribute is absent.
-  std::vector<double> ReadNumbers(const char* name, size_t count) const {
-    std::vector<double> values = ReadDoubles(name);
-    if (!values.empty() && values.size() != count) RefuseAttribute(name);
-    return values;
+  // Returns one number, or none if the attribute is absent.
+  std::vector<double> ReadNumber(const char* name) const {
+    const std::optional<std::vector<double>> values = ReadDoubles(name);
+    if (!values || values->size() > 1) RefuseAttribute(name);
+    return *values;
   }
 
-  std::vector<double> ReadDoubles(const char* name) const {
+  std::optional<std::vector<double>> ReadDoubles(const char* name) const {
     const auto [type, length] = DescribeAttribute(name);
     if (FindElementType(type, false).value_or(CType::kChar) == CType::kChar) return ParseDoubles(name);
     std::vector<double> values(length);
@@ -139,7 +139,9 @@ struct Variable {
     // A word such as "none" marks no number.
     if (!own_text.empty() && own_text.find_first_of("0123456789") == std::string::npos) return {};
     std::vector<std::string> texts;
-    for (const double value : ReadDoubles(name)) texts.push_back(fmt::format("{}", value));
+    const std::optional<std::vector<double>> values = ReadDoubles(name);
+    if (!values) RefuseAttribute(name);
+    for (const double value : *values) texts.push_back(fmt::format("{}", value));
     for (const std::string& text : texts) {
       if (auto marker = ParseElement(format, TrimWhitespace(text))) markers.push_back(std::move(*marker));
     }
@@ -294,8 +296,8 @@ class NetcdfReader {
     }
     array.has_variable_length = !dimensions.empty() && IsUnlimited(variable.group_id, dimensions[0]);
     DeclareMissingValues(variable, array);
-    const std::vector<double> scale = variable.ReadNumbers("scale_factor", 1),
-                              offset = variable.ReadNumbers("add_offset", 1);
+    const std::vector<double> scale = variable.ReadNumber("scale_factor"),
+                              offset = variable.ReadNumber("add_offset");
     const bool is_single =
         variable.DescribeAttribute(scale.empty() ? "add_offset" : "scale_factor").first == NC_FLOAT &&
         array.format.size < 4;
@@ -319,9 +321,11 @@ class NetcdfReader {
     ValidRange range;
     const auto read_bounds = [&](const char* name, size_t count) {
       const nc_type type = variable.DescribeAttribute(name).first;
+      // As in netCDF4, a description such as "0 to 100" sets no bound.
+      std::vector<double> bounds = variable.ReadDoubles(name).value_or(std::vector<double>());
+      if (bounds.size() < count) return std::vector<double>();
       range.is_float |=
           type == NC_FLOAT || type == NC_DOUBLE || variable.ReadText(name).find('.') != std::string::npos;
-      std::vector<double> bounds = variable.ReadNumbers(name, count);
       for (double& bound : bounds) {
         // With _Unsigned, an attribute of the variable's type is unsigned too.
         if (bound < 0 && type == variable.GetType() && format.encoding == Encoding::kUnsigned)

@@ -19,10 +19,15 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
-// "#DIV/0!" is a cell.
+// "#DIV/0!" is a cell. So is a quoted label such as "#1" beside other cells, except in a header.
 bool IsComment(const RecordReader& reader) {
-  return reader.cells()[0].starts_with('#') && !IsMissingValueMarker(reader.cells()[0]) &&
-         (reader.StartsWithNumberSign() || reader.filled_count() == 1);
+  const std::span<const std::string_view> cells = reader.cells();
+  if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0])) return false;
+  const auto is_name = [](std::string_view cell) {
+    return !IsMissingValueMarker(cell) && ClassifyLabel(cell) == LabelKind::kWord;
+  };
+  return reader.StartsWithNumberSign() || reader.filled_count() == 1 || cells[0] == "#" ||
+         (reader.line_number() == 1 && std::ranges::all_of(cells.subspan(1), is_name));
 }
 
 // Whether `text` can follow the "*" of a repeat count.
@@ -49,18 +54,6 @@ struct DecimalEvidence {
   }
 };
 
-// A gauge's number or a year may name a column. A short number is an index, since a row may have it too.
-bool IsNumberInHeader(const OutputDeclaration& declaration, std::string_view text) {
-  constexpr size_t kMinDigitCount = 4;
-  const std::string& name = declaration.column;
-  if (name.size() < kMinDigitCount && !name.starts_with('0')) return false;
-  const std::optional<TableLayout> layout = DetectLayout(text, {name}, declaration.delimiter);
-  if (!layout || !layout->has_expected_name) return false;
-  const std::vector<std::string>& names = layout->column_names;
-  return (name.starts_with('0') || ParseNumber<size_t>(name) > names.size()) &&
-         (names[0].empty() || ClassifyLabel(names[0]) == LabelKind::kWord);
-}
-
 // The first byte of `delimiters` that the first row has.
 char FindDelimiter(std::string_view text, std::string_view delimiters) {
   while (!text.empty()) {
@@ -74,6 +67,42 @@ char FindDelimiter(std::string_view text, std::string_view delimiters) {
     return delimiter != delimiters.end() ? *delimiter : kWhitespaceDelimiter;
   }
   return kWhitespaceDelimiter;
+}
+
+char ChooseDelimiter(const OutputDeclaration& declaration, std::string_view text) {
+  if (declaration.delimiter || !declaration.field_widths.empty())
+    return declaration.delimiter.value_or(kWhitespaceDelimiter);
+  // Beside a semicolon or a tab, a comma is part of its cell.
+  const char delimiter = FindDelimiter(text, declaration.decimal_mark == ',' ? ";\t|" : ";\t|,");
+  return delimiter == '\t' && text.find(",\t") != kNotFound ? ',' : delimiter;
+}
+
+bool HasRowOfWidth(const OutputDeclaration& declaration, char delimiter, std::string_view text,
+                   size_t min_cell_count) {
+  const TextLayout layout{.delimiter = delimiter, .header_cell_count = min_cell_count};
+  for (CellReader reader(declaration, layout, text); reader.ReadRow();) {
+    if (reader.cells().size() >= min_cell_count) return true;
+  }
+  return delimiter == '\t' && HasRowOfWidth(declaration, kWhitespaceDelimiter, text, min_cell_count);
+}
+
+// A gauge's number or a year names a column if it is too large for an index. A short number is always an
+// index, since a row may have it too.
+bool IsNumberInHeader(const OutputDeclaration& declaration, size_t column_number, std::string_view text) {
+  constexpr size_t kMinDigitCount = 4;
+  const std::string& name = declaration.column;
+  if (name.size() < kMinDigitCount && !name.starts_with('0')) return false;
+  const std::optional<TableLayout> layout = DetectLayout(text, {name}, declaration.delimiter);
+  if (!layout || !layout->has_expected_name) return false;
+  const std::vector<std::string>& names = layout->column_names;
+  if (!names[0].empty() && ClassifyLabel(names[0]) != LabelKind::kWord) return false;
+  if (!HasRowOfWidth(declaration, ChooseDelimiter(declaration, text), text, column_number)) return true;
+  if (!name.starts_with('0')) return false;
+  throw InvalidOutput(
+      fmt::format("has {0} on line {1}, so the column is ambiguous; declare column={2} for the index, or "
+                  "column={3},skip={1} for the name",
+                  QuoteText(name), declaration.header_size + layout->header_line, column_number,
+                  std::ranges::find(names, name) - names.begin() + 1));
 }
 
 // Refuses text whose commas, taken for delimiters so far, could all be decimal marks or all be thousands
@@ -134,17 +163,12 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
 
 std::vector<TextLayout> ListTextLayouts(const OutputDeclaration& declaration, std::string_view text) {
   const auto column_number = ParseNumber<size_t>(declaration.column);
-  if (column_number ? IsNumberInHeader(declaration, text) : !declaration.column.empty())
+  if (column_number ? IsNumberInHeader(declaration, *column_number, text) : !declaration.column.empty())
     return {LocateNamedColumn(declaration, text)};
   TextLayout layout;
   if (column_number) layout.column_index = *column_number - 1;
-  if (declaration.delimiter || !declaration.field_widths.empty()) {
-    layout.delimiter = declaration.delimiter.value_or(kWhitespaceDelimiter);
-    return {layout};
-  }
-  // Beside a semicolon or a tab, a comma is part of its cell.
-  layout.delimiter = FindDelimiter(text, declaration.decimal_mark == ',' ? ";\t|" : ";\t|,");
-  if (layout.delimiter == '\t' && text.find(",\t") != kNotFound) layout.delimiter = ',';
+  layout.delimiter = ChooseDelimiter(declaration, text);
+  if (declaration.delimiter || !declaration.field_widths.empty()) return {layout};
   if (layout.delimiter == ',') CheckCommaDelimiter(declaration, layout, text);
   if (layout.delimiter != '\t') return {layout};
   return {layout, {.column_index = layout.column_index}};
@@ -188,13 +212,16 @@ bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line || IsComment(records_)) continue;
     cells_.clear();
+    has_unverified_exponent_ = false;
     if (!declaration_.field_widths.empty()) {
       CutFixedFields();
     } else {
       for (const std::string_view cell : records_.cells()) AppendCell(cell);
     }
+    is_row_width_known_ |= !has_unverified_exponent_;
     return true;
   }
+  if (!is_row_width_known_ && !exponent_error_.empty()) throw InvalidOutput(exponent_error_);
   return false;
 }
 
@@ -277,9 +304,15 @@ bool CellReader::IsBareExponent(std::string_view cell, std::string_view mantissa
     entry->second = end - offset == digit_count && text_.substr(end, 1).find_first_of("eEdD") == 0;
   }
   if (entry->second) return true;
-  throw InvalidOutput(fmt::format(
-      "has {} on line {}, which is ambiguous: two numbers, or one with an exponent; declare shape or widths",
-      QuoteText(cell), line_number()));
+  if (exponent_error_.empty()) {
+    exponent_error_ = fmt::format(
+        "has {} on line {}, which is ambiguous: two numbers, or one with an exponent; declare {}widths",
+        QuoteText(cell), line_number(), declaration_.has_variable_length ? "shape or " : "");
+  }
+  if (declaration_.has_variable_length) throw InvalidOutput(exponent_error_);
+  // With a selected column all rows are equally long, so any row without such a cell verifies this one.
+  has_unverified_exponent_ = true;
+  return true;
 }
 
 }  // namespace metacomm

@@ -53,6 +53,9 @@ class CellReader {
   std::vector<std::string_view> cells_;
   uint64_t repeated_count_ = 0;
   bool has_repeat_counts_ = false;
+  bool has_unverified_exponent_ = false;  // In the latest row.
+  bool is_row_width_known_ = false;
+  std::string exponent_error_;
   // For each number of fraction digits, whether the text has such a number with an exponent letter.
   std::map<size_t, bool> has_exponent_by_digit_count_;
 };

@@ -96,7 +96,8 @@ class RowLengthCheck {
       return;
     const uint64_t width = declaration.shape.back();
     const bool may_wrap = delimiter == kWhitespaceDelimiter && !declaration.has_variable_length;
-    const bool is_transposed = row_count_ == width && full_count_ != width;
+    const bool is_transposed = !declaration.has_variable_length && declaration.shape.size() == 2 &&
+                               row_count_ == width && full_count_ != width;
     if (!is_transposed && (may_wrap || full_count_ % width == 0 ||
                            (delimiter == kWhitespaceDelimiter && width % full_count_ == 0)))
       return;
@@ -218,7 +219,7 @@ class TextReading {
   // delimiter.
   std::pair<size_t, size_t> CountMarginCells() const {
     if (layout_.delimiter == kWhitespaceDelimiter) return {0, 0};
-    size_t leading_count = SIZE_MAX, trailing_count = SIZE_MAX, cell_count = 0;
+    size_t leading_count = SIZE_MAX, trailing_count = SIZE_MAX, cell_count = 0, row_count = 0;
     for (CellReader reader(declaration_, layout_, text_);
          (leading_count > 0 || trailing_count > 0) && reader.ReadRow();) {
       const std::span<const std::string_view> cells = reader.cells();
@@ -230,23 +231,24 @@ class TextReading {
         return {0, 0};
       }
       cell_count += cells.size();
+      ++row_count;
       leading_count = std::min(leading_count, empty_count);
       trailing_count = std::min<size_t>(
           trailing_count, std::find_if(cells.rbegin(), cells.rend(), is_filled) - cells.rbegin());
     }
-    if (cell_count == 0 ||
-        (!declaration_.has_variable_length && cell_count == CountElements(declaration_.shape)))
-      return {0, 0};
+    if (row_count == 0) return {0, 0};
+    // A delimiter that the model writes with each value must not make up for the values of a truncated file.
+    if (row_count == 1 && layout_.delimiter != '|' && layout_.delimiter != '\t' &&
+        !declaration_.has_variable_length && cell_count - trailing_count == CountElements(declaration_.shape))
+      return {0, trailing_count};
     // Bars frame a row, and Fortran or C programs write a tab before each value.
     const bool has_borders =
         leading_count == 1 && trailing_count <= 1 &&
         (layout_.delimiter == '|' || (layout_.delimiter == '\t' && declaration_.missing_value.empty()));
-    if (declaration_.has_variable_length && declaration_.shape.empty() && !has_borders &&
-        (leading_count > 0 || (trailing_count > 0 && !declaration_.missing_value.empty()))) {
+    if (declaration_.has_variable_length && declaration_.shape.empty() && !has_borders && leading_count > 0) {
       throw InvalidOutput(
-          fmt::format("has an empty cell at the {} of every row, which may be a missing value; declare a "
-                      "shape such as 3 or Nx3",
-                      leading_count > 0 ? "start" : "end"));
+          "has an empty cell at the start of every row, which may be a missing value; declare a shape such "
+          "as 3 or Nx3");
     }
     return {leading_count, trailing_count};
   }

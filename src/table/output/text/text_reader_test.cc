@@ -95,7 +95,23 @@ TEST(TextReaderTest, RowsMustFitTheShape) {
   ExpectProblems({{",shape=2x3", "1 2\n3 4\n5 6\n", "3 rows of 2 cells"},
                   {",shape=Nx2", "1 2 3\n4 5 6\n7 8 9\n1 2 3\n", "4 rows of 3 cells"},
                   {"", ",1,2\n", "empty cell at the start"},
-                  {",missing=-1", "1,2,\n", "empty cell at the end"}});
+                  {",missing=-1", ",1,2,\n", "empty cell at the start"}});
+}
+
+TEST(TextReaderTest, DelimiterBesideEachValueIsNoCell) {
+  ExpectValues({{",missing=-1", "1,2,\n", "1 2"},
+                {",missing=-1,shape=3", ",1,2,\n", "-1 1 2"},
+                {",missing=-1,shape=4", "\t1\n\t2\n", "1 2"},
+                {",missing=-1,shape=3", "|1|2|\n", "1 2"}});
+}
+
+TEST(TextReaderTest, ReadsColumnByNumber) {
+  ExpectValues({{",column=2", "\"#\",\"Q\"\n1,2.5\n", "2.5"},
+                {",column=2", "\"# time\",\"Q\"\n0.5,2.5\n", "2.5"},
+                {",column=2", "\"#1\",1.5\n\"#2\",2.5\n", "1.5 2.5"},
+                {",column=2,shape=2", "1 2.5-100\n2 1.5\n", "2.5e-100 1.5"}});
+  ExpectProblems({{",column=02", "day,01,02\nMon,5,6\n", "column=3,skip=1"},
+                  {",column=1,shape=2", "2.5-100\n2.5 -99\n", "expected 1"}});
 }
 
 TEST(TextReaderTest, NeitherAddsNorDropsARow) {

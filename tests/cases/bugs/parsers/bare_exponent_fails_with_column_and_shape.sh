@@ -3,7 +3,6 @@
 # number, and the whole shape.
 # Expected: the values, as in 0.3.0. As two numbers, the cell would make its row longer than the others.
 # CONTROL=1 has the exponent's letter.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 check_text_output "column=2,shape=3" "1 0.2500\n2 0.1250\n3 0.3500$(select_variant '' E)-101\n" ,column=2,shape=3 \

@@ -2,7 +2,6 @@
 # The user selects a column of a text output by its number. A comment or a row happens to have the same digits.
 # Expected: that column, as in 0.3.0.
 # CONTROL=1 has other digits in the comment and in the row.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 row=$(seq -s ' ' -f '%g.5' 1200)

@@ -3,7 +3,6 @@
 # number. The command uses only {unit_id}.
 # Expected: three members, as in 0.3.0, or a refusal.
 # CONTROL=1 has a number in the first row too.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 printf '# model,horizon\nhbv,%s\nhbv,2050\ngr4j,2080\n' "$(select_variant baseline 2020)" > table.csv

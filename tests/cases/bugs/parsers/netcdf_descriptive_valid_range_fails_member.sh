@@ -2,7 +2,6 @@
 # A model's NetCDF variable has a descriptive attribute such as valid_range = "[0, 100]". All values are in that range.
 # Expected: the values, as 0.3.0, netCDF4 and xarray give them.
 # CONTROL=1 has the same text in the attribute `comment`.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 require_commands ncgen

@@ -2,7 +2,6 @@
 # A model writes classes 1 to 255 as a NetCDF ubyte with valid_min = 1. One member has an invalid 0, another has 255.
 # Expected: export and summarize work, and only the 0 is missing, as in 0.3.0.
 # CONTROL=1 has 254 in place of 255.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 require_commands ncgen ncdump

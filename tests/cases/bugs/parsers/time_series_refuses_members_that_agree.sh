@@ -2,7 +2,6 @@
 # Two members save 2 time steps at 3 gauges, and a third at 2 gauges. The user selects the first two with --units.
 # Expected: v(realization, time, 3 gauges), as without the third member.
 # CONTROL=1 gives the third member 3 gauges.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 require_commands ncgen ncdump

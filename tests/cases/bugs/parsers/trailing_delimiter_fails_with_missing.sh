@@ -2,7 +2,6 @@
 # A model writes a tab or a comma after each value, and marks missing values with -9999. The user declares that marker.
 # Expected: the values, as in 0.3.0, and as without `missing`.
 # CONTROL=1 declares no missing value.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 keys=$(select_variant ,missing=-9999 '')

@@ -2,7 +2,6 @@
 # A model writes a comma after each value, and stops early with status 0. The user declares `shape` and `missing`.
 # Expected: the member fails, as in 0.3.0.
 # CONTROL=1 declares no missing value.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 keys=,shape=6$(select_variant ,missing=-9999 '')

@@ -2,7 +2,6 @@
 # An output has missing=nan. The user selects the members with or without a value by comparing it with that marker.
 # Expected: v=nan selects unit 1 and v!=nan selects unit 0, or the condition is refused.
 # CONTROL=1 uses the marker -9999.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 marker=$(select_variant nan -9999)

@@ -2,7 +2,6 @@
 # A text output has the shape Nx6 with each row wrapped after 3 values, or Nx2x3 with one line for each time step.
 # Expected: the values, as in 0.3.0, and as for every other N.
 # CONTROL=1 has 4 time steps.
-# Expected failure: open
 source "$(dirname "$0")/../formats/formats_common.sh"
 
 value_count=$(select_variant 18 24)
