@@ -19,8 +19,9 @@ RevisionChecker::IsRecomputedRevision recognizes a log of release 0.3.0 only if 
 
 ## Fix
 
-Open.
+A first revision without the record counts as recomputed if it began with changes accepted, and the previous launch had
+--recompute.
 
 ## Cost
 
-Unknown.
+None measured.

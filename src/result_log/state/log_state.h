@@ -131,7 +131,8 @@ struct LogState {
   uint64_t addition_position = 0;  // Of the latest AdditionRecord, or 0.
   // The durations of the saved results. Discarded ones are deducted at their site's mean.
   std::map<SiteIndex, uint64_t> site_saved_microseconds;
-  uint64_t launch_epoch = 0;  // In which the latest launch began.
+  uint64_t launch_epoch = 0;                   // In which the latest launch began.
+  bool did_previous_launch_recompute = false;  // Not stored in a checkpoint.
   METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
                   saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
                   inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts,

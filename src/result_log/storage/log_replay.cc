@@ -246,6 +246,8 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       const auto command = Deserialize<SteeringCommand>(record.body);
       if (command.kind == SteeringCommand::Kind::kLaunch && !state.epochs.empty())
         state.launch_epoch = state.epochs.back().epoch;
+      if (command.kind == SteeringCommand::Kind::kLaunch)
+        state.did_previous_launch_recompute = state.steering.recomputes;
       state.steering.Apply(command);
       return RemoveAppliedRetries(state);
     }

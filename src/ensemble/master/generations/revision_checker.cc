@@ -62,10 +62,15 @@ void RevisionChecker::BeginRevision() {
 bool RevisionChecker::IsRecomputedRevision(uint32_t environment_id) const {
   if (const FingerprintRecord* record = FindRecord(kRecomputationName))
     return record->components.at(kEnvironmentComponent) == std::to_string(environment_id);
-  // Release 0.3.0 has no such record. It has discarded the earlier outcomes in a generation of their own.
+  // Release 0.3.0 has no such record. With --recompute from the first start, it had nothing to discard.
+  if (GetRevision() == 1) {
+    const FingerprintRecord* master = FindRecord("");
+    return log_.state().did_previous_launch_recompute && master != nullptr && master->acceptance_id != 0;
+  }
+  // Otherwise it has discarded the earlier outcomes in a generation of their own.
   const GenerationHistory& history = log_.state().generations;
   const RangeSet& saved_units = log_.state().saved_units;
-  return GetRevision() > 1 && history.SelectUnitsOfRevision(saved_units, GetRevision()) == saved_units &&
+  return history.SelectUnitsOfRevision(saved_units, GetRevision()) == saved_units &&
          std::ranges::any_of(history.generations(), [&](const Generation& generation) {
            const GenerationRecord& record = generation.record;
            return record.revision == GetRevision() && record.id < kMinGenerationId &&
