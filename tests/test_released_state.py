@@ -41,3 +41,10 @@ def test_unchanged_table_resumes_with_its_stored_rows(workspace, name, recompute
     assert "keeps the rows" in job.read_output() and job.export_rows() == stored_rows
     job = state_runs.run_ambiguous_table(workspace, name, "--recompute", expected_status=recompute_status)
     assert (job.export_rows() == stored_rows) == (recompute_status == 2)
+
+
+@pytest.mark.parametrize(("name", "revision"), [("always_recomputed", "1"), ("always_accepted", "2")])
+def test_recompute_discards_a_first_revision_only_if_the_option_is_new(workspace, name, revision):
+    job = state_runs.start_revised_run(workspace, name, 10, "--recompute")
+    job.wait_for_exit()
+    assert [row["revision"] for row in job.export_rows("--provenance")] == [revision] * 3

@@ -73,6 +73,8 @@ def write_archive(workspace, release):
     for name in ("finished", "interrupted"):
         start_revised_run(workspace, name, 10).wait_for_exit()
     start_revised_run(workspace, "finished", 100, "--recompute").wait_for_exit()
+    start_revised_run(workspace, "always_recomputed", 10, "--recompute").wait_for_exit()
+    start_revised_run(workspace, "always_accepted", 10, "--accept-changes").wait_for_exit()
     workspace.write_file("hold-3", "")
     job = start_revised_run(workspace, "interrupted", 100, "--recompute")
     job.wait_for_status(lambda status: status["state"] == "running" and status["saved_count"] == 2)
@@ -80,7 +82,14 @@ def write_archive(workspace, release):
     for name in AMBIGUOUS_TABLES:
         run_ambiguous_table(workspace, name)
     with tarfile.open(get_archive_path(release), "w:xz") as archive:
-        for name in ("output", "finished", "interrupted", *AMBIGUOUS_TABLES):
+        for name in (
+            "output",
+            "finished",
+            "interrupted",
+            "always_recomputed",
+            "always_accepted",
+            *AMBIGUOUS_TABLES,
+        ):
             archive.add(workspace.directory / name, name)
 
 

@@ -20,8 +20,7 @@ replicas. ./first then counts as a copy of ./out (FindOriginalDirectory).
 
 ## Fix
 
-A run is restored without --adopt only for the same arguments. With --recompute a new run begins, and --accept-changes
-is refused.
+A run is restored without --adopt only for the same arguments, and --accept-changes and --recompute are then refused.
 
 ## Cost
 

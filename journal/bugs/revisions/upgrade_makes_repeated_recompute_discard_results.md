@@ -1,13 +1,12 @@
 # Upgrade makes repeated recompute discard results
 
 Class: lost data. Found by: tester, revisions and the site check.
-Test: `tests/cases/bugs/revisions/upgrade_makes_repeated_recompute_discard_results.sh`.
+Test: `test_recompute_discards_a_first_revision_only_if_the_option_is_new` in `tests/test_released_state.py`.
 
 ## Symptom
 
 A user's run script has had --recompute since the job's first start, with release 0.3.0. After the upgrade, the user
-repeats it with the same files and variables. RELEASE_PREFIX must name the installation of release 0.3.0. CONTROL=1 uses
-the current release for every start.
+repeats it with the same files and variables.
 
 Expected: nothing is computed again, as when release 0.3.0 repeats the command.
 

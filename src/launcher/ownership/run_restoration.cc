@@ -93,13 +93,15 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   const bool is_repeated =
       latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));
   if (!own_run && !request.adopts_run) {
+    if (!is_repeated) return;
     // The directory may have been moved, and still need the results that a new revision would discard.
-    if (!is_repeated || request.recomputes) return;
     if (request.accepts_changes) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  fmt::format("the replicas have results of an earlier run in {}, which --accept-changes "
-                              "would change; add --adopt to continue that run, or use another --output",
-                              output_directory.string()));
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format(
+              "the replicas have results of an earlier run in {}, which --accept-changes or --recompute "
+              "would change; add --adopt to continue that run, or use another --output",
+              output_directory.string()));
     }
   }
   if (!request.adopts_run) {

@@ -11,7 +11,7 @@ struct RunRequest {
   CommandLine master_command;
   bool may_share_job = true;  // False if the job directory was just created, so that no other run has it.
   bool adopts_run = false;    // --adopt.
-  bool accepts_changes = false, recomputes = false;
+  bool accepts_changes = false;
 };
 
 // The path of the executable does not count, since it may differ on the master's next host.

@@ -144,8 +144,7 @@ class Launcher {
                  {.config = config,
                   .master_command = GetRankCommand(config.sites[config.master_site], options_.program),
                   .adopts_run = options_.adopts_run,
-                  .accepts_changes = options_.accepts_changes,
-                  .recomputes = options_.recomputes});
+                  .accepts_changes = options_.accepts_changes});
       live_plan = JoinLiveRun(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&
