@@ -1,6 +1,7 @@
 // mc_run_ensemble: adapts the user's callbacks and memory to the packed values of ensemble/ensemble.h.
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <cfenv>
 #include <cstdio>
 #include <cstring>
@@ -22,6 +23,16 @@ namespace {
 [[gnu::constructor]] void StartObserverBeforeMain() {
   if (std::getenv("METACOMM_JOB_DIRECTORY") != nullptr && mpi::RefersToRunEnsemble())
     Observer::GetInstance().Start(Observer::Scope::kRank);
+}
+
+bool HasEnabledTraps() {
+#ifdef __powerpc__
+  // fegetexcept has an instruction that qemu-ppc 7.2 rejects.
+  constexpr uint64_t kFpscrEnableBits = 0xf8;
+  return (std::bit_cast<uint64_t>(__builtin_mffs()) & kFpscrEnableBits) != 0;
+#else
+  return fegetexcept() > 0;
+#endif
 }
 
 // A program may trap floating-point exceptions, which the library's estimates raise. While this exists, they
@@ -47,7 +58,7 @@ class TrapSuspension {
     feenableexcept(traps_);
   }
 
-  const int traps_ = fegetexcept() > 0 ? fedisableexcept(FE_ALL_EXCEPT) : 0;
+  const int traps_ = HasEnabledTraps() ? fedisableexcept(FE_ALL_EXCEPT) : 0;
 };
 
 // What a callback leaves behind through mc_allocate and mc_set_failure_message, from any of its threads.

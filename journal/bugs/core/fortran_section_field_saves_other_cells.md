@@ -21,6 +21,7 @@ is_contiguous(member). A row such as depth(1, :) has the same effect.
 ## Fix
 
 `mc_describe_field` stops with an error for a section that is not contiguous, as it does for a wrong size.
+gfortran before 9 has no `is_contiguous`, so the check is absent there.
 
 ## Cost
 

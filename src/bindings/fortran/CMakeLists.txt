@@ -23,6 +23,7 @@ add_custom_command(
   DEPENDS generate_bindings.py mpi_table.py ${PROJECT_SOURCE_DIR}/include/mpi.h
   VERBATIM)
 add_library(metacomm_fortran STATIC ${generated_sources} array_section.cc attribute_calls.cc special_calls.cc metacomm.f90)
+set_source_files_properties(metacomm.f90 PROPERTIES Fortran_PREPROCESS ON)
 target_link_libraries(metacomm_fortran PUBLIC metacomm)
 # Other C++ compilers than GNU's lack the header of its array descriptors.
 execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=include/ISO_Fortran_binding.h

@@ -162,7 +162,9 @@ contains
     integer(MPI_ADDRESS_KIND) :: lower_bound, extent
     integer :: ierror, dimension
 
+#if !defined(__GFORTRAN__) || __GNUC__ >= 9
     if (.not. is_contiguous(member)) error stop "mc_describe_field: field " // trim(name) // " is not contiguous"
+#endif
     field = locate_field(name, record, member, datatype, units)
     call MPI_Type_get_extent(datatype, lower_bound, extent, ierror)
     field%count = size(member, kind=c_size_t)

@@ -225,10 +225,11 @@ void Reducer::CombineInMemory(const uint8_t* left, const uint8_t* right, uint8_t
   if (!has_reals_) return kernel_(left, right, result, count_);
   // The program may round otherwise, or flush subnormal numbers to zero, and not on every rank alike.
   std::fenv_t environment;
-  std::fegetenv(&environment);
-  std::fesetenv(FE_DFL_ENV);
+  std::feholdexcept(&environment);
+  std::feupdateenv(FE_DFL_ENV);  // fesetenv has an instruction that qemu-ppc 7.2 rejects.
   kernel_(left, right, result, count_);
-  std::fesetenv(&environment);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  std::feupdateenv(&environment);
 }
 
 Reducer::Operand Reducer::LoadOperand(const Block& block) const {
