@@ -26,3 +26,6 @@ they serve another, the directory gets a job of its own, or is refused if it may
 ## Cost
 
 A resume makes one more ssh connection to each replica's host.
+
+A directory that has not moved waits at most 12 s for this answer. If no replica answers by then, the resume goes on without the
+check.

@@ -45,9 +45,11 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const s
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
   if (site.launcher == LauncherKind::kManual || !run_file || !HasStartedRun(output_directory))
     return std::nullopt;
+  // A plain resume must soon have a master, whose status names the hosts that do not answer.
+  const Duration timeout = IsRelocated(output_directory) ? kHolderQueryTimeout : 12s;
   std::optional<JobDescription> other_job;
   for (const HeldRun& run :
-       QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}).runs) {
+       QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout).runs) {
     if (run.stored.run.id != run_file->run.id) continue;
     JobDescription job = ParseJobDescription(run.job_files.at(kJobFile));
     std::string held_location = job.GetOriginLocation();

@@ -20,7 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kTimeout = 60s;
 // A jump host drops some handshakes beyond ten.
 constexpr size_t kMaximumParallelQueryCount = 8;
 // The output of a login script precedes it.
@@ -29,7 +28,8 @@ constexpr std::string_view kAnswerMarker = "metacomm-holder-answer ";
 // Collects the answers of several threads.
 class QueryRound {
  public:
-  QueryRound(const SiteConfig& site, const HolderQuery& query) : site_(site), query_(Serialize(query)) {}
+  QueryRound(const SiteConfig& site, const HolderQuery& query, Duration timeout)
+      : site_(site), query_(Serialize(query)), timeout_(timeout) {}
 
   void QueryHost(const std::string& host) {
     std::unique_lock lock(mutex_);
@@ -42,7 +42,7 @@ class QueryRound {
       return answer_.host_count >= 2 &&
              GetMonotonicTime() > std::max(start_time, answer_time_) + SiteAccess::kHandshakeDuration;
     };
-    const CommandResult result = RunCommand(command, AsText(query_), kTimeout, is_abandoned);
+    const CommandResult result = RunCommand(command, AsText(query_), timeout_, is_abandoned);
     const std::string& output = result.output;
     lock.lock();
     const size_t marker = output.find(kAnswerMarker);
@@ -73,6 +73,7 @@ class QueryRound {
  private:
   const SiteConfig& site_;
   const Bytes query_;
+  const Duration timeout_;
   std::mutex mutex_;
   SshWrapper ssh_wrapper_;
   HolderAnswer answer_;
@@ -127,10 +128,10 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
 }  // namespace
 
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
-                              const HolderQuery& query) {
+                              const HolderQuery& query, Duration timeout) {
   std::set<std::string> seen_hosts = {""};
   std::erase_if(hosts, [&](const std::string& host) { return !seen_hosts.insert(host).second; });
-  QueryRound round(site, query);
+  QueryRound round(site, query, timeout);
   std::deque<std::future<void>> completions;
   for (const std::string& host : hosts) {
     if (completions.size() == kMaximumParallelQueryCount) {

@@ -48,9 +48,11 @@ struct HolderAnswer {
   bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
 };
 
+constexpr Duration kHolderQueryTimeout = 60s;
+
 // Returns the joint answer of `hosts`. Once two have answered, the others get only a few seconds more.
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
-                              const HolderQuery& query);
+                              const HolderQuery& query, Duration timeout = kHolderQueryTimeout);
 
 // The other end: reads the query from standard input, and writes the answer to standard output.
 void AnswerHolderQuery(const Path& site_directory);
