@@ -1,0 +1,27 @@
+# Large input edit during run is missed
+
+Class: wrong answer. Found by: developer, members.
+Test: `tests/cases/bugs/known/large_input_edit_during_run_is_missed.sh`.
+
+## Symptom
+
+A terrain file above 1 GiB (sparse here) is corrected in place while the job runs, by a tool that preserves its
+modification time. No member has the file open then.
+
+Expected: every result has the first version's value, or the job has a nonzero status.
+
+Observed: status 0, with results from both versions.
+
+## Cause
+
+The contents of a file above 1 GiB are not hashed. Its change time is a listing, which is compared at the next launch.
+
+## Fix
+
+Open: `chmod` and `ln` also alter the change time, and only reading the whole file would tell them from an edit.
+
+To avoid it: let the edit update the modification time, or use `--shared-input`.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,27 @@
+# Make keeps outdated product of member input
+
+Class: wrong answer. Found by: developer, members.
+Test: `tests/cases/bugs/known/make_keeps_outdated_product_of_member_input.sh`.
+
+## Symptom
+
+Each member's directory comes with --input. The wrapper runs `make`, which derives grid.txt from dem.txt. The user has
+corrected dem.txt since grid.txt was made.
+
+Expected: the values of the same wrapper in the directory itself, where make rebuilds grid.txt; or a refusal.
+
+Observed: status 0, and every result comes from the outdated grid.txt.
+
+## Cause
+
+The files of `--input` have the time of staging, so grid.txt is not older than dem.txt.
+
+## Fix
+
+Open: the bytes of these files are hashed in the log, and adding their times would recompute existing runs.
+
+To avoid it: remove the products from the directories, or use `--shared-input`.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,28 @@
+# Sigtimedwait without siginfo truncates result
+
+Class: wrong answer. Found by: developer, members.
+Test: `tests/cases/bugs/known/sigtimedwait_without_siginfo_truncates_result.sh`.
+
+## Symptom
+
+An observed table member polls for SIGTERM with sigtimedwait(&signals, NULL, &timeout), and then ends its time loop with
+status 0. It gets SIGTERM on day 10, from outside the job.
+
+Expected: the saved result has all 20 days.
+
+Observed: status 0, and the result has 10 days.
+
+## Cause
+
+The tracer takes the signal and its sender from the `siginfo_t` that `rt_sigtimedwait` fills. The member passes none.
+
+## Fix
+
+Open: no fix has been tried. The call's return value has the signal, but not its sender, which tells an outside signal
+from the job's own.
+
+To avoid it: pass a `siginfo_t`, or exit with a nonzero status after the signal.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,26 @@
+# Site that changes word beside number is accepted
+
+Class: wrong answer. Found by: developer, agreement.
+Test: `tests/cases/bugs/known/site_that_changes_word_beside_number_is_accepted.sh`.
+
+## Symptom
+
+One site has an outdated levee height, so its members print "stage 7 flooded" in place of "stage 7 safe".
+
+Expected: every result is that of the master's data, or the job has a nonzero status.
+
+Observed: status 0, and about half of the results have the wrong word.
+
+## Cause
+
+The words of a text can fail a site only if the text is short and has no numbers.
+
+## Fix
+
+Open: words beside numbers also differ between correct sites, as paths and messages do.
+
+To avoid it: save the outcome as a number, or as an output of its own.
+
+## Cost
+
+Unknown.

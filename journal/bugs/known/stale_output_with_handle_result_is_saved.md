@@ -1,0 +1,27 @@
+# Stale output with handle_result is saved
+
+Class: wrong answer. Found by: developer, members.
+Test: `tests/cases/bugs/known/stale_output_with_handle_result_is_saved.sh`.
+
+## Symptom
+
+The units of a C program with handle_result take turns in one directory. For every fifth, the model stops early without
+an error, and leaves the previous unit's out.txt.
+
+Expected: no unit is saved with another unit's value, or the job has a nonzero status.
+
+Observed: status 0, and 4 of 20 results are the previous unit's.
+
+## Cause
+
+The units of a program with `handle_result` or `plan_next_round` may read files that earlier units have written.
+
+## Fix
+
+Open: the system calls equal those of a calibration whose units pass files on purpose.
+
+To avoid it: remove old outputs before the model starts, or give each unit its own directory.
+
+## Cost
+
+Unknown.
