@@ -114,6 +114,7 @@ write_mock_ssh() {
 }
 
 # choose_first_port prints the first of 50 consecutive ports on which nothing listens, below the ephemeral range.
+# It reserves the port after them, so that a concurrent case does not choose them before they are bound.
 choose_first_port() {
   "$python" - <<'PYTHON'
 import random, socket
@@ -126,8 +127,20 @@ def is_port_free(port):
             return False
     return True
 
-candidates = random.sample(range(10000, 32000, 50), 100)
-print(next(first for first in candidates if all(map(is_port_free, range(first, first + 50)))))
+def reserve_port(port):
+    """Leaves `port` in TIME_WAIT, so that this call fails in every process for 60 s."""
+    with socket.socket() as listener, socket.socket() as client:
+        try:
+            listener.bind(("127.0.0.1", port))
+            listener.listen()
+        except OSError:
+            return False
+        if client.connect_ex(("127.0.0.1", port)) == 0:
+            listener.accept()[0].close()
+    return True
+
+candidates = random.sample(range(10000, 32000, 51), 100)
+print(next(first for first in candidates if reserve_port(first + 50) and all(map(is_port_free, range(first, first + 50)))))
 PYTHON
 }
 
