@@ -17,6 +17,7 @@ class Probe:
         self.prefix = []
         self.options = ["--workers", 2]
         self.flags = {
+            "clock": ["-DREADS_CLOCK"],
             "library": ["-DHAS_LIBRARY", "-L.", "-lversion", "-Wl,-rpath,$ORIGIN"],
             "plugin": [f'-DPLUGIN_PATH="{workspace.directory}/libversion.so"'],
         }.get(part, [])

@@ -3,12 +3,14 @@
  * and the numbers in the files `shared_input`, `input` (plus the sum of the earlier rounds' `external`) and
  * `external`. With -DHAS_LIBRARY the library is linked, and with -DPLUGIN_PATH each unit loads it. Units from
  * the size of the file `hold` on wait; reading it would make it an input. The master prints the sum of
- * `external` that it has handled. */
+ * `external` that it has handled. With -DREADS_CLOCK, `external` is the execution's Unix time in
+ * microseconds. */
 #include <dlfcn.h>
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #ifndef VERSION
@@ -42,6 +44,16 @@ static long get_library_version(void) {
 static long get_library_version(void) { return 1; }
 #endif
 
+static long read_external_value(void) {
+#ifdef READS_CLOCK
+  struct timeval now;
+  gettimeofday(&now, NULL);
+  return now.tv_sec * 1000000 + now.tv_usec;
+#else
+  return read_number("external", 1);
+#endif
+}
+
 static int make_shared_input(void* input, void* context) {
   (void)context;
   *(long*)input = read_number("shared_input", 1);
@@ -67,7 +79,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
                                         get_library_version(),
                                         *(const long*)mc_get_shared_input(),
                                         *(const long*)input,
-                                        read_number("external", 1)};
+                                        read_external_value()};
   while (is_unit_held(unit_id)) usleep(10000);
   return 0;
 }

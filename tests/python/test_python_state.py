@@ -1,5 +1,8 @@
 """A function sees on a worker what it would in a serial loop, or is refused."""
 
+import json
+import time
+
 import pytest
 from python_scripts import RUN, write_script
 
@@ -262,23 +265,24 @@ def test_dataclass_of_the_script_keeps_its_fields(run_script):
 
 
 def test_retry_of_a_finished_call_takes_effect(workspace, run_script):
+    # The time identifies an execution without a change of any input.
     script = """
+        import json
+
         def simulate(item):
-            return item + int(open(f"{name}.txt").read())
+            return item, time.time()
 
-        name = "offset"
-
-        with metacomm.Pool(output="output", config="job.toml") as pool:
-            first = pool.map(simulate, [1, 2])
-            print(first, pool.map(simulate, first))
+        with metacomm.Pool(output="output", workers=1) as pool:
+            first = pool.map(simulate, [1.0, 2.0])
+            print(json.dumps(first + pool.map(simulate, [start_time for _, start_time in first])))
     """
-    # The edit only marks the units that are computed again, and would otherwise need a revision.
-    workspace.write_configuration([{"name": "local", "workers": 1}], observe=False, result_tolerance=1000)
-    workspace.write_file("offset.txt", "10")
-    assert run_script(script).stdout == "[11, 12] [21, 22]\n"
-    workspace.write_file("offset.txt", "100")
+    items, old_times = zip(*json.loads(run_script(script).stdout), strict=True)
+    assert items == (1, 2, *old_times[:2])
+    retry_time = time.time()
     workspace.run_metacomm("retry", "output", "--units", 1, "--yes")
-    assert run_script(script).stdout == "[11, 102] [111, 202]\n"
+    items, new_times = zip(*json.loads(run_script(script).stdout), strict=True)
+    assert items == (1, 2, *new_times[:2])
+    assert new_times[0] == old_times[0] and min(new_times[1:]) > retry_time
 
 
 HANDLES = """
