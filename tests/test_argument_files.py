@@ -1,11 +1,11 @@
-"""Files that the arguments of a C program name, after a launch that was killed (docs/files.md)."""
+"""Files that the arguments of a C program name (docs/files.md)."""
 
 import pytest
 from harness import wait_until
-from revision_support import Probe
+from revision_support import UNIT_COUNT, Probe, export_column
 from simulated_hosts import stop_processes
 
-pytestmark = pytest.mark.parametrize("is_observed", [True, False], ids=["observed", "unobserved"])
+parametrize_observer = pytest.mark.parametrize("is_observed", [True, False], ids=["observed", "unobserved"])
 
 
 class ProbeWithFile(Probe):
@@ -26,6 +26,7 @@ class ProbeWithFile(Probe):
 
 
 @pytest.mark.parametrize("has_contents", [False, True])
+@parametrize_observer
 def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_contents, is_observed):
     # An edit of a file that observed units read would end the launch.
     probe = ProbeWithFile(workspace, "summary" if is_observed else "external", is_observed)
@@ -42,6 +43,7 @@ def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_co
     probe.run()
 
 
+@parametrize_observer
 def test_older_file_that_replaces_the_input_of_a_killed_launch_is_refused(workspace, is_observed):
     probe = ProbeWithFile(workspace, "external", is_observed)
     older_path = workspace.write_file("older", "2")
@@ -50,3 +52,50 @@ def test_older_file_that_replaces_the_input_of_a_killed_launch_is_refused(worksp
     probe.kill_launch()
     older_path.rename(workspace.directory / "external")
     assert "file external (" in probe.run(expected_status=2).read_output()
+
+
+@parametrize_observer
+def test_new_file_that_changes_the_results_of_a_killed_launch_is_refused(workspace, is_observed):
+    probe = ProbeWithFile(workspace, "external", is_observed)
+    probe.start_held()
+    probe.change(0)
+    probe.kill_launch()
+    job = probe.run(expected_status=2)
+    assert {row["external"] for row in job.export_rows("--status", "saved")} == {"1"}
+
+
+SHELL_COMMAND = f"exec ./model {UNIT_COUNT} 1 1 'external'"
+
+
+@pytest.mark.parametrize("command", [["./wrapper"], ["sh", "wrapper"], ["sh", "-c", SHELL_COMMAND]])
+@parametrize_observer
+def test_file_that_a_shell_command_names_is_compared(workspace, command, is_observed):
+    probe = ProbeWithFile(workspace, "external", is_observed)
+    probe.get_command = lambda: command
+    workspace.write_file("wrapper", f"#!/bin/sh\n{SHELL_COMMAND}\n", 0o755)
+    probe.change(1)
+    probe.run()
+    probe.change(2)
+    assert "file external (" in probe.run(expected_status=2).read_output()
+
+
+@pytest.mark.parametrize("is_master_killed", [False, True])
+@pytest.mark.parametrize("resumed_value", [1, 2])
+def test_edit_of_an_input_stops_the_run(workspace, resumed_value, is_master_killed):
+    probe = ProbeWithFile(workspace, "external", is_observed=True)
+    probe.change(1)
+    job = probe.start_held()
+    if is_master_killed:
+        with job.pause_process("master"):
+            probe.change(2)
+            job.kill_process("master")
+    else:
+        probe.change(2)
+    probe.release()
+    job.wait_for_exit(2)
+    assert "file external (" in job.read_output()
+    assert "file external (" in probe.run(expected_status=2).read_output()
+    probe.change(resumed_value)
+    job = probe.run("--accept-changes")
+    assert export_column(job, "external")[-1] == resumed_value
+    assert set(export_column(job, "external")) <= {1, resumed_value}

@@ -11,9 +11,9 @@ SCRIPT = """
     def write_file(path, value):
         pathlib.Path(path).write_text(str(value))
 
-    def wait_for_other(index):
-        open(f"started-{{index}}", "a").close()
-        while not os.path.exists(f"started-{{1 - index}}"):
+    def wait_for_other(index, stage="started"):
+        open(f"{{stage}}-{{index}}", "a").close()
+        while not os.path.exists(f"{{stage}}-{{1 - index}}"):
             time.sleep(0.01)
 
     def simulate(index):
@@ -40,6 +40,43 @@ SHARING_FUNCTIONS = {
         "wait_for_other(index)",
         "return int(os.pread(descriptor, 1, 0))",
     ],
+    "rewritten output": [
+        "run_command(f'echo {index} > in')",
+        "wait_for_other(index)",
+        "write_file('in', text := open('in').read())",
+        "return text",
+    ],
+    "edit in place": [
+        "text = open('model/in').read()",
+        "wait_for_other(index, 'read')",
+        "write_file('model/in', text.replace('7', str(index)))",
+        "wait_for_other(index)",
+        "return int(open('model/in').read())",
+    ],
+    "opposite order": [
+        "for stage, path in enumerate(['in', 'model/in'][:: 1 - 2 * index]):",
+        "    write_file(path, index)",
+        "    wait_for_other(index, stage)",
+        "return (int(open('in').read()) + int(open('model/in').read())) / 2",
+    ],
+    "replaced directory": [
+        "if index == 1: wait_for_other(index, 'copied')",
+        "shutil.rmtree('run', ignore_errors=True)",
+        "shutil.copytree('model', 'run')",
+        "open('run/in', 'a').write(str(index))",
+        "if index == 0: wait_for_other(index, 'copied')",
+        "wait_for_other(index)",
+        "return int(open('run/in').read()) - 70",
+    ],
+    "renamed directory": [
+        "write_file((directory := tempfile.mkdtemp(dir='.')) + '/in', index)",
+        "if index == 1: wait_for_other(index, 'renamed')",
+        "shutil.rmtree('run', ignore_errors=True)",
+        "os.rename(directory, 'run')",
+        "if index == 0: wait_for_other(index, 'renamed')",
+        "wait_for_other(index)",
+        "return int(open('run/in').read())",
+    ],
 }
 
 
@@ -48,7 +85,8 @@ def run_units(run_script, statements, **options):
 
 
 @pytest.mark.parametrize("name", SHARING_FUNCTIONS)
-def test_units_that_read_back_one_file_are_refused(run_script, name):
+def test_units_that_read_back_one_file_are_refused(workspace, run_script, name):
+    workspace.write_file("model/in", "7")
     errors = run_units(run_script, SHARING_FUNCTIONS[name], expected_status=1).stderr
     assert "RefusedError" in errors and "/in and read it back" in errors
 

@@ -120,11 +120,7 @@ void MasterProcess::DefineProgram() {
 }
 
 uint64_t MasterProcess::HandleOutcome(uint64_t unit_id, bool is_saved) {
-  // After a retry, a program that adds no units may get another outcome of a unit that has failed.
-  const Workload& workload = world_.workload;
-  const bool adds_units = workload.program == Workload::Program::kRounds ||
-                          (workload.AddsUnits() && workload.initial_count < workload.unit_count);
-  REQUIRE(!handled_results_.Contains(unit_id) && !(adds_units && handled_failures_.Contains(unit_id)),
+  REQUIRE(!handled_results_.Contains(unit_id) && !handled_failures_.Contains(unit_id),
           "the program handled unit {} twice", unit_id);
   (is_saved ? handled_results_ : handled_failures_).Insert(unit_id);
   return world_.workload.program == Workload::Program::kResponses ? AddUnits(1) : 0;

@@ -1,7 +1,6 @@
 """Derives a job on up to eight hosts, its faults and its steering commands from a seed, and runs them."""
 
 import contextlib
-import glob
 import json
 import math
 import random
@@ -111,24 +110,9 @@ class HostScenario:
         hosts = self.hosts[:MASTER_SITE_HOST_COUNT]
         return random.choice([host for host in hosts if host is not self.faulty_host and not host.is_down()])
 
-    def has_run_completed(self):
-        if self.origin in self.commands and self.commands[self.origin].poll() == 0:
-            return True
-        # A fault may have ended the origin's command just after the run.
-        for path in glob.glob(
-            f"{self.workspace.directory}/disks/*/**/holders/*/run_status.json", recursive=True
-        ):
-            with contextlib.suppress(OSError), open(path) as file:
-                if json.load(file).get("exit_status") == 0:
-                    return True
-        return False
-
     def get_status(self):
         host = self.choose_holder()
         completed = host.run_metacomm("status", self.output_directory, "--json", expected_status=None)
-        # Once the output directory has every result, the other hosts no longer stand for it.
-        if completed.returncode != 0 and self.has_run_completed():
-            return {"state": "complete"}
         if completed.returncode != 0:
             return None
         status = json.loads(completed.stdout)
