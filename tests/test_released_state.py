@@ -45,6 +45,9 @@ def test_unchanged_table_resumes_with_its_stored_rows(workspace, name, recompute
 
 @pytest.mark.parametrize(("name", "revision"), [("always_recomputed", "1"), ("always_accepted", "2")])
 def test_recompute_discards_a_first_revision_only_if_the_option_is_new(workspace, name, revision):
+    stored_export = workspace.run_metacomm("export", name, "--provenance").stdout
     job = state_runs.start_revised_run(workspace, name, 10, "--recompute")
     job.wait_for_exit()
     assert [row["revision"] for row in job.export_rows("--provenance")] == [revision] * 3
+    new_export = workspace.run_metacomm("export", name, "--provenance").stdout
+    assert (new_export == stored_export) == (revision == "1")
