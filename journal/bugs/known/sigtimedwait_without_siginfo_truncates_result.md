@@ -18,11 +18,8 @@ The tracer takes the signal and its sender from the `siginfo_t` that `rt_sigtime
 
 ## Fix
 
-Open: no fix has been tried. The call's return value has the signal, but not its sender, which tells an outside signal
-from the job's own.
-
-To avoid it: pass a `siginfo_t`, or exit with a nonzero status after the signal.
+The tracer takes the signal from the call's result. Without a `siginfo_t`, its sender counts as outside the job.
 
 ## Cost
 
-Unknown.
+A member that sends SIGTERM to such a process of its own is repeated, and fails in the end.

@@ -65,7 +65,8 @@ struct Tracee {
   InterruptedCall interrupted_call;
   bool is_step_launcher = false;  // Its exit status tells of a signal to the step, unless it got one itself.
   PathRedirection redirection;
-  uint64_t signal_information_address = 0;  // While it is in sigwait(3), which takes a signal without a stop.
+  // While it is in sigwait(3), which takes a signal without a stop.
+  std::optional<uint64_t> signal_information_address;
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
@@ -197,7 +198,7 @@ class Tracer {
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
                              tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-                             tracee.signal_information_address != 0;
+                             tracee.signal_information_address;
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -529,10 +530,12 @@ class Tracer {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
       const auto result = static_cast<int>(stop.number_or_result);
-      const uint64_t address = std::exchange(tracee.signal_information_address, 0);
-      if (siginfo_t signal{};
-          address != 0 && result > 0 && ReadTraceeMemory(thread_id, address, &signal, sizeof signal))
+      if (const auto address = std::exchange(tracee.signal_information_address, {}); address && result > 0) {
+        siginfo_t signal{};  // If the caller has passed none, the unknown sender counts as outside the job.
+        signal.si_signo = result;
+        if (*address != 0) ReadTraceeMemory(thread_id, *address, &signal, sizeof signal);
         RecordSignal(thread_id, tracee, signal);
+      }
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
         interruption_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
                                     ReadProcessLink(thread_id, "exe").native(), std::strerror(-result));

@@ -1,0 +1,22 @@
+# Unobserved program misses edit during run
+
+Class: wrong answer. Found by: tester, weakened tests.
+Test: `tests/cases/bugs/known/unobserved_program_misses_edit_during_run.sh`.
+
+## Symptom
+
+With `observe = false`, a file that a C program's command names is edited during the run. One revision has results of both
+versions, with status 0.
+
+## Cause
+
+Without the observer, nothing tells an edit from the program's own write to a named output. Only table workers presume that
+named files are inputs.
+
+## Fix
+
+Open. Refusing every such change refused correct programs (3f2642d). Keep the observer on, or do not edit inputs during a run.
+
+## Cost
+
+Unknown.
