@@ -108,3 +108,9 @@ def test_case(script, public_directory):
 def test_control(script, public_directory):
     verdict, line = run_case(script, public_directory, CONTROL="1")
     assert verdict == "PASS", line
+
+
+def test_readme_lists_exactly_the_open_cases():
+    readme = (BUGS_DIRECTORY.parents[2] / "README.md").read_text()
+    listed_scripts = {BUGS_DIRECTORY / name for name in re.findall(r"\(tests/cases/bugs/(.*?)\)", readme)}
+    assert listed_scripts == set(filter(get_failure_mark, SCRIPTS))
