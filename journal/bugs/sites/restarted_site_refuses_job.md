@@ -20,8 +20,8 @@ workers instead of its agent, with the same 8 s of failed starts.
 
 ## Fix
 
-Open.
+JobMonitor keeps has_run across agents, and sets it for a process that was lost with its agent.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -92,7 +92,9 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
       ++warning_counts_[{role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
     warnings_.push_back(DescribePendingAllocation(entry.agent->site, state.pending_reason));
   }
+  const bool has_run = entry.state.has_run || state.has_run;  // A new agent knows no earlier incarnation.
   entry.state = state;
+  entry.state.has_run = has_run;
   entry.is_unreachable = false;
   directive_.mode = std::max(directive_.mode, state.mode);
   ++revision_;
@@ -169,6 +171,7 @@ std::vector<ProcessId> JobMonitor::RecordAgentReplacement(size_t agent_index) {
     }
     if (state.role == ProcessRole::kWorker && state.pid != 0 && directive_.mode == ProcessMode::kEnsemble)
       lost_workers.push_back({state.index, state.incarnation});
+    state.has_run |= state.pid != 0;  // As in CountFailure, a killed process has not failed to start.
     state.pid = 0;
   });
   return lost_workers;

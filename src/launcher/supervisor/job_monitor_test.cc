@@ -144,5 +144,14 @@ TEST_F(JobMonitorTest, NewAgentDoesNotRestartMpiRanks) {
   EXPECT_EQ(monitor_.outcome()->exit_status, kExitFailure);
 }
 
+TEST_F(JobMonitorTest, FailedStartsAfterAnAgentReplacementEndNothing) {
+  StartRanks(kEnsemble);
+  for (const uint32_t rank : {1, 2}) {
+    monitor_.RecordAgentReplacement(rank);
+    ReportState({.index = rank, .failure_count = 100});
+  }
+  EXPECT_EQ(UpdateDirective(), StopStage::kRunning);
+}
+
 }  // namespace
 }  // namespace metacomm

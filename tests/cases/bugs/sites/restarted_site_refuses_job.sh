@@ -2,7 +2,6 @@
 # Site s1 of three has saved results. Its agent is killed, as by a reboot, and for 8 s its program cannot start, as
 # while a file system is not mounted yet.
 # Expected: a warning, and all 600 units are saved.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/checkpoint_common.sh"
 
