@@ -19,8 +19,9 @@ src/launcher/supervisor/supervisor.cc waits for the exit of ssh, even though the
 
 ## Fix
 
-Open.
+The ssh of an agent gets -oControlMaster=no, before the options of ssh_command. It uses an existing control master, but
+never becomes one.
 
 ## Cost
 
-Unknown.
+Without an existing control master, each ssh to a host authenticates by itself.

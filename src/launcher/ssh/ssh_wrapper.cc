@@ -12,6 +12,9 @@ namespace metacomm {
 namespace {
 
 constexpr const char* kBatchOption = "-oBatchMode=yes";
+// A control master exits only after the user's other sessions, and killing it ends them. With this option,
+// ssh still uses an existing master.
+constexpr const char* kNoControlMasterOption = "-oControlMaster=no";
 constexpr const char* kExecutableVariable = "METACOMM_SSH_EXECUTABLE";
 constexpr const char* kDirectoryVariable = "METACOMM_SSH_DIRECTORY";
 
@@ -33,7 +36,7 @@ bool HasControlPath(const std::string& executable, const CommandLine& arguments)
 CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
                            const CommandLine& remote_command) {
   CommandLine command = site.ssh_command;
-  command.emplace_back("-T");
+  AppendWords(command, {"-T", kNoControlMasterOption});
   AppendWords(command, GetCommonOptions());
   AppendWords(command, {host, "exec " + FormatShellCommand(remote_command)});
   return command;
@@ -99,7 +102,9 @@ void ExecuteSshIfWrapper(int argument_count, char** arguments) {
   if (executable == nullptr || directory == nullptr || Path(arguments[0]).filename() != "ssh") return;
   const CommandLine given(arguments + 1, arguments + argument_count);
   CommandLine command = {"ssh"};
-  if (!IsSshCommand(given)) {
+  if (IsSshCommand(given)) {
+    command.emplace_back(kNoControlMasterOption);  // It must precede the options of ssh_command.
+  } else {
     AppendWords(command, GetCommonOptions());
     // Forwardings share a connection without limit, whereas sshd allows only 10 sessions on one.
     if (std::ranges::count(given, "-W") != 0 && !HasControlPath(executable, given)) {

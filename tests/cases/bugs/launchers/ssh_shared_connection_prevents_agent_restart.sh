@@ -3,7 +3,6 @@
 # that the session shares the connection of the job's ssh. Then the host's agent is killed. With CONTROL=1, nobody logs
 # in.
 # Expected: a new agent starts the site's gateways and workers, and the job completes.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_sshd "AuthorizedKeysFile $work_directory/ssh/user_key.pub"
