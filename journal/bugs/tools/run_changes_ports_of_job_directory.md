@@ -20,8 +20,9 @@ reserves other free ports for every local site than `init` has written into job/
 
 ## Fix
 
-Open.
+With --job, the gateways of a site without first_port keep the ports of that directory. A job without a manual site
+takes free ports instead if another run or program has them.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -44,6 +44,19 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
   return description;
 }
 
+// Without a manual site, concurrent runs may share a job directory, and only the first gets its ports.
+void KeepGatewayPorts(const Config& config, const SiteDescription& given_site, PortReservation& reservation,
+                      SiteDescription& site) {
+  const bool has_manual_site =
+      std::ranges::count(config.sites, LauncherKind::kManual, &SiteConfig::launcher) != 0;
+  for (size_t index = 0; index < std::min(site.gateways.size(), given_site.gateways.size()); ++index) {
+    for (const auto address : {&GatewayDescription::site_address, &GatewayDescription::link_address}) {
+      const uint16_t port = (given_site.gateways[index].*address).port;
+      if (reservation.TryReservePort(port) || has_manual_site) (site.gateways[index].*address).port = port;
+    }
+  }
+}
+
 void DescribeLink(const Config& config, const LinkConfig& link, PortReservation& reservation,
                   PreparedJob& prepared) {
   const SiteConfig& site = config.sites[link.listening_site];
@@ -68,7 +81,8 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
 
 }  // namespace
 
-void DescribeNewSites(const Config& config, PortReservation& reservation, PreparedJob& prepared) {
+void DescribeNewSites(const Config& config, PortReservation& reservation, PreparedJob& prepared,
+                      std::span<const SiteDescription> given_sites) {
   JobDescription& job = prepared.job;
   job.sites.resize(config.sites.size());
   std::map<SiteIndex, SiteIndex> new_indices;  // By position.
@@ -78,8 +92,13 @@ void DescribeNewSites(const Config& config, PortReservation& reservation, Prepar
     if (site.is_retired) job.sites[index].cores_per_worker = site.cores_per_worker;
     if (job.sites[index].IsRetired() && !site.is_retired) new_indices[site.position] = index;
   }
-  for (const auto& [position, index] : new_indices)
-    job.sites[index] = DescribeSite(config.sites[index], job.GetWorldSize(), reservation);
+  for (const auto& [position, index] : new_indices) {
+    const SiteConfig& site = config.sites[index];
+    job.sites[index] = DescribeSite(site, job.GetWorldSize(), reservation);
+    const auto given_site = std::ranges::find(given_sites, site.name, &SiteDescription::name);
+    if (site.first_port == 0 && given_site != given_sites.end())
+      KeepGatewayPorts(config, *given_site, reservation, job.sites[index]);
+  }
   for (const LinkConfig& link : config.links) {
     if (new_indices.contains(config.sites[link.dialing_site].position) ||
         new_indices.contains(config.sites[link.listening_site].position))
@@ -87,14 +106,15 @@ void DescribeNewSites(const Config& config, PortReservation& reservation, Prepar
   }
 }
 
-PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation) {
+PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& reservation,
+                        std::span<const SiteDescription> given_sites) {
   PreparedJob prepared{.job = config.settings};
   JobDescription& job = prepared.job;
   job.job_id = job_id;
   job.master_site = config.master_site;
   job.replica_hosts = config.replica_hosts;
   job.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
-  DescribeNewSites(config, reservation, prepared);
+  DescribeNewSites(config, reservation, prepared, given_sites);
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,
                                          kReplicaPortOffset, reservation));
@@ -102,11 +122,12 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   return prepared;
 }
 
-PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
-                                PortReservation& reservation) {
+PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config, PortReservation& reservation,
+                                std::span<const SiteDescription> given_sites) {
   CreatePrivateDirectory(job_directory);
   const uint64_t job_id = config.settings.job_id;
-  PreparedJob prepared = DescribeJob(config, job_id != 0 ? job_id : GenerateRandomNumber(), reservation);
+  PreparedJob prepared =
+      DescribeJob(config, job_id != 0 ? job_id : GenerateRandomNumber(), reservation, given_sites);
   if (!std::filesystem::exists(job_directory / kSecretFile)) {
     std::string secret;
     while (secret.size() < 64) secret += fmt::format("{:016x}", GenerateRandomNumber());

@@ -2,6 +2,9 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
 
 #include "base/error.h"
 
@@ -29,6 +32,20 @@ uint16_t PortReservation::ReserveFreePort() {
   }
   sockets_.push_back(std::move(descriptor));
   return ports_.emplace_back(ntohs(address.sin_port));
+}
+
+bool PortReservation::TryReservePort(uint16_t port) {
+  if (std::ranges::count(ports_, port) != 0) return true;
+  // Sockets with SO_REUSEADDR do not exclude each other, so an abstract socket name is the lock.
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{AF_UNIX, {}};
+  std::ranges::copy("metacomm-port-" + std::to_string(port), &address.sun_path[1]);
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      !BindLoopbackPort(port))
+    return false;
+  sockets_.push_back(std::move(lock));
+  ReservePort(port);
+  return true;
 }
 
 void PortReservation::ReservePort(uint16_t port) {

@@ -14,6 +14,8 @@ class PortReservation {
   uint16_t ReserveFreePort();
   // Has no effect on a port that is being listened on.
   void ReservePort(uint16_t port);
+  // Returns false if `port` is being listened on, or another reservation has it from this function.
+  bool TryReservePort(uint16_t port);
   const std::vector<uint16_t>& ports() const { return ports_; }
 
  private:

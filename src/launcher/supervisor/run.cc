@@ -82,7 +82,10 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
     std::error_code is_missing;
     std::filesystem::rename(directory / name, directory / (name + std::string(".1")), is_missing);
   }
-  const PreparedJob prepared = PrepareJobDirectory(directory / kJobDirectory, options.config, reservation);
+  const JobDescription given_job =
+      options.job_directory.empty() ? JobDescription() : ReadJobDescription(options.job_directory);
+  const PreparedJob prepared =
+      PrepareJobDirectory(directory / kJobDirectory, options.config, reservation, given_job.sites);
   // Its existence tells commands that another holder may have gone on, also if this launch fails.
   if (prepared.job.replica_hosts.empty()) {
     std::filesystem::remove(directory / kTakeoverFile);

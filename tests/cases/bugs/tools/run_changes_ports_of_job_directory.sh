@@ -3,7 +3,6 @@
 # manual. After `metacomm init`, the manual host runs `node --job job`, and the master's host `run --job job`.
 # Expected: the manual site connects, and computes the units.
 # CONTROL=1 gives the local site a first_port.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 compile_scaled_model
