@@ -19,8 +19,8 @@ compares the releases only if a portable tarball is present.
 
 ## Fix
 
-Open.
+The agent protocol has version 3, so the greeting of an earlier release is reported as another version.
 
 ## Cost
 
-Unknown.
+Every host needs this release.

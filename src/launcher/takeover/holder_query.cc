@@ -35,6 +35,7 @@ class QueryRound {
     std::unique_lock lock(mutex_);
     const CommandLine command =
         ssh_wrapper_.WrapCommand(MakeHostCommand(site_, host, {"query-holders", GetSiteDirectory(site_)}));
+    const CommandLine version_command = ssh_wrapper_.WrapCommand(MakeHostCommand(site_, host, {"--version"}));
     lock.unlock();
     const TimePoint start_time = GetMonotonicTime();
     const auto is_abandoned = [&] {
@@ -44,15 +45,23 @@ class QueryRound {
     };
     const CommandResult result = RunCommand(command, AsText(query_), timeout_, is_abandoned);
     const std::string& output = result.output;
-    lock.lock();
     const size_t marker = output.find(kAnswerMarker);
+    bool has_other_version = false;
+    // ssh exits with status 255 if it has not reached the host.
+    if (marker == std::string::npos && result.exit.signal == 0 && result.exit.status != 255) {
+      const CommandResult version = RunCommand(version_command, "", kTimeout, is_abandoned);
+      has_other_version =
+          version.exit.IsSuccess() && version.output.find(METACOMM_VERSION) == std::string::npos;
+    }
+    lock.lock();
     if (marker == std::string::npos) {
       const std::string rejection = FindAuthenticationFailure(output);
       answer_.is_rejected |= !rejection.empty() || IsSilentSshFailure(result.exit.status, output);
       answer_.error = fmt::format("host {}: {}", host,
-                                  !rejection.empty() ? rejection
-                                  : output.empty()   ? "no answer"
-                                                     : GetLastLine(output));
+                                  !rejection.empty()  ? rejection
+                                  : has_other_version ? "the host has another version of metacomm"
+                                  : output.empty()    ? "no answer"
+                                                      : GetLastLine(output));
       return;
     }
     auto answer =

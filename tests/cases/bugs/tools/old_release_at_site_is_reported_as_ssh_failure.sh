@@ -3,7 +3,6 @@
 # that release and of 0.3.0 do, and exits.
 # Expected: status 2 with "the host has another version of metacomm", or another message that names the release.
 # CONTROL=1 has this release at the site.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 printf '#!/bin/sh\necho metacomm agent protocol 2\nsleep 0.2\n' > old_metacomm
