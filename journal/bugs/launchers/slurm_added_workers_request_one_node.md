@@ -19,8 +19,8 @@ that gives each node.
 
 ## Fix
 
-Open.
+ExtendRun requests enough nodes that none gets more added workers than the new configuration has per node.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -141,8 +141,11 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
       additions.push_back(fmt::format("the site {}", site.name));
     } else if (const uint32_t count = site.worker_count - current.sites[index].worker_count;
                count > 0 && site.launcher != LauncherKind::kManual) {
-      site.slurm.node_count =
-          std::clamp(site.slurm.node_count - current.sites[index].slurm.node_count, 1U, count);
+      // No node gets more workers than a launch with this configuration would give it.
+      const uint32_t workers_per_node =
+          (site.worker_count + site.slurm.node_count - 1) / site.slurm.node_count;
+      site.slurm.node_count = std::clamp(site.slurm.node_count - current.sites[index].slurm.node_count,
+                                         (count + workers_per_node - 1) / workers_per_node, count);
       const AddedWorkers workers{plan.extension_count, FindFreeRank(plan),
                                  DivideAddedWorkers(plan, site, count)};
       AddAgents(plan, PlanAddedWorkers(request, prepared.job, index, workers));

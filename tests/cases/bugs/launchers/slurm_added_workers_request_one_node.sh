@@ -2,7 +2,6 @@
 # A Slurm site has 2 workers on 2 nodes of 4 processors. While the job runs, `workers` is raised to 8, which fills them,
 # and the command is repeated. With CONTROL=1, the job has 8 workers from its start.
 # Expected: the site has 8 workers, as it has with the same file after a resume, or the extension is refused.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 eval "$(declare -f start_slurm | sed 's/CPUs=2/CPUs=4/')"
