@@ -19,8 +19,9 @@ RemoveJobStepVariables has already dropped SLURM_CPUS_PER_TASK.
 
 ## Fix
 
-Open.
+CountAutomaticWorkers is limited by SLURM_CPUS_ON_NODE, which the agent reads before it removes the step's variables.
+That also covers `metacomm worker` in a batch script.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -59,9 +59,14 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                     },
                     std::bind_front(&NodeAgent::WriteLog, this)}) {
   RaiseDescriptorLimit();
+  const AgentPlan& plan = options_.plan;
+  // It depends on a variable of the job step.
+  const uint32_t automatic_worker_count =
+      std::ranges::any_of(plan.ranges, &ProcessRange::has_additional_workers)
+          ? CountAutomaticWorkers(job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker)
+          : 0;
   RemoveJobStepVariables();
   SetVariables(job_.variables);
-  const AgentPlan& plan = options_.plan;
   bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
     if (range.command.empty() || range.role == ProcessRole::kAllocation) continue;
@@ -78,8 +83,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     for (uint32_t offset = 0; offset < range.count; ++offset)
       needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
     if (range.has_additional_workers) {
-      const uint32_t count = CountAutomaticWorkers(job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker);
-      for (uint32_t index = 1; index < count; ++index)
+      for (uint32_t index = 1; index < automatic_worker_count; ++index)
         AddProcess(range, range.role, GetAdditionalRank(range.first_index, index));
     }
   }

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/system/processor_count.h"
+#include "base/text.h"
 
 namespace metacomm {
 namespace {
@@ -23,7 +24,10 @@ uint32_t ReadProcessorQuota(const Path& directory) {
 }  // namespace
 
 uint32_t CountAutomaticWorkers(uint32_t cores_per_worker, const Path& root) {
-  uint32_t processor_count = GetProcessorCount();
+  // A cluster need not bind a step to the processors that it has allocated.
+  uint32_t processor_count = std::min<uint32_t>(
+      GetProcessorCount(),
+      ParseNumber<uint32_t>(GetEnvironmentVariable("SLURM_CPUS_ON_NODE")).value_or(UINT32_MAX));
   std::ifstream lines(root / "proc/self/cgroup");
   for (std::string id, controllers, path;
        std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {

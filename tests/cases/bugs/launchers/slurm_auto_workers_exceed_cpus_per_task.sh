@@ -2,7 +2,6 @@
 # A Slurm site has workers = "auto" and --cpus-per-task=2, on a cluster that does not bind tasks to processors, which is
 # Slurm's default (TaskPlugin=task/none). CONTROL=1 sets workers = 2 instead.
 # Expected: two workers.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 processors=$("$python" -c 'import os; print(*sorted(os.sched_getaffinity(0))[:8], sep=",")')
