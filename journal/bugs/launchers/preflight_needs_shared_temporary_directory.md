@@ -19,8 +19,9 @@ ignores --output. RunMpiexec in src/cli/launch/mpiexec.cc does the same.
 
 ## Fix
 
-Open.
+If a Slurm site submits from this host, the trials of preflight are in the nearest existing directory of --output, and
+the run of mpiexec.metacomm is in the working directory, provided that it is writable.
 
 ## Cost
 
-Unknown.
+None measured.

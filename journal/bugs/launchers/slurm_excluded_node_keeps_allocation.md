@@ -19,8 +19,9 @@ site has startable units, whether or not its workers may run them.
 
 ## Fix
 
-Open.
+The agent learns the excluded hosts with the demand, and releases an allocation that has had no usable worker for
+slurm.idle_timeout. Its nodes are added to the --exclude of later requests, until one of them is used again.
 
 ## Cost
 
-Unknown.
+The next allocation waits in the queue.

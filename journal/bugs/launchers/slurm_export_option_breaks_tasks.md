@@ -19,8 +19,8 @@ override it, and the task gets its job directory, run and site only from srun's 
 
 ## Fix
 
-Open.
+ExportTaskVariables adds the names of the task's own variables to the user's --export, or replaces NONE with them.
 
 ## Cost
 
-Unknown.
+None measured.

@@ -19,8 +19,8 @@ report. A task that dies while it is busy makes IsBusy true for the rest of the 
 
 ## Fix
 
-Open.
+A busy task repeats its report every 5 s, and the agent lets a report expire after 15 s.
 
 ## Cost
 
-Unknown.
+One line on srun's output for each busy node every 5 s.

@@ -20,8 +20,9 @@ one whose workers are all quarantined.
 
 ## Fix
 
-Open.
+An allocation whose workers have all been quarantined or excluded for slurm.idle_timeout is released once no health
+check runs, and another is requested.
 
 ## Cost
 
-Unknown.
+An outage that fails every unit for longer than slurm.idle_timeout now costs the allocation, and a wait in the queue.

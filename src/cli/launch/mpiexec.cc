@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "launcher/process/child_process.h"
+#include "launcher/slurm/slurm_commands.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run.h"
@@ -234,7 +235,7 @@ int RunMpiexec(const CommandLine& command_line) {
   RunOptions options;
   options.config = MakeConfig(arguments);
   options.config.settings.variables = variables;
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory(SelectTemporaryRunParent(options.config, "."));
   options.output_directory = directory.path();
   options.program = has_one_program ? first.program : MakeSelectingCommand(arguments);
   DeployToSites(options.config, options.program);

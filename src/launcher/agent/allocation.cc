@@ -76,7 +76,7 @@ void Allocation::HandleOutput(std::string_view text) {
 
 void Allocation::HandleTaskReport(const TaskReport& report) {
   busy_tasks_.erase(report.task_index);
-  if (report.is_busy) busy_tasks_.insert(report.task_index);
+  if (report.is_busy) busy_tasks_[report.task_index] = GetMonotonicTime() + 3 * kBusyReportInterval;
   has_been_busy_ |= report.is_busy;
   if (report.remaining_time) deadline_ = GetMonotonicTime() + *report.remaining_time;
   if (report.is_stopped) SendHeartbeat();
@@ -101,6 +101,7 @@ void Allocation::BeginRelease() {
 
 void Allocation::UpdateState(ProcessState state) {
   has_released_worker_ |= std::exchange(state.is_released, false);
+  worker_hosts_[state.index] = state.host;
   ProcessState& stored = states_[state.index];
   // The successor has started this rank.
   if (is_releasing_ && stored.incarnation != incarnations_[state.index]) return;
@@ -122,6 +123,10 @@ void Allocation::HandleExit() {
     state.failure = "was lost with its Slurm allocation";
     UpdateState(std::move(state));
   }
+}
+
+bool Allocation::IsBusy(TimePoint now) const {
+  return std::ranges::any_of(busy_tasks_, [&](const auto& entry) { return now < entry.second; });
 }
 
 bool Allocation::HasFinished() const {

@@ -4,7 +4,7 @@
 // node.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "launcher/agent/agent_protocol.h"
 
@@ -12,6 +12,9 @@ namespace metacomm {
 
 // The agent repeats its directive this often, which shows the tasks that srun is alive.
 constexpr Duration kAllocationHeartbeatInterval = 1s;
+
+// A busy task repeats its report this often, so that the report of a failed node expires.
+constexpr Duration kBusyReportInterval = 5s;
 
 // From a task, on change.
 struct TaskReport {
@@ -58,7 +61,9 @@ class Allocation {
   bool HasStarted() const { return has_started_; }
   // Whether its workers have ended for good, so that it is not renewed.
   bool HasFinished() const;
-  bool IsBusy() const { return !busy_tasks_.empty(); }
+  bool IsBusy(TimePoint now) const;
+  // The host of each worker that it has started.
+  const std::map<Rank, std::string>& worker_hosts() const { return worker_hosts_; }
   bool HasBeenBusy() const { return has_been_busy_; }
   // Whether a worker has exited because no unit fits the remaining time.
   bool HasReleasedWorker() const { return has_released_worker_; }
@@ -76,7 +81,8 @@ class Allocation {
   Directive directive_;
   FileDescriptor input_;
   TaskMessageParser parser_;
-  std::set<uint32_t> busy_tasks_;
+  std::map<Rank, std::string> worker_hosts_;
+  std::map<uint32_t, TimePoint> busy_tasks_;  // The expiry time of the report, by task index.
   TimePoint deadline_ = TimePoint::max();
   bool has_started_ = false, has_been_busy_ = false, has_released_worker_ = false, is_releasing_ = false;
 };

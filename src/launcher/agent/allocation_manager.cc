@@ -65,6 +65,7 @@ void AllocationManager::CheckShares() {
   const TimePoint now = GetMonotonicTime();
   uint64_t expected_worker_count = 0;
   for (Share& share : shares_) {
+    UpdateExcludedNodes(share);
     for (Request& request : share.requests) {
       CheckRequest(share, request, now);
       if (now < request.start_time.value_or(now) + kWorkerStartTime)
@@ -79,16 +80,38 @@ void AllocationManager::CheckShares() {
   }
 }
 
-void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint now) {
-  Allocation& allocation = request.allocation;
-  if (allocation.IsBusy()) share.unused_count = 0;
-  if (allocation.IsBusy() || !demand_.IsSiteIdle(now)) request.needed_time = now;
-  if (!allocation.is_releasing() && now - request.needed_time >= share.range.allocation.idle_timeout) {
-    callbacks_.write_log(share.state,
-                         "releasing the allocation, which has had no work for slurm.idle_timeout");
-    allocation.BeginRelease();
-    if (!allocation.HasStarted()) kill(request.pid, SIGTERM);
+void AllocationManager::UpdateExcludedNodes(Share& share) {
+  if (demand_.AreHostsExcluded(share.excluded_nodes)) return;
+  share.excluded_nodes.clear();
+  for (Request& request : share.requests) {
+    if (!request.allocation.HasStarted())
+      ReleaseRequest(share, request, "excludes a node that may be used again");
   }
+}
+
+void AllocationManager::ReleaseRequest(const Share& share, Request& request, std::string_view reason) const {
+  if (request.allocation.is_releasing()) return;
+  callbacks_.write_log(share.state, fmt::format("releasing the allocation, which {}", reason));
+  request.allocation.BeginRelease();
+  if (!request.allocation.HasStarted()) kill(request.pid, SIGTERM);
+}
+
+void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint now) {
+  const Allocation& allocation = request.allocation;
+  const bool is_busy = allocation.IsBusy(now);
+  if (is_busy) share.unused_count = 0;
+  if (is_busy || !demand_.IsSiteIdle(now)) request.needed_time = now;
+  const auto is_usable = [&](const auto& worker) {
+    return demand_.IsWorkerUsable(worker.first, worker.second, now);
+  };
+  if (allocation.worker_hosts().empty() || std::ranges::any_of(allocation.worker_hosts(), is_usable))
+    request.usable_time = now;
+  const Duration idle_timeout = share.range.allocation.idle_timeout;
+  if (now - request.needed_time >= idle_timeout)
+    ReleaseRequest(share, request, "has had no work for slurm.idle_timeout");
+  // Failing health checks do not restart this timeout, but a running one may succeed.
+  if (!is_busy && now - request.usable_time >= idle_timeout)
+    ReleaseRequest(share, request, "has had only excluded or quarantined workers for slurm.idle_timeout");
   if (!allocation.HasStarted()) return QueryPendingReason(share, now);
   if (request.start_time) return;
   request.start_time = now;
@@ -121,6 +144,8 @@ void AllocationManager::StartRequest(Share& share, TimePoint now) {
     options.variables.emplace_back(kNoStepKillAssignment);
     options.variables.push_back(
         fmt::format("{}={}", kSubmitContextVariable, ComputeSubmitContextId(options.command, state.host)));
+    ExportTaskVariables(options.command, options.variables);
+    ExcludeNodes(options.command, share.excluded_nodes, options.working_directory);
     state.pid = request.pid = SpawnProcess(options);
     request.output.emplace(loop_, std::move(output.read_end), [&request](std::string_view text, bool) {
       request.allocation.HandleOutput(text);
@@ -163,6 +188,9 @@ void AllocationManager::FinishRequest(Share& share, std::list<Request>::iterator
   ProcessState& state = share.state;
   Allocation& allocation = request->allocation;
   allocation.HandleExit();
+  std::set<std::string> nodes;
+  for (const auto& [rank, host] : allocation.worker_hosts()) nodes.insert(host);
+  if (demand_.AreHostsExcluded(nodes)) share.excluded_nodes.merge(nodes);
   state.is_finished = allocation.HasFinished();
   state.exit = exit;
   CountFailure(state, {.has_started_tasks = allocation.HasStarted() || allocation.is_releasing()});

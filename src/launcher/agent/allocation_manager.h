@@ -36,11 +36,12 @@ class AllocationManager {
   // One srun, from its request to its exit.
   struct Request {
     Request(Allocation new_allocation, TimePoint now)
-        : allocation(std::move(new_allocation)), request_time(now), needed_time(now) {}
+        : allocation(std::move(new_allocation)), request_time(now), needed_time(now), usable_time(now) {}
 
     Allocation allocation;
     pid_t pid = 0;
     TimePoint request_time, needed_time;  // The latter is the latest time at which it had or could get work.
+    TimePoint usable_time;  // The latest time at which not all of its workers were excluded or quarantined.
     std::optional<TimePoint> start_time;  // Of its tasks.
     std::optional<OutputPipe> output, errors;
   };
@@ -56,9 +57,14 @@ class AllocationManager {
     Duration queue_time{};        // Of the latest allocation.
     uint32_t unused_count = 0;    // Consecutive allocations that ran no unit.
     TimePoint next_request_time;
+    // For --exclude: the nodes of allocations that had only excluded hosts. Slurm may not know other excluded
+    // hosts, or have too few nodes without them.
+    std::set<std::string> excluded_nodes;
   };
 
   void CheckShares();
+  void UpdateExcludedNodes(Share& share);
+  void ReleaseRequest(const Share& share, Request& request, std::string_view reason) const;
   void CheckRequest(Share& share, Request& request, TimePoint now);
   static bool IsRequestDue(const Share& share, TimePoint now);
   void StartRequest(Share& share, TimePoint now);

@@ -11,7 +11,9 @@ struct SiteDemand {
   // The units that more workers of the site could start. Unknown while the master or the site is silent.
   std::optional<uint64_t> startable_count;
   bool is_stalled = false;
-  METACOMM_FIELDS(startable_count, is_stalled)
+  std::set<std::string> excluded_hosts;
+  std::set<uint64_t> quarantined_ranks;
+  METACOMM_FIELDS(startable_count, is_stalled, excluded_hosts, quarantined_ranks)
 };
 
 SiteDemand ComputeSiteDemand(const JobStatus& status, const std::string& site_name);
@@ -28,8 +30,13 @@ class DemandTracker {
   bool TakeRequestOpportunity(TimePoint now);
   // Whether the site is known to have nothing to start. An outage or a stall never shows that.
   bool IsSiteIdle(TimePoint now) const { return now < idle_expiry_time_; }
+  // False if the worker is known to be excluded or quarantined.
+  bool IsWorkerUsable(uint64_t rank, const std::string& host, TimePoint now) const;
+  bool AreHostsExcluded(const std::set<std::string>& hosts) const;
 
  private:
+  std::set<std::string> excluded_hosts_;
+  std::set<uint64_t> quarantined_ranks_;
   uint64_t startable_count_ = UINT64_MAX;
   TimePoint idle_expiry_time_, expiry_time_;
   bool has_new_demand_ = false;

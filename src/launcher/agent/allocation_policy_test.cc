@@ -64,5 +64,17 @@ TEST_F(AllocationPolicyTest, OutageOrStallReleasesNothing) {
   }
 }
 
+TEST_F(AllocationPolicyTest, ExcludedAndQuarantinedWorkersAreUnusableUntilTheDemandExpires) {
+  status_.excluded_hosts = {"n1"};
+  status_.quarantined_workers = {{.rank = 2, .site = "batch"}};
+  SendDemand();
+  EXPECT_FALSE(tracker_.IsWorkerUsable(1, "n1", now_));
+  EXPECT_FALSE(tracker_.IsWorkerUsable(2, "n2", now_));
+  EXPECT_TRUE(tracker_.IsWorkerUsable(3, "n2", now_));
+  EXPECT_TRUE(tracker_.IsWorkerUsable(2, "n2", now_ + 1min));
+  EXPECT_TRUE(tracker_.AreHostsExcluded({"n1"}));
+  EXPECT_FALSE(tracker_.AreHostsExcluded({"n1", "n2"}));
+}
+
 }  // namespace
 }  // namespace metacomm

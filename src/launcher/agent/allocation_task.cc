@@ -108,7 +108,9 @@ class AllocationTask {
     const bool is_busy = busy_time_ && now - *busy_time_ < 1s;
     const std::optional<TimePoint> deadline = agent_.GetHostDeadline();
     const std::tuple state(is_busy, agent_.IsStopped(), deadline);
-    if (std::exchange(reported_state_, state) == state) return;
+    const bool is_repeat_due = is_busy && output_.empty() && now - report_time_ >= kBusyReportInterval;
+    if (std::exchange(reported_state_, state) == state && !is_repeat_due) return;
+    report_time_ = now;
     TaskReport report{task_index_, is_busy, agent_.IsStopped()};
     if (deadline) report.remaining_time = std::max<Duration>(*deadline - GetMonotonicTime(), 0s);
     SendMessage(AgentMessageType::kTaskReport, report);
@@ -139,6 +141,7 @@ class AllocationTask {
   RunningClock clock_{1s, GetMonotonicTime()};
   TimePoint directive_time_ = clock_.GetTime();
   TimePoint gateway_time_ = clock_.GetTime();
+  TimePoint report_time_;
   std::optional<TimePoint> busy_time_;
   std::tuple<bool, bool, std::optional<TimePoint>> reported_state_;
   bool may_exit_ = false;  // srun has outlived this task's workers, and will release the allocation.

@@ -59,6 +59,12 @@ std::string GetExecutablePath() {
   return path;
 }
 
+Path FindExistingAncestor(const Path& path) {
+  Path ancestor = std::filesystem::absolute(path.empty() ? "." : path);
+  while (!std::filesystem::exists(ancestor)) ancestor = ancestor.parent_path();
+  return std::filesystem::canonical(ancestor);
+}
+
 Path GetInstallationPrefix() { return Path(GetExecutablePath()).parent_path().parent_path(); }
 
 uint64_t GetUnixMicroseconds() {

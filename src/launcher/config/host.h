@@ -55,4 +55,7 @@ uint64_t GenerateRandomNumber();
 // Raises the soft limit to the hard limit, for this process and its children.
 void RaiseDescriptorLimit();
 
+// Returns the canonical form of `path`, or of its nearest ancestor that exists. An empty `path` means ".".
+Path FindExistingAncestor(const Path& path);
+
 }  // namespace metacomm

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launcher/preflight/mpi_trace.h"
+#include "launcher/slurm/slurm_commands.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "mpi/reissue/trial_recorder.h"
@@ -25,7 +26,7 @@ struct MpiTrial {
 // `get_remaining_time` says how much longer to run, given the trace so far.
 MpiTrial RunMpiTrial(RunOptions options, MpiReissueRules rules, Duration timeout,
                      const std::function<Duration(const std::string&)>& get_remaining_time) {
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory(SelectTemporaryRunParent(options.config, options.output_directory));
   options.output_directory = directory.path();
   options.is_temporary = rules.is_trial = true;
   options.config.settings.mpi_reissue = std::move(rules);

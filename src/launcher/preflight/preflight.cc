@@ -9,6 +9,7 @@
 #include "ensemble/context/value_sample.h"
 #include "launcher/preflight/mpi_preflight.h"
 #include "launcher/preflight/trial_connections.h"
+#include "launcher/slurm/slurm_commands.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/command_queue.h"
@@ -84,7 +85,7 @@ bool AwaitsPrediction(const SiteStatus& site, Duration timeout) {
 
 // Runs the job paused, so that it lasts until every hop is up. Returns false if the user interrupted it.
 bool AwaitConnections(RunOptions options, TrialConnections& connections, Duration timeout) {
-  const TemporaryDirectory directory;
+  const TemporaryDirectory directory(options.output_directory.parent_path());
   options.output_directory = directory.path();
   options.prepare = [prepare = options.prepare](const Path& output_directory) {
     if (prepare) prepare(output_directory);
@@ -102,7 +103,9 @@ bool AwaitConnections(RunOptions options, TrialConnections& connections, Duratio
 
 // Returns nullopt if the user interrupted it.
 std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
-  SiteTrial trial{.site = site, .directory = std::make_shared<TemporaryDirectory>()};
+  SiteTrial trial{.site = site,
+                  .directory = std::make_shared<TemporaryDirectory>(
+                      SelectTemporaryRunParent(options.config, options.output_directory))};
   const TemporaryDirectory& directory = *trial.directory;
   const bool is_remote = site != options.config.master_site;
   options.config = ReduceConfig(options.config, site);
@@ -321,10 +324,8 @@ int RunPreflight(const RunOptions& options, Duration timeout) {
     trials.push_back(std::move(*trial));
   }
   const Path directory = options.output_directory.empty() ? "." : options.output_directory;
-  Path existing_directory = std::filesystem::absolute(directory);
-  while (!std::filesystem::exists(existing_directory)) existing_directory = existing_directory.parent_path();
   fmt::print("{}free space for {}: {}\n", FormatProjection(config, trials), directory.string(),
-             FormatSize(std::filesystem::space(existing_directory).available));
+             FormatSize(std::filesystem::space(FindExistingAncestor(directory)).available));
   return std::ranges::all_of(trials, [](const SiteTrial& trial) { return trial.problems.empty(); })
              ? kExitSuccess
              : kExitFailure;

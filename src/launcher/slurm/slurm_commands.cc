@@ -1,10 +1,13 @@
 #include "launcher/slurm/slurm_commands.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <strings.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <regex>
 #include <sstream>
 
@@ -34,6 +37,12 @@ std::optional<std::string> FindOption(const CommandLine& options, const std::str
     }
   }
   return value;
+}
+
+// Returns the position after slurm.options: that of the job name, which the task's arguments repeat.
+CommandLine::iterator FindOptionsEnd(CommandLine& allocation_command) {
+  return std::ranges::find(allocation_command,
+                           *(std::ranges::find(allocation_command, "allocation-task") + 1));
 }
 
 CommandLine AddClusterOption(const SiteConfig& site, CommandLine command) {
@@ -118,6 +127,37 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
   return command;
 }
 
+void ExportTaskVariables(CommandLine& allocation_command, const std::vector<std::string>& assignments) {
+  const auto options_end = FindOptionsEnd(allocation_command);
+  const auto value = FindOption({allocation_command.begin(), options_end}, "--export", "--export");
+  if (!value || strcasecmp(value->c_str(), "ALL") == 0) return;
+  // NONE allows no names beside it, and a list without ALL exports nothing else.
+  std::vector<std::string> items;
+  if (strcasecmp(value->c_str(), "NONE") != 0) items.push_back(*value);
+  for (const std::string& assignment : assignments)
+    items.push_back(assignment.substr(0, assignment.find('=')));
+  allocation_command.insert(options_end, fmt::format("--export={}", fmt::join(items, ",")));
+}
+
+void ExcludeNodes(CommandLine& allocation_command, const std::set<std::string>& nodes,
+                  const Path& working_directory) {
+  if (nodes.empty()) return;
+  const auto options_end = FindOptionsEnd(allocation_command);
+  const std::string value =
+      FindOption({allocation_command.begin(), options_end}, "-x", "--exclude").value_or("");
+  std::vector<std::string> items(nodes.begin(), nodes.end());
+  if (value.find('/') != std::string::npos) {
+    std::ifstream file(working_directory / value);
+    for (std::string line; std::getline(file, line);) {
+      std::istringstream words(line.substr(0, line.find('#')));
+      for (std::string word; words >> word;) items.push_back(word);
+    }
+  } else if (!value.empty()) {
+    items.push_back(value);
+  }
+  allocation_command.insert(options_end, fmt::format("--exclude={}", fmt::join(items, ",")));
+}
+
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {
   return AddClusterOption(site, RemoveOptionVariables({"scancel", "--quiet", "--name=" + share.job_name}));
 }
@@ -162,6 +202,17 @@ CommandLine UnescapeRankCommand(CommandLine command) {
     if (HasOnlyColons(word)) word.pop_back();
   }
   return command;
+}
+
+Path SelectTemporaryRunParent(const Config& config, const Path& shared_path) {
+  const bool submits_locally = std::ranges::any_of(config.sites, [](const SiteConfig& site) {
+    return site.launcher == LauncherKind::kSlurm &&
+           (site.slurm.submit_host.empty() || site.slurm.submit_host == GetHostName());
+  });
+  if (submits_locally) {
+    if (Path parent = FindExistingAncestor(shared_path); access(parent.c_str(), W_OK) == 0) return parent;
+  }
+  return std::filesystem::temp_directory_path();
 }
 
 void RemoveJobStepVariables() {

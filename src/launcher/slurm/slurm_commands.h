@@ -1,6 +1,8 @@
 // The command lines of Slurm, and its environment variables.
 #pragma once
 
+#include <set>
+
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
 
@@ -28,6 +30,11 @@ constexpr const char* kNoStepKillAssignment = "SLURM_OOM_KILL_STEP=0";
 // The srun that requests a job for `share` and runs `rank_command` there.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
                                   const CommandLine& rank_command);
+// Adds the names of `assignments` to an --export of slurm.options in a result of MakeAllocationCommand.
+void ExportTaskVariables(CommandLine& allocation_command, const std::vector<std::string>& assignments);
+// Adds `nodes` to the --exclude of such a command, which may name a file relative to `working_directory`.
+void ExcludeNodes(CommandLine& allocation_command, const std::set<std::string>& nodes,
+                  const Path& working_directory);
 // Releases the running and pending jobs of `share`.
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share);
 // ParsePendingReason returns why a job of `share` is pending, in Slurm's words, or an empty string.
@@ -40,6 +47,10 @@ std::optional<Duration> ParseTimeLeft(const std::string& output, const std::stri
 CommandLine GetAllocationRankCommand(const CommandLine& allocation_command);
 // Restores `rank_command` from the arguments that a task receives.
 CommandLine UnescapeRankCommand(CommandLine command);
+
+// Returns the parent for the output directory of a temporary run. Compute nodes have their own $TMPDIR, so if
+// they read that directory, this is the nearest existing directory of `shared_path`.
+Path SelectTemporaryRunParent(const Config& config, const Path& shared_path);
 
 // If this process is in a job step, removes the variables that describe the step and its nodes. An MPI
 // library would take them to mean that srun started the model, or that mpirun may use the whole allocation.

@@ -27,5 +27,34 @@ TEST(SlurmCommandsTest, ParsesThePendingReason) {
   EXPECT_EQ(ParsePendingReason("PD None\n"), "");
 }
 
+CommandLine MakeCommandWithOptions(const CommandLine& options) {
+  return MakeAllocationCommand({.slurm = {.options = options}}, {.job_name = "job"},
+                               {"model", "-xy", "--export=Z"});
+}
+
+TEST(SlurmCommandsTest, AddsTaskVariablesToTheExportOption) {
+  for (const auto& [options, expected] :
+       std::map<CommandLine, std::string>{{{"--time=1"}, "--time=1"},
+                                          {{"--export=none"}, "--export=B"},
+                                          {{"--export", "A=1"}, "--export=A=1,B"}}) {
+    CommandLine command = MakeCommandWithOptions(options);
+    ExportTaskVariables(command, {"B=x,y"});
+    EXPECT_EQ(*(std::ranges::find(command, "--job-name=job") - 1), expected);
+  }
+}
+
+TEST(SlurmCommandsTest, KeepsTheNodesThatTheOptionsExclude) {
+  const TemporaryDirectory directory;
+  ReplaceFile(directory.path() / "nodes", "n2 # broken\nn3\n");
+  for (const auto& [options, expected] :
+       std::map<CommandLine, std::string>{{{"--exclusive"}, "--exclude=n1"},
+                                          {{"-x", "n[2-3]"}, "--exclude=n1,n[2-3]"},
+                                          {{"--exclude=./nodes"}, "--exclude=n1,n2,n3"}}) {
+    CommandLine command = MakeCommandWithOptions(options);
+    ExcludeNodes(command, {"n1"}, directory.path());
+    EXPECT_EQ(*(std::ranges::find(command, "--job-name=job") - 1), expected);
+  }
+}
+
 }  // namespace
 }  // namespace metacomm

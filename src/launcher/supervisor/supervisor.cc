@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/quantity.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/allocation_policy.h"
 #include "launcher/agent/restart_policy.h"
@@ -209,10 +210,19 @@ class Supervisor {
     loop_.Stop();
   }
 
-  void SendDemand(const JobStatus& status) {
+  void SendDemand(JobStatus status) {
+    const auto has_allocation = [](const AgentPlan& agent) {
+      return HasRole(agent, ProcessRole::kAllocation);
+    };
+    if (std::ranges::none_of(plan_.agents, has_allocation)) return;
+    try {
+      status.excluded_hosts = ReadRequestedSteering(output_directory_).excluded_hosts;
+    } catch (const std::runtime_error&) {
+      return;  // Agents keep their allocations while the demand is unknown.
+    }
     for (AgentLink& link : links_) {
       const AgentPlan& agent = plan_.agents[link.index];
-      if (link.has_hello && link.stream->GetQueuedSize() == 0 && HasRole(agent, ProcessRole::kAllocation))
+      if (link.has_hello && link.stream->GetQueuedSize() == 0 && has_allocation(agent))
         link.stream->Send(AgentMessageType::kDemand, ComputeSiteDemand(status, agent.site));
     }
   }

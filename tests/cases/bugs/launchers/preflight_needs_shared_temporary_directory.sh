@@ -2,7 +2,6 @@
 # The first configuration of docs/slurm.md, on a cluster whose compute nodes see the output directory but, as usual,
 # have their own directory for temporary files. With CONTROL=1, they share that of the login node.
 # Expected: preflight accepts the site, at which `metacomm run` with the same arguments succeeds.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 require_commands unshare mount

@@ -2,7 +2,6 @@
 # A Slurm site asks for one of the cluster's two nodes, with idle_timeout = "2s". The user excludes the node that it
 # got. CONTROL=1 pauses the job instead, which also leaves the allocation without work.
 # Expected: the allocation, on which nothing may run, is released.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 has_released_job() { ! squeue -h -o %i --states=RUNNING | grep -qx "$1"; }

@@ -1,7 +1,6 @@
 #!/bin/bash
 # slurm.options has --export=NONE, which some clusters prescribe. CONTROL=1 leaves it out.
 # Expected: the job runs, or the configuration is refused with the name of the option before any allocation is requested.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 start_slurm

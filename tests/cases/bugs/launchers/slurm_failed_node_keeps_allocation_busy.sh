@@ -2,7 +2,6 @@
 # One node of a two-node allocation fails while it computes. Later the job is paused, with idle_timeout = "2s". With
 # CONTROL=1, no node fails.
 # Expected: the allocation is released.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 # Prints the ids of the slurmd, the slurmstepd and the task's processes on node2.

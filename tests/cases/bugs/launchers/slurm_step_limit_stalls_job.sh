@@ -2,7 +2,6 @@
 # Each of 40 members calls srun, and the cluster's MaxStepCount is 16; Slurm's default is 40,000 steps for each job.
 # CONTROL=1 keeps the default.
 # Expected: all members are saved, in as many allocations as that takes.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 [ -n "${CONTROL:-}" ] || eval "$(declare -f start_slurm | sed 's/^ClusterName=test/&\nMaxStepCount=16/')"
