@@ -109,3 +109,22 @@ def test_warning_signal_reaches_the_member_and_ends_nothing(workspace, cluster):
     job.wait_for_exit()
     assert job.get_status()["worker_death_count"] == 0
     assert "allocation of site batch has ended" not in job.read_output()
+
+
+def test_allocation_avoids_excluded_nodes_until_the_exclusion_is_undone(workspace, cluster):
+    def list_nodes() -> list[str]:
+        return workspace.run_command("squeue", "-h", "--states=RUNNING", "-o", "%N").stdout.split()
+
+    hold_path = workspace.write_file("slow", "")
+    script = f"test ! -e {hold_path} || sleep 1"
+    configuration = write_configuration(workspace, "--exclude=node3", nodes=1, idle_timeout="1s")
+    job = start_table(workspace, format_numbered_table(500), "sh", "-c", script, configuration=configuration)
+    job.wait_for_saved_count(1)
+    (first_node,) = list_nodes()
+    (second_node,) = {"node1", "node2"} - {first_node}
+    workspace.run_metacomm("exclude", "output", first_node)
+    wait_until(lambda: list_nodes() == [second_node])
+    workspace.run_metacomm("exclude", "output", second_node)
+    wait_until(lambda: not list_nodes())
+    workspace.run_metacomm("exclude", "output", "--undo", first_node)
+    finish_job(job, hold_path)
