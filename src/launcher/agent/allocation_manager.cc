@@ -30,6 +30,12 @@ uint32_t ComputeSubmitContextId(const CommandLine& srun_command, const std::stri
   return ComputeContextId(export_options, DescribeEnvironment(host));
 }
 
+std::set<std::string> ListNodes(const Allocation& allocation) {
+  std::set<std::string> nodes;
+  for (const auto& [rank, host] : allocation.worker_hosts()) nodes.insert(host);
+  return nodes;
+}
+
 }  // namespace
 
 AllocationManager::AllocationManager(EventLoop& loop, const AgentPlan& plan, Callbacks callbacks)
@@ -110,7 +116,8 @@ void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint n
   if (now - request.needed_time >= idle_timeout)
     ReleaseRequest(share, request, "has had no work for slurm.idle_timeout");
   // Failing health checks do not restart this timeout, but a running one may succeed.
-  if (!is_busy && now - request.usable_time >= idle_timeout)
+  if (now - request.usable_time >= idle_timeout &&
+      (!is_busy || demand_.AreHostsExcluded(ListNodes(allocation))))
     ReleaseRequest(share, request, "has had only excluded or quarantined workers for slurm.idle_timeout");
   if (!allocation.HasStarted()) return QueryPendingReason(share, now);
   if (request.start_time) return;
@@ -188,8 +195,7 @@ void AllocationManager::FinishRequest(Share& share, std::list<Request>::iterator
   ProcessState& state = share.state;
   Allocation& allocation = request->allocation;
   allocation.HandleExit();
-  std::set<std::string> nodes;
-  for (const auto& [rank, host] : allocation.worker_hosts()) nodes.insert(host);
+  std::set<std::string> nodes = ListNodes(allocation);
   if (demand_.AreHostsExcluded(nodes)) share.excluded_nodes.merge(nodes);
   state.is_finished = allocation.HasFinished();
   state.exit = exit;

@@ -49,7 +49,7 @@ class QueryRound {
     bool has_other_version = false;
     // ssh exits with status 255 if it has not reached the host.
     if (marker == std::string::npos && result.exit.signal == 0 && result.exit.status != 255) {
-      const CommandResult version = RunCommand(version_command, "", kTimeout, is_abandoned);
+      const CommandResult version = RunCommand(version_command, "", timeout_, is_abandoned);
       has_other_version =
           version.exit.IsSuccess() && version.output.find(METACOMM_VERSION) == std::string::npos;
     }
