@@ -92,3 +92,16 @@ results of the other file.
 | Every new master discards them | Failed. A replica's host has another `PATH`, so two takeovers replaced saved results with nothing edited. |
 | Only a later launch discards them | Chosen. Within a launch the workers remain, so the check continues. A harmless change of a variable still costs those results. |
 | Repeat one of those units in the new context | Not built. It would keep the harmless ones. |
+
+## Report files
+
+SWMM 5.2 was judged by its report file alone, on 80 units of a 14-conduit case with dynamic wave routing. Both builds are
+GCC 12 for x86-64 with `-O2`, and the second has `-mfma`. The error is a roughness that is 10% too high.
+
+| Inputs | Correct builds refused | Errors refused | Errors with only a warning of their size |
+|---|---|---|---|
+| Can be scaled | 0 | 48 | 21 |
+| Cannot be scaled | 0 | 64 | 16 |
+
+A report has few digits, so the scaling often changes nothing, and a difference below 3% is then only reported. The other
+models above were not measured again after the majority rule was removed.

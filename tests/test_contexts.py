@@ -4,8 +4,9 @@ import collections
 import math
 
 import pytest
+from harness import wait_until
 from notify_support import get_notify_command, wait_for_event
-from table_support import list_column, run_table, start_table
+from table_support import format_numbered_table, list_column, run_table, start_table
 
 ROW_COUNT = 21
 TABLE = "x\n" + "".join(f"{row}.5\n" for row in range(ROW_COUNT))
@@ -166,3 +167,31 @@ def test_extract_removes_only_the_files_of_an_earlier_extraction(workspace):
         "1/plot.png",
     }
     assert not (directory / "2").exists()
+
+
+def test_large_results_of_a_resume_are_held_until_its_check_ends(workspace):
+    row_count, result_size = 5, 30 << 20
+    workspace.write_file(
+        "member.sh",
+        f"""while [ $1 = 0 ] && [ -n "$UNUSED" ] && [ ! -d "$2/released" ]; do sleep 0.05; done
+        echo $1 >> "$2/executions"
+        head -c {result_size} /dev/zero > grid.bin
+        """,
+    )
+    command = ["sh", "member.sh", "{x}", workspace.directory]
+    options = ["--output-file", "grid.bin", "--append"]
+    run_table(workspace, format_numbered_table(1), *command, options=options)
+    job = start_table(
+        workspace, format_numbered_table(row_count), *command, options=options, environment={"UNUSED": "1"}
+    )
+
+    def count_executions():
+        return collections.Counter((workspace.directory / "executions").read_text().split())
+
+    wait_until(lambda: len(count_executions()) == row_count)
+    assert job.get_status()["saved_count"] == 1
+    (workspace.directory / "released").mkdir()
+    job.wait_for_exit()
+    counts = count_executions()
+    assert sum(counts[str(row)] for row in range(1, row_count)) == row_count - 1
+    job.verify_results()

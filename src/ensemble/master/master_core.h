@@ -59,6 +59,9 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   BatchDecision CheckHeldUnit(const ResultBatch& batch) override {
     return guard_->contexts().checker().CheckHeldUnit(batch);
   }
+  std::optional<SharedBytes> SpillBatch(ByteView encoded) override {
+    return guard_->contexts().SpillBatch(encoded);
+  }
   BatchDecision CheckObservation(const ResultBatch& batch) override { return guard_->CheckBatchFiles(batch); }
   std::optional<std::string> CheckResultType(const ResultBatch& batch) override {
     return type_selector_ ? type_selector_->CheckBatch(batch) : std::nullopt;

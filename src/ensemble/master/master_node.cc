@@ -10,7 +10,7 @@ namespace {
 // With the gateways' outstanding credit, this bounds the master's buffers.
 constexpr size_t kMaxUncommittedSize = size_t{24} << 20;
 constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
-// Further batches are discarded instead of held, so that they do not block those of other contexts.
+// Further batches are held on disk.
 constexpr size_t kMaxHeldSize = size_t{64} << 20;
 
 }  // namespace
@@ -115,15 +115,19 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   const bool skips_observation = !batch->observation.empty() && state.SelectAcceptedUnits(*batch).empty();
   if (decision == BatchDecision::kAppend && !batch->observation.empty() && !skips_observation)
     decision = environment_.CheckObservation(*batch);
-  if (decision == BatchDecision::kHold && held_size_ < kMaxHeldSize) {
-    held_size_ += results.tail.size();
-    held_batches_[batch->context_id].push_back(CopyBatch(gateway_index, results));
-    return;
+  if (decision == BatchDecision::kHold) {
+    // The message may share a much larger read buffer.
+    const std::optional<SharedBytes> copy =
+        held_size_ < kMaxHeldSize ? SharedBytes::Copy(results.tail) : environment_.SpillBatch(results.tail);
+    if (!copy) return DiscardBatch(gateway_index, results.batch_id);
+    held_size_ += copy->size();
+    return held_batches_[batch->context_id].push_back(MakeHeldBatch(gateway_index, results, *copy));
   }
   if (decision == BatchDecision::kAppend) {
     decision = environment_.CheckHeldUnit(*batch);
     if (decision == BatchDecision::kHold)
-      return compared_batches_.push_back(CopyBatch(gateway_index, results));
+      return compared_batches_.push_back(
+          MakeHeldBatch(gateway_index, results, SharedBytes::Copy(results.tail)));
   }
   if (decision != BatchDecision::kAppend) return DiscardBatch(gateway_index, results.batch_id);
   if (const std::optional<std::string> message = environment_.CheckResultType(*batch)) {
@@ -160,11 +164,10 @@ void MasterNode::DiscardBatch(uint16_t gateway_index, uint64_t batch_id) {
   acknowledgement.incomplete_batches.Insert(batch_id);
 }
 
-MasterNode::HeldBatch MasterNode::CopyBatch(uint16_t gateway_index, const Results& results) {
-  // The message may share a much larger read buffer.
-  Results copy = results;
-  copy.tail = SharedBytes::Copy(results.tail);
-  return {gateway_index, copy, ParseResultBatch(copy.tail)};
+MasterNode::HeldBatch MasterNode::MakeHeldBatch(uint16_t gateway_index, Results results,
+                                                const SharedBytes& copy) {
+  results.tail = copy;
+  return {gateway_index, std::move(results), ParseResultBatch(copy)};
 }
 
 void MasterNode::ReleaseHeldBatches() {

@@ -34,6 +34,8 @@ class MasterEnvironment {
   virtual BatchDecision CheckHeldUnit(const ResultBatch& /*batch*/) { return BatchDecision::kAppend; }
   // Returns the message with which the batch's units fail, if they do.
   virtual std::optional<std::string> CheckResultType(const ResultBatch& /*batch*/) { return std::nullopt; }
+  // Returns a copy of a held batch on disk, if there is room.
+  virtual std::optional<SharedBytes> SpillBatch(ByteView /*encoded*/) { return std::nullopt; }
   // The failure is now durable.
   virtual void HandleFailed(const UnitFailure& failure) = 0;
 };
@@ -115,7 +117,7 @@ class MasterNode : private LeaseScheduler::Environment {
   uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
   void HandleResults(uint16_t gateway_index, const Results& results);
   void DiscardBatch(uint16_t gateway_index, uint64_t batch_id);
-  static HeldBatch CopyBatch(uint16_t gateway_index, const Results& results);
+  static HeldBatch MakeHeldBatch(uint16_t gateway_index, Results results, const SharedBytes& copy);
   void ReleaseHeldBatches();
   void HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check);
   void CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point);

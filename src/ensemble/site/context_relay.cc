@@ -10,6 +10,10 @@ constexpr int kMaxExitCount = 4;
 
 }  // namespace
 
+WorkerActivity ContextRelay::GetActivity(uint64_t connection) const {
+  return dispatcher_ ? dispatcher_->GetActivity(connection, hosts_.at(connection)) : WorkerActivity::kBusy;
+}
+
 void ContextRelay::AssignTask(Context& context, uint64_t connection) {
   context.assigned_connection = connection;
   // In the class of the description, so that a fresh worker has the task before its first unit.
@@ -27,22 +31,27 @@ void ContextRelay::HandleTask(const ContextTask& task) {
   const bool is_repeated = context.task && context.task->id == task.id;
   context.task = task;
   if (!is_repeated) context.exit_count = 0;
-  const std::set<uint64_t>& connections = context.connections;
+  std::vector<uint64_t> connections(context.connections.begin(), context.connections.end());
   // A worker that has not answered may hang.
-  auto next = std::find_if_not(connections.lower_bound(context.assigned_connection + (is_repeated ? 1 : 0)),
-                               connections.end(), is_excluded_);
-  if (next == connections.end()) next = std::ranges::find_if_not(connections, is_excluded_);
-  if (next != connections.end()) AssignTask(context, *next);
+  std::ranges::rotate(connections, std::ranges::lower_bound(
+                                       connections, context.assigned_connection + (is_repeated ? 1 : 0)));
+  const auto next =
+      std::ranges::min_element(connections, {}, std::bind_front(&ContextRelay::GetActivity, this));
+  if (next == connections.end() || GetActivity(*next) == WorkerActivity::kExcluded) return;
+  AssignTask(context, *next);
+  if (dispatcher_) dispatcher_->PreemptCopy(*next);
 }
 
-bool ContextRelay::HandleWorkerMessage(uint64_t connection, const Message& message) {
+bool ContextRelay::HandleWorkerMessage(uint64_t connection, const std::string& host, const Message& message) {
   if (const auto* announcement = std::get_if<ContextAnnouncement>(&message)) {
+    hosts_[connection] = host;
     context_ids_[connection] = announcement->context_id;
     Context& context = contexts_[announcement->context_id];
     const bool is_assigned = context.connections.contains(context.assigned_connection) &&
-                             !is_excluded_(context.assigned_connection);
+                             GetActivity(context.assigned_connection) != WorkerActivity::kExcluded;
     context.connections.insert(connection);
-    if (context.task && !is_assigned && !is_excluded_(connection)) AssignTask(context, connection);
+    if (context.task && !is_assigned && GetActivity(connection) != WorkerActivity::kExcluded)
+      AssignTask(context, connection);
     return true;
   }
   const auto* result = std::get_if<ContextResult>(&message);
@@ -56,6 +65,7 @@ bool ContextRelay::HandleWorkerMessage(uint64_t connection, const Message& messa
 void ContextRelay::RemoveWorker(uint64_t connection) {
   const auto id = context_ids_.extract(connection);
   if (!id) return;
+  hosts_.erase(connection);
   Context& context = contexts_[id.mapped()];
   context.connections.erase(connection);
   if (context.task && context.assigned_connection == connection && ++context.exit_count == kMaxExitCount)

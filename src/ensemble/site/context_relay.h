@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "ensemble/site/gateway_environment.h"
+#include "ensemble/site/site_dispatcher.h"
 
 namespace metacomm {
 
@@ -11,16 +11,13 @@ namespace metacomm {
 // task that is lost.
 class ContextRelay {
  public:
-  // `is_excluded` tells whether the operator has excluded the host of a connection's worker.
-  ContextRelay(GatewayEnvironment& environment, std::function<void(const ContextResult&)> send_to_master,
-               std::function<bool(uint64_t connection)> is_excluded)
-      : environment_(environment),
-        send_to_master_(std::move(send_to_master)),
-        is_excluded_(std::move(is_excluded)) {}
+  ContextRelay(GatewayEnvironment& environment, std::optional<SiteDispatcher>& dispatcher,
+               std::function<void(const ContextResult&)> send_to_master)
+      : environment_(environment), dispatcher_(dispatcher), send_to_master_(std::move(send_to_master)) {}
 
   void HandleTask(const ContextTask& task);
   // Returns false unless `message` is a ContextAnnouncement or a ContextResult.
-  bool HandleWorkerMessage(uint64_t connection, const Message& message);
+  bool HandleWorkerMessage(uint64_t connection, const std::string& host, const Message& message);
   void RemoveWorker(uint64_t connection);
 
  private:
@@ -31,13 +28,15 @@ class ContextRelay {
     int exit_count = 0;                // Of the workers that had `task`.
   };
 
+  WorkerActivity GetActivity(uint64_t connection) const;
   void AssignTask(Context& context, uint64_t connection);
 
   GatewayEnvironment& environment_;
+  std::optional<SiteDispatcher>& dispatcher_;
   std::function<void(const ContextResult&)> send_to_master_;
-  std::function<bool(uint64_t connection)> is_excluded_;
   std::map<uint32_t, Context> contexts_;
   std::map<uint64_t, uint32_t> context_ids_;  // By connection.
+  std::map<uint64_t, std::string> hosts_;     // Likewise.
 };
 
 }  // namespace metacomm

@@ -27,10 +27,7 @@ GatewayNode::GatewayNode(const ProcessContext& context, GatewayEnvironment& envi
       has_run_before_(state.has_run_before),
       relay_(context, environment, std::move(state)),
       admissions_(context, environment, std::bind_front(&GatewayNode::SendOutsideSession, this)),
-      contexts_(environment, std::bind_front(&GatewayNode::SendOutsideSession, this),
-                [this](uint64_t connection) {
-                  return dispatcher_ && dispatcher_->IsExcluded(workers_.at(connection).host);
-                }),
+      contexts_(environment, dispatcher_, std::bind_front(&GatewayNode::SendOutsideSession, this)),
       inputs_(context, site_state_, environment,
               [this](uint64_t connection, const UnitReturn& unit_return, TimePoint time) {
                 if (workers_.contains(connection)) HandleClientMessage(connection, unit_return, time);
@@ -94,7 +91,8 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
   if (const auto worker = workers_.find(connection); worker != workers_.end()) {
     if (const auto* request = std::get_if<AdmissionRequest>(&message))
       return admissions_.HandleRequest(connection, *request);
-    if (inputs_.HandleMessage(connection, message) || contexts_.HandleWorkerMessage(connection, message))
+    if (inputs_.HandleMessage(connection, message) ||
+        contexts_.HandleWorkerMessage(connection, worker->second.host, message))
       return;
     if (relay_.HandleSenderMessage(connection, message, now) || !dispatcher_) return;
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);

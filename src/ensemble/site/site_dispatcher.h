@@ -5,6 +5,9 @@
 
 namespace metacomm {
 
+// In the order in which workers are chosen for a ContextTask.
+enum class WorkerActivity : uint8_t { kIdle, kRunningCopy, kBusy, kExcluded };
+
 // Hands a site's leased units to its workers, re-issues them, and decides whether a failure is a unit's or a
 // worker's, with or without contact to the master (docs/internals/scheduling.md). One gateway of a
 // site has a dispatcher; a new one starts from the mirrored SiteState. `now` is the process's running time.
@@ -37,7 +40,9 @@ class SiteDispatcher {
   // Assigns units and reports to the master. Call it after each group of other calls, and when the returned
   // time has come.
   TimePoint DispatchUnits(TimePoint now);
-  bool IsExcluded(const std::string& host) const { return directive_.excluded_hosts.contains(host); }
+  WorkerActivity GetActivity(uint64_t connection, const std::string& host);
+  // Stops the worker if it runs only copies.
+  void PreemptCopy(uint64_t connection);
 
  private:
   using Worker = WorkerPool::Worker;

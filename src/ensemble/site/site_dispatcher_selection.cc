@@ -111,6 +111,23 @@ void SiteDispatcher::StopCopiesIfStarving(TimePoint now) {
     StopWorker(*entry->second);
 }
 
+WorkerActivity SiteDispatcher::GetActivity(uint64_t connection, const std::string& host) {
+  if (directive_.excluded_hosts.contains(host)) return WorkerActivity::kExcluded;
+  const Worker* worker = pool_.FindWorker(connection);
+  // A quarantined worker is idle because its attempts fail.
+  if (worker == nullptr || !pool_.IsAvailable(*worker) || pool_.IsOpen(*worker->breaker))
+    return WorkerActivity::kBusy;
+  if (worker->IsIdle()) return WorkerActivity::kIdle;
+  const bool runs_copy = !worker->units.empty() && worker->units.Subtract(worker->copied_units).empty();
+  return runs_copy ? WorkerActivity::kRunningCopy : WorkerActivity::kBusy;
+}
+
+void SiteDispatcher::PreemptCopy(uint64_t connection) {
+  Worker* worker = pool_.FindWorker(connection);
+  if (worker != nullptr && GetActivity(connection, worker->host) == WorkerActivity::kRunningCopy)
+    StopWorker(*worker);
+}
+
 // Another site would end these units in time, and this one would not.
 void SiteDispatcher::ReturnLongUnits() {
   const DurationDirective& durations = directive_.durations;

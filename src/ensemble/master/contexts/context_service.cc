@@ -76,6 +76,15 @@ bool ContextService::HandleInputs(const InputRequest& request, const std::vector
   return true;
 }
 
+std::optional<SharedBytes> ContextService::SpillBatch(ByteView encoded) {
+  try {
+    return spill_buffer_.CopyBytes(encoded);
+  } catch (const Error& error) {
+    LogMessage(std::string("discarding results that await a check: ") + error.what());
+    return std::nullopt;
+  }
+}
+
 void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   SessionId session = record.session.value();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/files/spill_buffer.h"
 #include "base/system/task_thread.h"
 #include "ensemble/master/contexts/context_checker.h"
 #include "ensemble/master/master_node.h"
@@ -22,6 +23,8 @@ class ContextService : private ContextChecker::Environment {
   const ContextChecker& checker() const { return checker_; }
   // Returns false unless the request was this object's.
   bool HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs);
+  // As in MasterEnvironment.
+  std::optional<SharedBytes> SpillBatch(ByteView encoded);
 
  private:
   ContextChecker::SiteView GetSiteView(SiteIndex site) const override;
@@ -45,6 +48,7 @@ class ContextService : private ContextChecker::Environment {
   const DurableRunner run_when_durable_;
   ContextChecker checker_;
   ContextChecker::Reference reference_;  // While its input is being made.
+  SpillBuffer spill_buffer_{context_.data_directory};
   std::optional<TaskThread> reader_thread_;
 };
 
