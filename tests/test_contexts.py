@@ -170,7 +170,7 @@ def test_extract_removes_only_the_files_of_an_earlier_extraction(workspace):
 
 
 def test_large_results_of_a_resume_are_held_until_its_check_ends(workspace):
-    row_count, result_size = 5, 30 << 20
+    row_count, result_size = 4, 80 << 20
     workspace.write_file(
         "member.sh",
         f"""while [ $1 = 0 ] && [ -n "$UNUSED" ] && [ ! -d "$2/released" ]; do sleep 0.05; done
@@ -188,7 +188,8 @@ def test_large_results_of_a_resume_are_held_until_its_check_ends(workspace):
     def count_executions():
         return collections.Counter((workspace.directory / "executions").read_text().split())
 
-    wait_until(lambda: len(count_executions()) == row_count)
+    # A worker starts its next unit only after it has sent its result.
+    wait_until(lambda: len(count_executions()) >= 3)
     assert job.get_status()["saved_count"] == 1
     (workspace.directory / "released").mkdir()
     job.wait_for_exit()

@@ -19,8 +19,8 @@ kUnchecked, although it knows that the executables differ, and RecordUnchecked o
 
 ## Fix
 
-An unobserved site is checked like one with side effects, and by a saved unit if no unsaved one is left. It is checked
-again in every launch, and no longer disables the other sites' checks. `tests/test_lab_job.py` has such a site.
+An unobserved site is checked like one with side effects, and by a saved unit if no unsaved one is left. It
+no longer disables the other sites' checks. `tests/test_lab_job.py` has such a site.
 
 ## Cost
 

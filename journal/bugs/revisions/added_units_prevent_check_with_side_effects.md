@@ -21,8 +21,9 @@ takes the held unit for one of another round. It begins no attempt, and does not
 
 ## Fix
 
-Open.
+A held unit may belong to an earlier round. The scheduler also recalls the queued units of a site without workers while
+the program adds units.
 
 ## Cost
 
-Unknown.
+Not measured.

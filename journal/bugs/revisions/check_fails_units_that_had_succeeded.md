@@ -21,8 +21,8 @@ result of a unit that can no longer run at either site.
 
 ## Fix
 
-Open.
+If any repetition of a held unit fails, its first result is saved.
 
 ## Cost
 
-Unknown.
+Not measured.

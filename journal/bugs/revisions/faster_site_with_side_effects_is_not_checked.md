@@ -21,7 +21,8 @@ still running. The site sends no later batch, so no unsaved unit is left for the
 
 ## Fix
 
-Open.
+A held unit now waits for the reference while the master's site has workers. The script still fails, by its timeout of
+58 s: the master's site needs 80 s for its own unit and the held one.
 
 ## Cost
 

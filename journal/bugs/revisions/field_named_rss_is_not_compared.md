@@ -20,8 +20,8 @@ counts too. FIELD_NAME=peak_timing and FIELD_NAME=flooded_built_area show the sa
 
 ## Fix
 
-Open.
+`rss` is no label of metadata, and a result's only fields are compared whatever their names.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -21,8 +21,8 @@ integer that is constant within a launch passes all repetitions, and so counts a
 
 ## Fix
 
-Open.
+A resume repeats no saved unit at an unobserved master's site. A job id is metadata.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -20,8 +20,9 @@ WorkerAdmission::HandleMessage only forgets the task: nothing stops ExecuteConte
 
 ## Fix
 
-Open.
+The master waits nine times longer for a held unit's task while the dispatcher has a worker for it. The dispatcher
+answers a task that has none.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -21,8 +21,8 @@ seconds, RecordUnchecked fails that context for good.
 
 ## Fix
 
-Open.
+Failed repetitions fail a site only if they were its own, and of saved units.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -20,8 +20,8 @@ that has repeated by chance then fails the site, since a single field now suffic
 
 ## Fix
 
-Open.
+Integers get at least four repetitions. If one integer field is random, the others only give a warning.
 
 ## Cost
 
-Unknown.
+Not measured.

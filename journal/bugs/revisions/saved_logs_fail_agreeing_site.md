@@ -21,8 +21,8 @@ maps/run.log). Numbers of a text are paired by index, so one more line also shif
 
 ## Fix
 
-Open.
+Beside numeric outputs, a text with more or fewer numbers only gives a warning, and more names count as logs.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -20,8 +20,8 @@ Only the fields named `stdout`, `stderr` or `log` are exempt, not model.err, war
 
 ## Fix
 
-Open.
+Beside a member's numeric outputs, a file's words are not compared.
 
 ## Cost
 
-Unknown.
+Not measured.

@@ -20,8 +20,8 @@ saved unit runs again, and its saved result stays.
 
 ## Fix
 
-Open.
+A resume repeats no saved unit at an unobserved master's site.
 
 ## Cost
 
-Unknown.
+Not measured.

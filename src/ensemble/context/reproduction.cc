@@ -99,10 +99,24 @@ void Reproduction::AddScaledExecution(const ValueSample& sample) {
   scaled_sample_ = sample;
 }
 
+bool Reproduction::IsDiscrete(const std::string& path) const {
+  return std::ranges::all_of(GetField(first_sample_, path).values | std::views::values, IsInteger) ||
+         !HasNonzeroNumber({{path, GetField(reference_, path)}});
+}
+
 Reproduction::Assessment Reproduction::AssessDifferences() const {
-  const auto is_metadata = [&](const std::string& path) {
+  const auto has_metadata_name = [&](const std::string& path) {
     return IsMetadataLabel(path, !GetField(first_sample_, path).is_text);
   };
+  const bool has_other_field = !std::ranges::all_of(first_sample_ | std::views::keys, has_metadata_name);
+  const auto is_metadata = [&](const std::string& path) {
+    return has_other_field && has_metadata_name(path);
+  };
+  const bool has_numeric_field = std::ranges::any_of(
+      first_sample_, [](const auto& entry) { return !entry.second.is_text && !entry.second.values.empty(); });
+  const bool has_random_outcome = std::ranges::any_of(variations_, [&](const auto& entry) {
+    return entry.second > kMaxScalingEffect && IsDiscrete(entry.first) && !is_metadata(entry.first);
+  });
   const bool has_effect = std::ranges::any_of(jumps_, [&](const auto& entry) {
     return entry.second > 0 && GetValue(variations_, entry.first) <= kScaleIncrement &&
            !is_metadata(entry.first);
@@ -132,7 +146,11 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
         (is_threshold && GetValue(scaled_differences, path) <= tolerance_))
       continue;
     assessment.unexplained[path] = difference;
-    if (difference <= kFailingEffectRatio * effect) continue;
+    if (difference <= kFailingEffectRatio * effect || (has_random_outcome && IsDiscrete(path))) continue;
+    // A listing with another number of iterations cannot be aligned.
+    const FieldSample& field = GetField(first_sample_, path);
+    if (has_numeric_field && field.is_text && field.values.size() != GetField(reference_, path).values.size())
+      continue;
     if (is_threshold && (!is_smooth || jump <= kDifferenceWithoutSensitivity) &&
         difference <= kExplainedJumpCount * jump)
       continue;
@@ -159,14 +177,9 @@ bool Reproduction::NeedsScaling(const Differences& unexplained) const {
 bool Reproduction::NeedsRepetition(const Differences& failing) const {
   if (failing.empty() || repetition_count_ == kMaxRepetitionCount) return false;
   const auto varies = [&](const std::string& path) { return GetValue(variations_, path) > kScaleIncrement; };
-  const auto is_discrete = [&](const std::string& path) {
-    return std::ranges::all_of(GetField(first_sample_, path).values | std::views::values, IsInteger) ||
-           !HasNonzeroNumber({{path, GetField(reference_, path)}});
-  };
   const bool has_time = repetition_time_ < kMaxRepetitionTime;
   return std::ranges::all_of(failing | std::views::keys, [&](const std::string& path) {
-    return varies(path) ? has_time || repetition_count_ < kMinNoiseSampleCount
-                        : has_time && is_discrete(path);
+    return (varies(path) || IsDiscrete(path)) && (has_time || repetition_count_ < kMinNoiseSampleCount);
   });
 }
 

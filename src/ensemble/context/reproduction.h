@@ -40,6 +40,7 @@ class Reproduction {
 
   void AddRepetition(const ValueSample& sample);
   void AddScaledExecution(const ValueSample& sample);
+  bool IsDiscrete(const std::string& path) const;
   Assessment AssessDifferences() const;
   bool NeedsScaling(const Differences& unexplained) const;
   bool NeedsRepetition(const Differences& failing) const;

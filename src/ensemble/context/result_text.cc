@@ -16,7 +16,7 @@ constexpr std::string_view kParticles = "in is was of on at by with id name used
 constexpr std::string_view kMetadataParts =
     "elapsed walltime wallclock cpu cputime runtime took timing timestamp version build revision compiler "
     "gcc gnu gfortran fortran clang llvm intel icc icx ifort ifx xlc xlf pgi nvhpc nag cray python linux "
-    "glibc mpi pid process thread threads processors cores memory rss host hostname worker";
+    "glibc mpi pid process thread threads processors cores memory job jobid host hostname worker";
 // These are metadata only before a part of kTimeParts.
 constexpr std::string_view kTimedParts =
     "wall run running real user sys system computation computing compute execution solver finished "

@@ -204,7 +204,9 @@ ValueSample SampleValues(const Type& type, ByteView packed) {
   VisitValues(type, packed,
               [&](const ScalarRun& run) { samplers[run.path.empty() ? "result" : run.path].AddRun(run); });
   const bool is_table_result = samplers.erase(std::string(kExecutableDigestField)) > 0;
-  const auto is_log_file = [](const std::string& path) { return HasLabelPart(path, "log stderr"); };
+  const auto is_log_file = [](const std::string& path) {
+    return HasLabelPart(path, "log logs logfile err stderr");
+  };
   bool has_numeric_field = false, has_numeric_text = false;
   for (const auto& [path, sampler] : samplers) {
     if (sampler.sample.values.empty()) continue;
@@ -218,6 +220,8 @@ ValueSample SampleValues(const Type& type, ByteView packed) {
       if (has_numeric_field || (has_numeric_text && !is_standard_output)) sampler.sample.values.clear();
       if (samplers.size() > 1) sampler.sample.words.reset();
     }
+    // Beside numbers, a file without any holds messages.
+    if (is_table_result && (has_numeric_field || has_numeric_text)) sampler.sample.words.reset();
     sample[path] = std::move(sampler.sample);
   }
   return sample;

@@ -19,9 +19,10 @@ struct ContextTask {
   uint32_t context_id = 0;
   uint64_t unit_id = 0;
   ReproductionStage stage = ReproductionStage::kFirst;
-  double scale_factor = 1;  // For the floating-point inputs at kScaled.
-  SharedBytes tail;         // The packed input.
-  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor)
+  double scale_factor = 1;    // For the floating-point inputs at kScaled.
+  bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
+  SharedBytes tail;           // The packed input.
+  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive)
 };
 
 struct ContextResult {

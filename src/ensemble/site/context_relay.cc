@@ -29,6 +29,12 @@ void ContextRelay::HandleTask(const ContextTask& task) {
     return;
   }
   const bool is_repeated = context.task && context.task->id == task.id;
+  // The answer may have crossed the repetition.
+  if (task.is_exclusive && std::exchange(context.exclusive_task_id, task.id) == task.id) {
+    if (is_repeated && !context.connections.contains(context.assigned_connection))
+      send_to_master_({std::exchange(context.task, std::nullopt)->id, task.context_id});
+    return;
+  }
   context.task = task;
   if (!is_repeated) context.exit_count = 0;
   std::vector<uint64_t> connections(context.connections.begin(), context.connections.end());

@@ -25,6 +25,7 @@ class ContextRelay {
     std::set<uint64_t> connections;
     std::optional<ContextTask> task;
     uint64_t assigned_connection = 0;  // The latest that got a task.
+    uint64_t exclusive_task_id = 0;    // The latest.
     int exit_count = 0;                // Of the workers that had `task`.
   };
 

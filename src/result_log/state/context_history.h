@@ -28,13 +28,15 @@ struct ContextRecord {
   bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
   bool is_being_checked = false;   // While it is pending, it has no results and the master holds its batches.
   uint64_t min_generation = 0;     // If not 0, its results of earlier generations are stale.
-  bool is_disputed = false;        // Unused. The results of every failed context are disputed.
-  double difference = 0;           // As in Reproduction::Outcome.
-  Duration unit_time{};            // Of the reference.
-  std::string message;             // Why it has failed, or what the user should know about its results.
+  // While it is pending: a peer may have replaced the files of an unsaved unit. Release 0.3.0 has set this
+  // only for failed contexts.
+  bool has_repeated_unit = false;
+  double difference = 0;  // As in Reproduction::Outcome.
+  Duration unit_time{};   // Of the reference.
+  std::string message;    // Why it has failed, or what the user should know about its results.
   METACOMM_FIELDS(id, site, host, working_directory, environment, master_environment_id, epoch, verdict,
                   is_resume, has_changed_files, has_replaced_file, is_being_checked, min_generation,
-                  is_disputed, difference, unit_time, message)
+                  has_repeated_unit, difference, unit_time, message)
 
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;

@@ -152,12 +152,10 @@ void ContextChecker::RevokeContext(const ContextHistory::Context& context, const
 void ContextChecker::RevokeUnobservedContext(const ContextHistory::Context& context, SiteIndex site) {
   if (!context.record.IsTrusted() || context.record.epoch >= log_.state().launch_epoch) return;
   const SiteView view = environment_.GetSiteView(site);
-  if (!view.is_unobserved || !CanCompareResults()) return;
   ContextRecord record = context.record;
-  record.is_resume |= std::exchange(record.verdict, kPending) == kReference;
-  if (record.is_resume && !view.has_side_effects)
-    return RevokeContext(context,
-                         {.description = kUnobservedFiles, .is_acceptable = true, .is_listing = true});
+  // The reference's site would have to repeat a saved unit, which may have side effects.
+  if (!view.is_unobserved || record.verdict == kReference || record.is_resume || !CanCompareResults()) return;
+  record.verdict = kPending;
   record.epoch = log_.epoch();
   log_.AppendContext(record);
 }
@@ -281,7 +279,8 @@ void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, c
   const bool has_other_files =
       !record.has_changed_files &&
       !std::ranges::all_of(check.differences, [](const std::string& name) { return name.starts_with('$'); });
-  if (!record.has_replaced_file && !(has_other_files && check.HasTriedEnoughUnits())) {
+  if (!record.has_replaced_file &&
+      !(has_other_files && check.HasTriedEnoughUnits() && !check.has_peer_failed && !check.uses_held_unit)) {
     if (is_new) log_.AppendContext(record);
     return;
   }
@@ -373,8 +372,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
       checks_.erase(record.id);
       return false;
     }
-    check.failed_units.Insert(check.task->unit_id);
-    EndAttempt(record.id, check);
+    FailAttempt(record.id, check);
   }
   // The unit has been saved meanwhile, or the first side effect has been seen.
   if (check.task && (check.uses_held_unit ? FindHeldUnit(record.id) == nullptr

@@ -16,7 +16,7 @@ class ContextChecker {
     std::optional<SessionId> session;  // Of its dispatcher, if it is connected.
     uint32_t worker_count = 0;
     Duration unit_time{};
-    bool has_side_effects = false;  // A unit of any site has had them.
+    bool has_side_effects = false;  // They were seen, or neither this site nor the master's is observed.
     bool is_unobserved = false;
     TimePoint contact_time = TimePoint::max();  // Of its latest report.
   };
@@ -82,6 +82,7 @@ class ContextChecker {
     std::optional<ContextTask> task;
     std::optional<Reproduction> reproduction;
     bool uses_held_unit = false;
+    bool has_peer_failed = false;
     std::optional<SessionId> session;  // To which the task was sent.
     TimePoint stage_start_time, resend_time;
     Duration resend_interval{};
@@ -122,6 +123,7 @@ class ContextChecker {
   std::string BeginAttempt(const ContextHistory::Context& context, Check& check);
   std::string BeginPeerAttempt(const ContextRecord& record, Check& check, uint64_t unit_id);
   void BeginReproduction(uint32_t context_id, Check& check, ValueSample reference);
+  void FailAttempt(uint32_t context_id, Check& check);
   void EndAttempt(uint32_t context_id, Check& check);
   // These return whether a verdict is still expected.
   bool AdvanceCheck(const ContextHistory::Context& context);
@@ -136,6 +138,7 @@ class ContextChecker {
   const ContextRecord* FindPeer(const ContextRecord& record) const;
   bool NeedsHeldUnit(const ContextHistory::Context& context) const;
   HeldUnit* FindHeldUnit(uint32_t context_id);
+  void RecordRepetition(uint32_t context_id, bool has_run_again);
   void ReleaseHeldUnit(uint32_t context_id);
   void UpdateHeldUnits();
 

@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kAbsentSiteTimeout = 15s;
 // A connected site reports every second.
 constexpr Duration kMaxSiteSilence = 3s;
-constexpr const char* kSideEffectReason = "units write files outside their private directories";
+constexpr int kHangTimeoutFactor = 16;
+constexpr const char* kSideEffectReason = "units may write files outside their private directories";
 
 using enum ContextVerdict;
 
@@ -40,10 +41,8 @@ void ContextChecker::HandleResult(const ContextResult& result) {
     } else if (result.sample) {
       BeginReproduction(id, check, *result.sample);
     } else {
-      // The unit may refuse to replace its own output, and would then fail in its own context too.
-      if (HeldUnit* held = FindHeldUnit(id)) held->has_run_again = false;
-      check.failed_units.Insert(check.task->unit_id);
-      EndAttempt(id, check);
+      check.has_peer_failed = true;
+      FailAttempt(id, check);
     }
   }
 }
@@ -69,7 +68,7 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
   });
   if (!has_input() || is_peer_busy) return "";
   check.task = {.context_id = peer->id, .unit_id = unit_id, .tail = check.peer_input->input};
-  if (check.uses_held_unit) FindHeldUnit(record.id)->has_run_again = true;
+  if (check.uses_held_unit) RecordRepetition(record.id, true);
   if (peer->verdict == kPending) {
     // Otherwise it would agree with the contexts that have agreed with it.
     ContextRecord unchecked = *peer;
@@ -91,7 +90,7 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
     const HeldUnit* held = FindHeldUnit(record.id);
     if (held != nullptr && !check.failed_units.Contains(held->units.front())) {
       // A replay may have yet to reach its round.
-      return progress_.open_units.Contains(held->units.front())
+      return held->units.front() <= progress_.open_units.back()
                  ? BeginPeerAttempt(record, check, held->units.front())
                  : kSideEffectReason;
     }
@@ -123,6 +122,13 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
   const bool keeps_unit = check.peer_input && own_units.Contains(check.peer_input->unit_id);
   return get_reason(
       BeginPeerAttempt(record, check, keeps_unit ? check.peer_input->unit_id : own_units.front()));
+}
+
+void ContextChecker::FailAttempt(uint32_t context_id, Check& check) {
+  // The unit may refuse to replace its own output, and would then fail in another execution too.
+  RecordRepetition(context_id, false);
+  check.failed_units.Insert(check.task.value().unit_id);
+  EndAttempt(context_id, check);
 }
 
 void ContextChecker::EndAttempt(uint32_t context_id, Check& check) {
@@ -160,8 +166,9 @@ bool ContextChecker::ContinueAttempt(Check& check, bool is_required) {
   // The answer follows the backlog of a site that was cut off.
   if (!view.session || view.contact_time < progress_.now - kMaxSiteSilence)
     check.stage_start_time = progress_.now;
-  // A repeated task goes to another worker, and a held unit must not run twice at once.
-  const bool may_send = !check.uses_held_unit || !check.session;
+  // A held unit must not run twice at once, and a new dispatcher does not know whether it is running.
+  task.is_exclusive = check.uses_held_unit;
+  const bool may_send = !task.is_exclusive || !check.session || view.session == check.session;
   if (may_send && view.session && (view.session != check.session || progress_.now >= check.resend_time)) {
     check.resend_interval = view.session == check.session ? 2 * check.resend_interval : stage_timeout;
     check.resend_time = progress_.now + check.resend_interval;
@@ -175,7 +182,10 @@ bool ContextChecker::ContinueAttempt(Check& check, bool is_required) {
     const Duration first_timeout = std::max(kAbsentSiteTimeout, view.worker_count > 0 ? stage_timeout : 0s);
     check.deadline = progress_.now + (has_full_timeout ? 2 * stage_timeout : first_timeout);
   }
-  return !check.deadline || progress_.now < *check.deadline;
+  // The dispatcher answers an exclusive task that has no worker, so this one is running or queued.
+  const bool is_in_progress = task.is_exclusive && view.session && view.session == check.session;
+  return !check.deadline ||
+         progress_.now < *check.deadline + (is_in_progress ? kHangTimeoutFactor * stage_timeout : 0s);
 }
 
 }  // namespace metacomm

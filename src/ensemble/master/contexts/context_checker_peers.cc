@@ -86,6 +86,14 @@ ContextChecker::HeldUnit* ContextChecker::FindHeldUnit(uint32_t context_id) {
   return held != held_units_.end() && held->second.decision == BatchDecision::kHold ? &held->second : nullptr;
 }
 
+void ContextChecker::RecordRepetition(uint32_t context_id, bool has_run_again) {
+  HeldUnit* held = FindHeldUnit(context_id);
+  if (held == nullptr) return;
+  ContextRecord record = history().FindContext(context_id)->record;
+  record.has_repeated_unit = held->has_run_again = has_run_again;
+  log_.AppendContext(record);
+}
+
 void ContextChecker::ReleaseHeldUnit(uint32_t context_id) {
   // The files that the unit leaves must be those of the execution whose result is saved.
   if (HeldUnit* held = FindHeldUnit(context_id))
@@ -93,8 +101,9 @@ void ContextChecker::ReleaseHeldUnit(uint32_t context_id) {
 }
 
 void ContextChecker::UpdateHeldUnits() {
-  if (held_units_.empty()) return;
-  RangeSet missing_units = AssessCompleteness(log_.state(), progress_.open_units).missing_units;
+  if (held_units_.empty() || progress_.open_units.empty()) return;
+  RangeSet missing_units =
+      AssessCompleteness(log_.state(), {0, progress_.open_units.back() + 1}).missing_units;
   std::erase_if(held_units_, [&](const auto& entry) {
     const uint64_t unit_id = entry.second.units.front();
     return log_.state().HasOutcome(unit_id) || log_.state().withdrawn_units.Contains(unit_id);
@@ -108,7 +117,10 @@ void ContextChecker::UpdateHeldUnits() {
     // reference.
     const bool lacks_peer = missing_units.empty() && FindPeer(record) == nullptr &&
                             (has_reference || id == held_units_.begin()->first);
-    if (!held.start_time) held.start_time = progress_.now;
+    // The reference will be the first result of the master's site, however slow that is.
+    const SiteView master_view = environment_.GetSiteView(job_.master_site);
+    if (!held.start_time || (!has_reference && master_view.session && master_view.worker_count > 0))
+      held.start_time = progress_.now;
     const bool is_overdue = progress_.now > *held.start_time + 2 * GetStageTimeout(job_.master_site);
     if (record.verdict != kPending || (!held.has_run_again && (lacks_peer || is_overdue)))
       ReleaseHeldUnit(id);

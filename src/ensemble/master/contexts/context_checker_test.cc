@@ -327,6 +327,9 @@ TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
   Update();
   now_ += 30s;
   Update();
+  EXPECT_TRUE(task_);
+  now_ += 240s;
+  Update();
   EXPECT_FALSE(task_);
   Save(kAway, "2", {0, 5});
   EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));

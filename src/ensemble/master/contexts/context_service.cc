@@ -38,11 +38,14 @@ ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   // A task must follow the directive that names the excluded hosts.
   const bool has_directive = record.IsActive() && record.directive_time != TimePoint();
+  const auto is_unobserved = [&](SiteIndex index) {
+    return files_.unobserved_sites().contains(context_.job.sites[index].name);
+  };
   return {has_directive ? record.session : std::nullopt,
           record.load.worker_count,
           node_.scheduler().GetUnitTime(site),
-          files_.has_side_effects(),
-          files_.unobserved_sites().contains(context_.job.sites[site].name),
+          files_.has_side_effects() || (is_unobserved(site) && is_unobserved(context_.job.master_site)),
+          is_unobserved(site),
           record.contact_time};
 }
 

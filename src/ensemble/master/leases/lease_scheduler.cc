@@ -393,6 +393,8 @@ bool LeaseScheduler::AreWorkersReserved() const {
   for (const auto& [time, count] : recent_outcomes_) busy_count += count;
   for (const SiteRecord& site : sites_) {
     if (site.contact != SiteContact::kConnected) continue;
+    // The steady state recalls no units.
+    if (site.load.usable_count == 0 && !site.leases[kQueued].empty()) return false;
     busy_count += std::max<uint64_t>(site.leases.units().size(), site.load.running_count);
     usable_count += site.load.usable_count;
   }

@@ -3,7 +3,6 @@
 # The second site's build doubles every result. Both sites compute from start to end. No fault occurs.
 # Expected: status 2 and the site's name.
 # CONTROL=1 starts with all 40 units.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir reports

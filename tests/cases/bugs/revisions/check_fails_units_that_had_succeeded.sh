@@ -3,7 +3,6 @@
 # sites have the same script. Only their environment variables differ, as at any ssh site. No fault occurs.
 # Expected: status 0 and 40 saved members, with a warning that the site was not checked.
 # CONTROL=1 gives both sites one file system, so that the peer's execution fails.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir -p runs/home

@@ -3,7 +3,6 @@
 # outdated data file, which changes that number tenfold.
 # Expected: status 2 and the site's name, as in release 0.3.0.
 # CONTROL=1 names the column `sse`.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 field_name=${FIELD_NAME:-rss}

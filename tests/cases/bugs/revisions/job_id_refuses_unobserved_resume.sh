@@ -3,7 +3,6 @@
 # resumes it in the next batch job, with the same command and files. Only JOB_ID differs, which is no part of a context.
 # Expected: status 0.
 # CONTROL=1 resumes with the same JOB_ID.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 write_local_site 2 "observe = false"

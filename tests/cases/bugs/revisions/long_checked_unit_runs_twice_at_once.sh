@@ -3,7 +3,6 @@
 # the one which the check repeats takes 40 s at the master's site, as when a solver converges slowly. No fault occurs.
 # Expected: no two executions of one unit overlap.
 # CONTROL=1 lets that execution take 10 s.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir reports

@@ -4,7 +4,6 @@
 # there.
 # Expected: status 0. No execution has failed at the second site.
 # CONTROL=1 has no outage.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir away_project reports

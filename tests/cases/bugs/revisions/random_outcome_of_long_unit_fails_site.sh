@@ -3,7 +3,6 @@
 # the same script. Only their environment variables differ, as at any ssh site.
 # Expected: status 0, as in release 0.3.0.
 # CONTROL=1 lets a member take 0.1 s.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

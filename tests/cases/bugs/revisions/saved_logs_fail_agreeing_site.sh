@@ -3,7 +3,6 @@
 # --output-file 'logs=*.lst'. Both sites give identical heads, but one's solver takes one more iteration.
 # Expected: status 0, as in release 0.3.0.
 # CONTROL=1 names the field `log`.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 log_option=${LOG_OPTION:-logs=*.lst}

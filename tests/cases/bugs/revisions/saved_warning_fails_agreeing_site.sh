@@ -4,7 +4,6 @@
 # prints nothing.
 # Expected: status 0.
 # CONTROL=1 names the file model.log.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 error_file=model.err

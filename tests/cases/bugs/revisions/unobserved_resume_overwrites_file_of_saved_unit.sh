@@ -3,7 +3,6 @@
 # prints its depth. The user cancels the job, and resumes it with the same command, files and variables.
 # Expected: every map belongs to its member's saved result, as in release 0.3.0.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir maps
