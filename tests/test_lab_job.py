@@ -68,6 +68,7 @@ def test_correct_builds_complete_after_a_resume_from_another_shell(workspace, co
     job.wait_for_status(lambda status: all(site["saved_count"] >= 10 for site in status["sites"]))
     workspace.run_metacomm("cancel", "output")
     job.process.wait(60)
+    assert "units of site legacy are not observed" in str(job.get_status()["warnings"])
     assert job.get_status()["saved_count"] < lab.row_count
     lab.check_results(lab.start(environment={"EDITOR": "ed"}))
     lab.check_results(lab.start(environment={"EDITOR": "ex"}))
@@ -78,7 +79,6 @@ def test_correct_builds_are_checked_and_agree(workspace, compile_program, row_co
     lab = LabJob(workspace, compile_program, row_count)
     job = lab.start()
     lab.check_results(job)
-    assert "units of site legacy are not observed" in str(job.get_status()["warnings"])
     assert "was not checked" not in job.read_output()
 
 
