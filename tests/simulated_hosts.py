@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import os
 import shutil
 import signal
 import socket
@@ -71,6 +72,15 @@ class SimulatedHosts:
         self.configuration = workspace.write_configuration(assign_ports([site]), **settings)
         if launcher == "manual":
             workspace.run_metacomm("init", "--config", self.configuration, "--job", "job")
+
+    def find_paths(self, host, pattern):
+        """Unlike Path.rglob, it tolerates directories that a running job removes."""
+        paths = (
+            self.get_disk(host) / parent / name
+            for parent, directories, files in os.walk(self.get_disk(host))
+            for name in directories + files
+        )
+        return (path for path in paths if path.match(pattern))
 
     def get_disk(self, host):
         return self.workspace.directory / "hosts" / host

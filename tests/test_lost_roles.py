@@ -57,7 +57,7 @@ def test_last_holder_notifies_that_no_master_can_be_elected(workspace, program):
     for host in (ORIGIN, HOSTS[2]):
         hosts.freeze_host(host)
     # As if the hosts were lost before the master's first status was mirrored.
-    for path in hosts.get_disk(HOSTS[3]).rglob("master_status.json"):
+    for path in hosts.find_paths(HOSTS[3], "master_status.json"):
         path.unlink()
     wait_for_event(workspace, "stalled")
     assert hosts.get_status(HOSTS[3])["state"] == "stalled"

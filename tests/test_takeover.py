@@ -124,7 +124,7 @@ def test_replica_whose_directory_is_removed_copies_everything_again(workspace, p
         hosts.freeze_host(host)
         shutil.rmtree(hosts.get_output_directory(host))
         hosts.thaw_host(host)
-        wait_until(lambda host=host: list(hosts.get_disk(host).rglob("holders/*/run/master_command")))
+        wait_until(lambda host=host: list(hosts.find_paths(host, "holders/*/run/master_command")))
         hosts.wait_for_takeover_availability(host)
     start_counts = count_starts(workspace)
     hosts.kill_host(ORIGIN, loses_disk=True)

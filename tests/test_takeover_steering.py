@@ -34,7 +34,7 @@ def run_steering_command(hosts, command, *arguments):
 
 
 def list_queued_commands(hosts):
-    return [path for host in HOSTS[-2:] for path in hosts.get_disk(host).rglob("*.command")]
+    return [path for host in HOSTS[-2:] for path in hosts.find_paths(host, "*.command")]
 
 
 def read_acceptance_id(steering_path):
@@ -128,7 +128,7 @@ def test_accepted_changes_outlive_the_master(workspace, program):
         ORIGIN, lambda status: status["revision"] == 2 and status["takeover"]["is_available"]
     )
     # A site that is still in a batch queue needs the acceptance from whichever master admits it.
-    paths = [next(hosts.get_disk(host).rglob("replicas/*/steering")) for host in HOSTS[-2:]]
+    paths = [next(hosts.find_paths(host, "replicas/*/steering")) for host in HOSTS[-2:]]
     wait_until(lambda: all(read_acceptance_id(path) != 0 for path in paths))
     hosts.kill_host(ORIGIN, loses_disk=True)
     hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
@@ -237,7 +237,7 @@ def test_retry_of_a_stopped_job_warns_if_no_replica_answers(workspace, program):
 
 def test_replica_of_a_stopped_job_refuses_steering_commands(workspace, program):
     hosts = finish_job(workspace, program)
-    [directory] = hosts.get_disk(HOSTS[-1]).rglob("holders/*")
+    [directory] = hosts.find_paths(HOSTS[-1], "holders/*")
     for command, *arguments in (["retry", "--units", 7], ["pause"], ["exclude", "n1"], ["recover"]):
         completed = workspace.run_metacomm(command, directory, *arguments, expected_status=2)
         assert "a replica's copy of a job that is not running" in completed.stderr
@@ -265,7 +265,7 @@ def test_table_run_outlives_the_only_host_with_its_input_files(workspace):
     hosts.kill_host(second_host, loses_disk=True)
     survivor = next(host for host in reversed(HOSTS) if host != second_host)
     for host in set(HOSTS) - {second_host}:
-        for directory in list(hosts.get_disk(host).rglob("workers/shared-inputs")):
+        for directory in list(hosts.find_paths(host, "workers/shared-inputs")):
             shutil.rmtree(directory)
     hold_path.unlink()
     hosts.wait_for_exit(survivor)
@@ -289,7 +289,7 @@ def test_replicas_add_the_inputs_of_appended_rows_to_their_copy(workspace):
 
     # One batch has the earlier rows, and one the appended rows.
     def has_both_batches(host):
-        return len(list(hosts.get_disk(host).rglob("member-inputs/*/*.inputs"))) == 2
+        return len(list(hosts.find_paths(host, "member-inputs/*/*.inputs"))) == 2
 
     wait_until(lambda: all(map(has_both_batches, HOSTS[-2:])), description="the copies of the inputs")
     hosts.wait_for_status(ORIGIN, lambda status: status["unit_count"] == 20)

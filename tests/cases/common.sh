@@ -28,6 +28,7 @@ stop_processes() {
 }
 has_no_background_jobs() { jobs > /dev/null; [ -z "$(jobs -pr)" ]; }
 finish_case() {
+  ((BASHPID == $$)) || exit  # A background process has the traps until its exec.
   trap '' INT TERM
   { stop_processes; release_resources; } > /dev/null 2>&1
   cd /

@@ -210,6 +210,9 @@ def test_pool_goes_on_after_a_freeze(workspace, python, frozen_part):
     assert process.log_path.read_text() == "correct values\n"
 
 
+CALL_FILE_PATTERN = "hosts/*/.metacomm/*/holders/*/calls/*.call"
+
+
 def test_status_says_that_the_holders_cannot_store_added_rows(workspace, python):
     hosts = SimulatedHosts(workspace, "ssh", [])
     script = f"""
@@ -221,8 +224,8 @@ def test_status_says_that_the_holders_cannot_store_added_rows(workspace, python)
     command = [python, write_script(workspace, script), hosts.get_output_directory(ORIGIN)]
     workspace.start_command(*command, 1, environment={HOST_VARIABLE: ORIGIN})
     hosts.wait_for_takeover_availability(ORIGIN)
-    wait_until(lambda: len(list(workspace.directory.rglob("holders/*/calls/*.call"))) == len(HOSTS))
-    paths = list(workspace.directory.rglob("holders/*/calls/*.call"))
+    wait_until(lambda: len(list(workspace.directory.glob(CALL_FILE_PATTERN))) == len(HOSTS))
+    paths = list(workspace.directory.glob(CALL_FILE_PATTERN))
     for path in paths:
         path.unlink()
         path.mkdir()
