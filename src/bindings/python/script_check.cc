@@ -43,6 +43,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
   row_type_ = rows.type();
   reproduction_.emplace(std::move(reference->sample), tolerance);
+  reproduction_->LimitRepetitions();  // Each one blocks the script for two unit times.
   return RequestExecution();
 }
 

@@ -179,6 +179,7 @@ bool Reproduction::NeedsRepetition(const Differences& failing) const {
   const auto varies = [&](const std::string& path) { return GetValue(variations_, path) > kScaleIncrement; };
   const bool has_time = repetition_time_ < kMaxRepetitionTime;
   return std::ranges::all_of(failing | std::views::keys, [&](const std::string& path) {
+    if (limits_repetitions_ && !has_time && !varies(path)) return false;
     return (varies(path) || IsDiscrete(path)) && (has_time || repetition_count_ < kMinNoiseSampleCount);
   });
 }
