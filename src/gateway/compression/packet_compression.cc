@@ -7,8 +7,9 @@ namespace {
 
 constexpr size_t kMinCompressedPacketSize = 4096;
 // A rank sends its first windows before the link has been measured. These bytes are compressed as for a link
-// of this many bytes per second, which costs a fast link about 20 ms once.
-constexpr size_t kMaxInitialSize = size_t{4} << 20;
+// of this many bytes per second. The size includes a window that waits for the encoder on a loaded host,
+// and so has not yet filled the link.
+constexpr size_t kMaxInitialSize = size_t{16} << 20;
 constexpr double kInitialCapacity = 10e6;
 // Of one stage. Further packets are dropped, and their ranks send them again.
 constexpr size_t kMaxPendingSize = size_t{32} << 20;
