@@ -180,3 +180,11 @@ def test_status_answers_while_a_replica_removes_its_link(workspace, probe):
             workspace.run_metacomm("status", job.output_directory)
     finally:
         is_done.set()
+
+
+def test_eta_waits_for_more_than_the_first_results(workspace, probe):
+    def has_eta(status):
+        assert status["eta_seconds"] is None or status["saved_count"] >= 16
+        return status["eta_seconds"] is not None
+
+    workspace.start_job(probe, 30_000, 250, 1, options=["--workers", 1]).wait_for_status(has_eta)

@@ -30,6 +30,13 @@ std::string GetSyncedStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.synced.json";
 }
 
+// The first units to end are the short ones, so an ETA needs 16 for each worker, or 1% of the job.
+bool HasRepresentativeResults(const JobStatus& status) {
+  uint64_t worker_count = 0;
+  for (const SiteStatus& site : status.sites) worker_count += site.worker_count;
+  return status.saved_count >= std::min(16 * worker_count, status.unit_count / 100);
+}
+
 }  // namespace
 
 MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
@@ -145,7 +152,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.message = std::move(*cause);
   }
   stall_detector_.UpdateState(status, now);
-  status.eta_seconds = scheduler.EstimateRemainingSeconds();
+  status.eta_seconds = HasRepresentativeResults(status) ? scheduler.EstimateRemainingSeconds() : std::nullopt;
 }
 
 void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state,
