@@ -34,3 +34,15 @@ def find_processes(workspace, name):
             if process.name() == name:
                 processes.append(process)
     return processes
+
+
+def run_copies(workspace, paths, *options, expected_status=0):
+    """Runs one member for each of `paths`, which copies that file to `result`."""
+    workspace.write_file("members.csv", "source\n" + "".join(f"{path}\n" for path in paths))
+    return workspace.run_job(
+        "cp",
+        "{source}",
+        "result",
+        options=["--table", "members.csv", "--workers", 2, *options],
+        expected_status=expected_status,
+    )

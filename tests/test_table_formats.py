@@ -6,18 +6,7 @@ import netCDF4
 import numpy
 import pytest
 import xarray
-
-
-def run_copies(workspace, paths, *options, expected_status=0):
-    """Runs one member for each of `paths`, which copies that file to `result`."""
-    workspace.write_file("members.csv", "source\n" + "".join(f"{path}\n" for path in paths))
-    return workspace.run_job(
-        "cp",
-        "{source}",
-        "result",
-        options=["--table", "members.csv", "--workers", 2, *options],
-        expected_status=expected_status,
-    )
+from table_support import run_copies
 
 
 def list_errors(job):
@@ -356,3 +345,10 @@ def test_one_long_result_does_not_inflate_the_export(workspace, options):
     assert list(dataset.v_length.values) == lengths
     assert dataset.v.dims == (("realization", "v_index") if options else ("v_sample",))
     assert (workspace.directory / "export.nc").stat().st_size < 8 * sum(lengths) * (16 if options else 1.5)
+
+
+def test_brackets_in_a_cell_are_no_wildcard(workspace):
+    workspace.write_file("members.csv", "name,file\na[1],q_a1.txt\nb[1],q_b[1].txt\n")
+    options = ["--table", "members.csv", "--output-column", "q=q_{name}.txt"]
+    job = workspace.run_job("sh", "-c", 'echo 7 > "$0"', "{file}", options=options, expected_status=1)
+    assert list_errors(job) == ["output q_a[1].txt is missing", ""]

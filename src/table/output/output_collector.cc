@@ -98,6 +98,10 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
   std::string_view contents = attempt.standard_output;
   if (declaration.file != OutputDeclaration::kStandardOutputFile) {
     std::vector<std::string> paths = ListMatchingFiles(attempt.scratch_path, path);
+    // Brackets from a cell, as in the label "a[1]", are part of the name.
+    if (declaration.file.find('[') == std::string::npos && path.find_first_of("*?") == std::string::npos &&
+        !paths.empty() && !fs::exists(attempt.scratch_path / path))
+      paths.clear();
     std::erase_if(paths, [&](const std::string& file) { return attempt.unchanged_inputs.contains(file); });
     if (paths.empty())
       throw InvalidOutput(fs::is_directory(attempt.scratch_path / path) ? "is a directory without files"

@@ -63,11 +63,14 @@ bool EndsWithinFirstRecord(std::string_view contents, uint8_t marker_size, Scala
 }  // namespace
 
 bool IsTruncatedFortranFile(std::string_view contents, ScalarFormat raw_format) {
+  ScalarFormat swapped_format = raw_format;
+  swapped_format.byte_order = raw_format.byte_order == ByteOrder::kBig ? ByteOrder::kLittle : ByteOrder::kBig;
   for (const uint8_t marker_size : {4, 8}) {
     if (contents.size() < marker_size) break;
     if (EndsWithinLaterRecord(contents, {Encoding::kUnsigned, marker_size, ByteOrder::kLittle}) ||
         EndsWithinLaterRecord(contents, {Encoding::kUnsigned, marker_size, ByteOrder::kBig}) ||
-        EndsWithinFirstRecord(contents, marker_size, raw_format))
+        EndsWithinFirstRecord(contents, marker_size, raw_format) ||
+        (EndsWithinFirstRecord(contents, marker_size, swapped_format) && HasTinyValue(contents, raw_format)))
       return true;
   }
   return false;

@@ -135,6 +135,32 @@ void CheckCommaDelimiter(const OutputDeclaration& declaration, const TextLayout&
                   example));
 }
 
+// Refuses a later block whose commented header repeats the other names, but not that at `column_index`.
+void CheckLaterHeaders(const OutputDeclaration& declaration, const TableLayout& header, size_t column_index,
+                       std::string_view text) {
+  const std::vector<std::string>& names = header.column_names;
+  bool has_rows = false;
+  for (RecordReader reader(text, header.delimiter); reader.ReadRecord();) {
+    if (reader.line_number() <= header.header_line) continue;
+    has_rows |= !IsComment(reader);
+    if (!has_rows || !IsComment(reader)) continue;
+    const std::optional<TableLayout> other = DetectLayout(reader.line(), names, header.delimiter, 1);
+    const auto is_repeated = [&](const std::string& name) {
+      return name == names[column_index] || std::ranges::count(other->column_names, name) > 0;
+    };
+    if (!other || !other->has_expected_name || other->column_names.size() != names.size() ||
+        other->column_names[column_index] == names[column_index] ||
+        ClassifyLabel(other->column_names[column_index]) != LabelKind::kWord ||
+        !std::ranges::all_of(names, is_repeated))
+      continue;
+    throw InvalidOutput(fmt::format(
+        "has another header on line {}, with {} in place of {}; omit that block with footer=LINES, or select "
+        "the column by number",
+        declaration.header_size + reader.line_number(), QuoteText(other->column_names[column_index]),
+        QuoteText(names[column_index])));
+  }
+}
+
 TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_view text) {
   const std::optional<TableLayout> layout = DetectLayout(text, {declaration.column}, declaration.delimiter);
   if (!layout || !layout->has_expected_name)
@@ -154,6 +180,7 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
                     QuoteText(declaration.column), matches.empty() ? 1 : matches.back() + 1,
                     declaration.header_size + layout->header_line));
   }
+  if (layout->is_comment) CheckLaterHeaders(declaration, *layout, matches[0], text);
   size_t cell_count = layout->column_names.size();
   while (layout->column_names[cell_count - 1].empty()) --cell_count;
   return {layout->delimiter, layout->header_line, matches[0], cell_count};

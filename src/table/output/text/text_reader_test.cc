@@ -224,5 +224,19 @@ TEST(TextReaderTest, DefaultTypeLosesNoDigit) {
                   {",type=int32", "4294967296", "expected a number of type int32"}});
 }
 
+TEST(TextReaderTest, BlocksAreJoinedOnlyUnderEqualHeaders) {
+  ExpectValues({{",column=Q", "# time Q\n1 5\n# time Q\n2 6\n", "5 6"},
+                {",column=Q", "# time Q\n1 5\n# gate opens\n2 6\n# time 3\n3 7\n", "5 6 7"}});
+  ExpectProblems({{",column=Q", "# time Q\n1 5\n2 6\n# time H\n1 7\n", "another header on line 4"},
+                  {",column=Q", "# time Q\n1 5\n2 6\n# Q time\n7 3\n", "another header on line 4"}});
+}
+
+TEST(TextReaderTest, DeclarationSettlesTextWithTwoExactReadings) {
+  ExpectValues({{"", "1310014\n1410015\n", "1310014 1410015"},
+                {",widths=2:5", "1310014\n1410015\n", "13 10014 14 10015"},
+                {"", "1.5,2.5,\n3.5,4.5,\n", "1.5 2.5 3.5 4.5"},
+                {",shape=Nx3,missing=-1", "1.5,2.5,\n3.5,4.5,\n", "1.5 2.5 -1 3.5 4.5 -1"}});
+}
+
 }  // namespace
 }  // namespace metacomm
