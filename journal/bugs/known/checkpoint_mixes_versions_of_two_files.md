@@ -17,11 +17,16 @@ table/member/checkpoint_watcher.cc takes a set of files once it has stayed uncha
 
 ## Fix
 
-Open: a pause between two files of one version cannot be told from the pause between two versions. No fix has been
-tried.
+K25. The worker records the complete versions of each file (`CheckpointHistory`), and takes no set in which a file
+belongs to the previous version of another, however long the pause. A first checkpoint waits for a match of each
+pattern. `CheckpointHistoryTest` covers restored files, series, static files, logs and rotation.
 
-To avoid it: keep the restart state in one file, or use `--checkpoint-signal`.
+No rule can cover a model that writes one file, computes, writes the second, and at once writes the first again. Its
+writes are those of a correct model that begins with an initial file. Like K24, only the model knows which of its states
+can be continued.
 
 ## Cost
 
-Unknown.
+The patterns are listed once a second also while no checkpoint is due. A file that is written once, together with the
+first version, or twice per version, costs one checkpoint per attempt. Two files in rotation are stored after each
+second write.

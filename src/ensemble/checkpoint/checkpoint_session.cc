@@ -144,11 +144,9 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
   lock.unlock();
   if (!has_same_context || !inputs_.AdoptInputs(checkpoint->parts.inputs)) {
     RestartAttempt();
-    const std::string warning =
+    ReportWarning(
         fmt::format("some units have started again, because their checkpoints were saved with other {}",
-                    has_same_context ? "input files" : "environment variables");
-    lock.lock();
-    loop_.RunInline([&] { callbacks_.report({.kind = CheckpointReport::kLimited, .warning = warning}); });
+                    has_same_context ? "input files" : "environment variables"));
     return false;
   }
   accept(checkpoint->parts.contents);
@@ -277,6 +275,11 @@ bool CheckpointSession::RequestUploadSlot() {
 bool CheckpointSession::IsHostEnding(Duration write_time) {
   const std::lock_guard lock(loop_.mutex());
   return WasTerminated() || schedule_.IsDeadlineNear(GetHostState(), write_time, GetMonotonicTime());
+}
+
+void CheckpointSession::ReportWarning(const std::string& warning) {
+  const std::lock_guard lock(loop_.mutex());
+  loop_.RunInline([&] { callbacks_.report({.kind = CheckpointReport::kLimited, .warning = warning}); });
 }
 
 void CheckpointSession::RetireWorker() {

@@ -88,6 +88,8 @@ class CheckpointSession {
   bool IsHostEnding(Duration write_time);
   // The attempt stops for that reason. It counts toward nothing, and the worker takes no further unit.
   void RetireWorker();
+  // Shows `warning` in the status for a few minutes.
+  void ReportWarning(const std::string& warning);
   Duration interval() const { return context_.job.checkpoint_interval; }
 
  private:

@@ -23,6 +23,8 @@ constexpr Duration kMinPollInterval = 20ms, kMaxPollInterval = 1s;
 constexpr Duration kMinWriteTime = 500ms;
 // Several files are one checkpoint only if none has changed for a time within these bounds.
 constexpr Duration kMinQuietTime = 20ms, kMaxQuietTime = 5s;
+// `status` has a warning once each file has been replaced this often without a checkpoint.
+constexpr size_t kRefusalsPerWarning = 2;
 
 // Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
 std::function<bool(const FileVersion&)> FindIncompleteFiles() {
@@ -72,9 +74,7 @@ Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_
   };
   std::map<std::string, Series> all_series;
   for (const auto& [path, version] : files) {
-    std::string name = path;
-    std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
-    Series& series = all_series[name];
+    Series& series = all_series[GetSeriesName(path)];
     series = {std::min(series.oldest_time, version.modification_time),
               std::max(series.newest_time, version.modification_time),
               series.has_new_file || !saved_files.contains(path)};
@@ -96,6 +96,10 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
       scratch_path_(scratch.path()),
       is_attempt_intact_(std::move(is_attempt_intact)),
       staged_entries_(ListEntries()) {
+  std::ranges::copy_if(options_.patterns, std::back_inserter(absent_patterns_),
+                       [&](const std::string& pattern) {
+                         return ListCheckpointEntries(scratch_path_, {pattern}).files.empty();
+                       });
   session_.SetStateChecksum(ComputeArchiveChecksum);
   Observer::GetInstance().RecordAbandonedFiles();
   session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
@@ -103,6 +107,10 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
     UnpackCheckpointFiles(archive, scratch_path_);
   });
   saved_files_ = ListEntries().files;
+  // The directory has just been filled, and a file server's clock may differ from this host's.
+  struct stat status{};
+  stat(scratch_path_.c_str(), &status);
+  history_ = CheckpointHistory(saved_files_, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns);
 }
 
 // The next attempt is staged as this one was.
@@ -144,7 +152,7 @@ void CheckpointWatcher::PollMember() {
   if (options_.signal_number != 0 && !has_signaled_ && session_.IsHostEnding(kMinWriteTime)) SendSignal();
   // Without the observer, a file whose writer the batch system has killed looks complete.
   if (!Observer::GetInstance().is_active() && WasTerminatedFromOutside()) return;
-  if (session_.IsCheckpointDue() || has_signaled_) SaveChangedFiles(MemberState::kRunning);
+  SaveChangedFiles(MemberState::kRunning);
 }
 
 void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
@@ -199,14 +207,44 @@ bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state)
          now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);
 }
 
+void CheckpointWatcher::RecordVersions(FileVersions files) {
+  if (files == recorded_files_) return;
+  std::erase_if(files, [is_incomplete = FindIncompleteFiles()](const auto& file) {
+    return is_incomplete(file.second);
+  });
+  history_.RecordFiles(recorded_files_ = std::move(files));
+}
+
+bool CheckpointWatcher::LacksFile(const FileVersions& files) {
+  history_.RecordFiles(files);
+  if (const std::optional<std::string> path = history_.FindOutdatedFile(files)) {
+    if (std::exchange(refused_files_, files) != files &&
+        ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
+      session_.ReportWarning(
+          fmt::format("some members have no recent checkpoint, because they do not write {} together with "
+                      "their other --checkpoint files",
+                      *path));
+    }
+    return true;
+  }
+  // The second version shows that a pattern needs no match.
+  return !is_restored_ && !has_signaled_ && !history_.HasSecondVersion() &&
+         std::ranges::any_of(absent_patterns_, [&](const std::string& pattern) {
+           return ListCheckpointEntries(scratch_path_, {pattern}).files.empty();
+         });
+}
+
 void CheckpointWatcher::SaveChangedFiles(MemberState state) {
+  const bool is_due = state != MemberState::kRunning || session_.IsCheckpointDue() || has_signaled_;
   try {
     const CheckpointEntries entries = ListEntries();
     const FileVersions& all_files = entries.files;
+    RecordVersions(all_files);
+    if (!is_due) return;
     FileVersions files = all_files;
     const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
     if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
-        MayBeMixed(files, state))
+        (state != MemberState::kExited && LacksFile(files)) || MayBeMixed(files, state))
       return;
     const ArchivePaths paths = SelectArchivePaths(entries, files);
     uint64_t size = 0;

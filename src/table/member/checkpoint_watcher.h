@@ -4,7 +4,7 @@
 
 #include "ensemble/checkpoint/checkpoint_session.h"
 #include "table/member/checkpoint_archive.h"
-#include "table/member/checkpoint_files.h"
+#include "table/member/checkpoint_history.h"
 #include "table/member/checkpoint_options.h"
 #include "table/member/process/command_runner.h"
 #include "table/member/staging/scratch_directory.h"
@@ -45,6 +45,9 @@ class CheckpointWatcher {
   void SaveChangedFiles(MemberState state);
   // Whether the model may have replaced only some of the files of one checkpoint so far.
   bool MayBeMixed(const FileVersions& files, MemberState state);
+  // Whether the attempt's earlier writes, or the patterns, show that one of its files has yet to come.
+  bool LacksFile(const FileVersions& files);
+  void RecordVersions(FileVersions files);
   // Returns false if the files that remain are no checkpoint.
   bool RemoveIncompleteFiles(FileVersions& files, bool is_final);
 
@@ -54,11 +57,16 @@ class CheckpointWatcher {
   const std::filesystem::path scratch_path_;
   const std::function<bool()> is_attempt_intact_;
   const CheckpointEntries staged_entries_;
+  std::vector<std::string> absent_patterns_;   // They match no staged entry.
   FileVersions saved_files_;                   // Of the latest checkpoint, or as the attempt found them.
   std::optional<TimePoint> incomplete_since_;  // Some file has been open at each poll since then.
   std::optional<TimePoint> mixed_since_;       // MayBeMixed has been true since then.
   FileVersions polled_files_;                  // Unchanged since change_time_.
   TimePoint poll_time_, change_time_;
+  CheckpointHistory history_{{}, {}};
+  FileVersions recorded_files_;  // The latest that history_ has got.
+  FileVersions refused_files_;   // The latest that had an outdated file.
+  size_t refusal_count_ = 0;     // Of such sets since the latest checkpoint.
   bool is_restored_ = false, has_saved_ = false, has_signaled_ = false;
 };
 

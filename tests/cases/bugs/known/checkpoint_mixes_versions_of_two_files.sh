@@ -2,7 +2,6 @@
 # A model's restart state has two files, and it closes the second 9 s after the first. Its worker is killed in between.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 writes both files after those 9 s.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 cat > model.sh <<SCRIPT
