@@ -307,6 +307,31 @@ TEST(FailureTest, BadUnitRunsOnceWithASingleAttempt) {
   }
 }
 
+// Each failure takes as long as a success, so no breaker opens.
+TEST(FailureTest, SingleAttemptIsNotLostToAShortOutage) {
+  for (const auto& [worker_count, outage_seconds] : {std::pair(4U, 1), {4, 2}, {4, 3}, {1, 2}, {1, 3}}) {
+    JobModel model(MakeShape({{worker_count}}, 20 * worker_count, {1}),
+                   {.job = {.max_attempts = 1}, .get_behaviour = [&](const Execution& execution) {
+                      const bool is_outage = execution.time > 5.5 && execution.time < 5.5 + outage_seconds;
+                      return is_outage ? Behaviour{Ending::kFailure, 1} : Behaviour{};
+                    }});
+    EXPECT_TRUE(EndsWithin(model, 21 + outage_seconds, (20 + outage_seconds) * worker_count))
+        << worker_count << " " << outage_seconds;
+  }
+}
+
+TEST(FailureTest, AdjacentBadUnitsRunTwiceWithASingleAttempt) {
+  ModelOptions options =
+      EndWhen(Ending::kFailure, [](const Execution& execution) { return execution.unit_id / 2 == 5; });
+  options.job.max_attempts = 1;
+  JobModel model(MakeShape({{1}}, 20, {1}), options);
+  EXPECT_TRUE(EndsWithin(model, 20, 23, 2));
+  for (const UnitFailure& failure : model.failures) {
+    EXPECT_EQ(model.execution_counts[failure.unit_id], 2);
+    EXPECT_EQ(failure.attempt_count, 1);
+  }
+}
+
 TEST(FailureTest, FailureIsConfirmedBeforeItsWorkerTakesACopy) {
   JobModel model(MakeShape({{2}}, 12, {1}),
                  {.job = {.max_attempts = 1}, .get_behaviour = [](const Execution& execution) {

@@ -158,6 +158,25 @@ TEST(PredictionTest, NoCopyStartsBeforeAPrefetchedUnit) {
   }
 }
 
+// With these seeds, a site prefetches recalled units when the first ones are late already.
+TEST(PredictionTest, NoCopyStartsBeforeARecalledUnit) {
+  for (const uint64_t seed : {6, 7, 10, 20, 32, 53, 79, 98}) {
+    EventQueue random(seed);
+    const size_t short_count = 3000 + random.Draw(6000);
+    JobShape shape =
+        MakeShape({{40}, MakeRemoteSite(100), MakeRemoteSite(70)}, short_count + 200, {0.005, 56, 24});
+    for (UnitShape& unit : shape.units) unit.seconds *= 1 + static_cast<double>(random.Draw(100)) / 100;
+    for (size_t index = 0; index < 200; ++index) shape.units[short_count + index].seconds = 25;
+    for (const size_t site : {1, 2}) {
+      shape.sites[site].cut_start = 0;
+      shape.sites[site].cut_end = static_cast<double>(random.Draw(700)) / 1000;
+    }
+    JobModel model(shape);
+    model.RunUntil(13);
+    EXPECT_EQ(std::ranges::count(model.execution_counts, 0), 0) << seed;
+  }
+}
+
 TEST(PredictionTest, SavedResultsOfEqualUnitsFormAPrefix) {
   for (const uint64_t unit_count : {20'000, 200'000}) {
     JobModel model(MakeShape({{17}, MakeRemoteSite(30), MakeRemoteSite(17)}, unit_count, {1}));

@@ -18,8 +18,14 @@ ensemble/site/site_dispatcher_failures.cc confirms a failure by the worker's nex
 
 ## Fix
 
-Open.
+K61, N10. Two failures in a row, of one worker or at one site, may be an outage. With max_attempts = 1, the first
+failures that await confirmation then count toward nothing, and those units run again after a success
+(`FailureTest.SingleAttemptIsNotLostToAShortOutage`).
+
+A fault that hits exactly one attempt is a failed attempt, which is what max_attempts = 1 asks to record. A unit that is
+killed twelve times must fail too, or one that exhausts the memory would never end
+(`FailureTest.UnitThatIsAlwaysKilledRunsAndFailsLast`).
 
 ## Cost
 
-Unknown.
+With max_attempts = 1, bad units that fail one after the other run twice.

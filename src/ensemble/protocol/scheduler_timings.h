@@ -41,6 +41,9 @@ struct SchedulerTimings {
     return min_interval + interval_per_worker * worker_count +
            std::min<Duration>(interval_per_worker * range_count, heartbeat_interval / 2);
   }
+  // Within this time, a worker returns the units that it has prefetched behind a long one, and its site
+  // reports that.
+  Duration GetPrefetchReturnTime() const { return restart_time / 2; }
   // The longest time in which a request is answered over a path without a queue.
   Duration GetResponseTime(Duration round_trip_time, double allowance_scale = 1) const {
     return 2 * round_trip_time + FromSeconds(allowance_scale * ToSeconds(jitter_allowance));

@@ -10,6 +10,11 @@ constexpr uint32_t kBreakerThreshold = 4;
 // The count of an AttemptRecord to which an execution without a result adds.
 enum class FailureKind : uint8_t { kNone, kLoss, kFailure };
 
+struct UnconfirmedFailure {
+  FailureKind kind = FailureKind::kNone;
+  bool is_single_attempt = false;  // It is the unit's first failure, and would fail the unit.
+};
+
 // The health of one rank, across its restarts. While the breaker is open, the worker runs only health checks,
 // whose failures count toward no unit. From the first failed one, it is reported as quarantined.
 struct CircuitBreaker {
@@ -18,8 +23,9 @@ struct CircuitBreaker {
   uint32_t failed_check_count = 0;
   TimePoint next_check_time;
   std::string host, reason;
-  std::map<uint64_t, FailureKind> unconfirmed_failures;  // By unit. The worker's next success confirms them.
-  TimePoint confirmation_deadline;                       // Without a success by then, it has left or hangs.
+  // By unit. The worker's next success confirms them.
+  std::map<uint64_t, UnconfirmedFailure> unconfirmed_failures;
+  TimePoint confirmation_deadline;  // Without a success by then, it has left or hangs.
 
   bool IsOpen() const { return failure_score >= threshold; }
   void RecordSuccess() {
@@ -29,8 +35,8 @@ struct CircuitBreaker {
   }
   // A success may no longer show that the worker was healthy at those failures.
   void DowngradeFailures() {
-    for (auto& [unit_id, kind] : unconfirmed_failures)
-      kind = kind == FailureKind::kFailure ? FailureKind::kLoss : FailureKind::kNone;
+    for (auto& [unit_id, failure] : unconfirmed_failures)
+      failure.kind = failure.kind == FailureKind::kFailure ? FailureKind::kLoss : FailureKind::kNone;
   }
   void RecordFailedCheck(const SchedulerTimings& timings, TimePoint now) {
     failure_score = std::max(failure_score, threshold);

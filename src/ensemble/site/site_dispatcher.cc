@@ -109,6 +109,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
       report.unit_times[progress.latest_unit] = progress.execution_time;
     ResolveFailures(*worker.breaker, FailureKind::kFailure);
     worker.breaker->RecordSuccess();
+    has_latest_execution_failed_ = false;
     worker.is_running_canary = false;
     // A short canary answers sooner.
     if (state_.inputs().units().Contains(progress.latest_unit) &&
@@ -436,6 +437,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
            .has_unobserved_workers = has_unobserved_workers_};
   pool_.CountWorkers(load_);
+  if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;
   // Far from the end, the master needs only the overdue executions of a large site.
   const bool reports_all = load_.worker_count <= kMaxDetailedWorkerCount ||

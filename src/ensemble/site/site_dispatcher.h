@@ -85,6 +85,7 @@ class SiteDispatcher {
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
   void RecordFailure(Worker& worker, uint64_t unit_id, ReturnReason reason, const std::string& message,
                      TimePoint now);
+  void DiscountSingleAttempts();
   void RecordFailedCheck(Worker& worker, ReturnReason reason, TimePoint now);
   void CountFailure(uint64_t unit_id, FailureKind kind);
   void ReturnFailedUnit(uint64_t unit_id);
@@ -115,7 +116,8 @@ class SiteDispatcher {
   double window_scale_ = 1;  // Of the latest Lease.
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;
-  TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
+  TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.
+  TimePoint starvation_time_;    // Since then, units have waited and none was assigned.
 
   DurationIndex durations_;
   Duration latest_unit_time_{};  // Zero before the first success.
@@ -125,6 +127,7 @@ class SiteDispatcher {
 
   // Even in a run in which nothing has succeeded, the site's hosts get until then to recover from a fault.
   std::optional<TimePoint> recovery_deadline_;
+  bool has_latest_execution_failed_ = false;
   TimePoint reissue_time_;      // Of the latest re-issue.
   uint64_t check_unit_id_ = 0;  // The latest waiting unit that was assigned as a health check.
   TimePoint check_cycle_time_;  // When those last began again at the highest waiting unit.

@@ -140,9 +140,12 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   }
   const bool has_failed_before = breaker.failure_score > 0;
   breaker.failure_score += reason == ReturnReason::kInterruption ? 1.0 / kLossesPerFailure : 1;
+  const bool is_repeated =
+      std::exchange(has_latest_execution_failed_, reason != ReturnReason::kInterruption) || has_failed_before;
   if (units.empty()) return;
 
   AttemptRecord& record = state_.ModifyAttempts(unit_id);
+  const bool is_first_failure = record.failed_ranks.empty();
   record.host = worker.host;
   record.message = message;
   if (reason != ReturnReason::kInterruption || record.loss_count + 1 >= kLossesPerFailure) {
@@ -159,11 +162,23 @@ void SiteDispatcher::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   if (is_failure ? record.failure_count + 2 == std::max(max_attempts, 2U)
                  : record.loss_count + 2 == GetMaxLossCount(max_attempts) ||
                        (has_failed_before && record.loss_count + 1 == GetMaxLossCount(max_attempts))) {
-    breaker.unconfirmed_failures[unit_id] = kind;
+    breaker.unconfirmed_failures[unit_id] = {kind, is_failure && is_first_failure && max_attempts == 1};
+    if (is_repeated && max_attempts == 1 && directive_.confirms_failures) DiscountSingleAttempts();
     return state_.SetState(units, kUnconfirmed);
   }
   CountFailure(unit_id, kind);
   if (!is_failure) MoveIfInterrupted(unit_id, now);
+}
+
+// Failures in a row may be an outage that is over before the next success, so that only a second execution
+// tells a good unit from a bad one.
+void SiteDispatcher::DiscountSingleAttempts() {
+  for (auto& [rank, breaker] : pool_.breakers()) {
+    for (auto& [unit_id, failure] : breaker.unconfirmed_failures) {
+      if (failure.is_single_attempt && failure.kind == FailureKind::kFailure)
+        failure.kind = FailureKind::kNone;
+    }
+  }
 }
 
 void SiteDispatcher::RecordFailedCheck(Worker& worker, ReturnReason reason, TimePoint now) {
@@ -205,9 +220,9 @@ void SiteDispatcher::ReturnFailedUnit(uint64_t unit_id) {
 }
 
 void SiteDispatcher::ResolveFailures(CircuitBreaker& breaker, FailureKind max_kind) {
-  for (const auto& [unit_id, kind] : std::exchange(breaker.unconfirmed_failures, {})) {
+  for (const auto& [unit_id, failure] : std::exchange(breaker.unconfirmed_failures, {})) {
     if (!state_.leases()[kUnconfirmed].Contains(unit_id)) continue;
-    CountFailure(unit_id, std::min(kind, max_kind));
+    CountFailure(unit_id, std::min(failure.kind, max_kind));
     ReturnFailedUnit(unit_id);
   }
 }

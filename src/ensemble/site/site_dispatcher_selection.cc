@@ -60,7 +60,8 @@ RangeSet SiteDispatcher::SelectUnits(UnitState state, uint64_t count, double max
 bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const auto& leases = state_.leases();
   const UnitState state = leases[kQueued].empty() ? kCopy : kQueued;
-  const uint64_t startable_count = leases[state].empty() ? 0 : CountStartableUnits(now);
+  const uint64_t startable_count =
+      leases[state].empty() || (state == kCopy && now < prefetch_deadline_) ? 0 : CountStartableUnits(now);
   if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
   if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
   // A copy may take as long as its late original, so the canary confirms the worker's failures first. The
@@ -77,6 +78,8 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
         SelectUnits(source, source == kReissued ? count : std::min(count, startable_count), max_seconds));
     if (units.empty()) continue;
     AssignUnits(worker, units, source == kReissued, now);
+    if (source != kCopy && worker.units.size() > 1)
+      prefetch_deadline_ = now + timings_.GetPrefetchReturnTime();
     if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
       worker.copied_units = units;
     is_check_due_ = is_check_due_ || leases[kQueued].empty();

@@ -31,9 +31,6 @@ constexpr double kLikelyErrorCount = 1.6;
 constexpr double kDueFactor = 2.5;
 // A slower site gets only the shortest units, up to this multiple of its share of their work.
 constexpr double kSlowSiteWorkRatio = 1.7;
-// Within this time, a worker returns the units that it has prefetched behind a long one, and its site reports
-// that.
-constexpr Duration kPrefetchReturnTime = 1500ms;
 
 // In a steady state, a site is preferred to a queue unless a unit takes this many times as long there.
 constexpr double kMaxLatencyRatio = 1.5;
@@ -486,17 +483,11 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   // No running unit is copied while one that the idle site could run has never started.
   for (const CopyGroup& group : copy_groups_) unstarted_units.Erase(group.units);
   // Prefetched units have not started either, but a site reports only their number.
-  if (std::ranges::any_of(sites_, [](const SiteRecord& site) {
-        return site.IsActive() && site.load.assigned_count > site.load.running_count;
-      })) {
-    for (const SiteRecord& site : sites_) {
-      for (const auto& [id, execution] : site.executions) {
-        if (now - execution.start_time < kPrefetchReturnTime) ineligible_units.Insert(execution.units);
-      }
-    }
-  }
+  const bool awaits_prefetched_units = std::ranges::any_of(
+      candidates, [](const Candidate& candidate) { return candidate.forecast.MayReturnPrefetchedUnits(); });
   const auto may_copy_running = [&](const Candidate& idle) {
-    return unstarted_units.Subtract(idle.excluded_units).Subtract(idle.site->leases.units()).empty();
+    return !awaits_prefetched_units &&
+           unstarted_units.Subtract(idle.excluded_units).Subtract(idle.site->leases.units()).empty();
   };
   const bool copies_running_units = may_copy_running(*first_idle);
   for (const Candidate& candidate : candidates) {

@@ -111,6 +111,15 @@ uint64_t SiteForecast::CountNeededFor(Duration duration) const {
   return CountSavedWithin(unit_latency + ToSeconds(duration));
 }
 
+bool SiteForecast::MayReturnPrefetchedUnits() const {
+  const SiteLoad& load = site_->load;
+  if (!IsResponsive() || load.assigned_count <= load.running_count) return false;
+  const auto is_old = [&](const auto& entry) {
+    return !entry.second.units.empty() && now_ - entry.second.start_time >= timings_->GetPrefetchReturnTime();
+  };
+  return std::cmp_less(std::ranges::count_if(site_->executions, is_old), load.running_count);
+}
+
 std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t tolerated_count,
                                                                      const UnitCosts& target) const {
   const SiteRecord& site = *site_;

@@ -44,6 +44,8 @@ class SiteForecast {
   // A site that holds more than `tolerated_count` units besides its running ones gets silence_timeout to
   // recover. A running unit's estimate is less by what it would take at `target` beyond a mean unit.
   std::vector<CopyEstimate> EstimateCopies(uint64_t tolerated_count, const UnitCosts& target = {}) const;
+  // Whether a worker may hold units behind one that has yet to prove long.
+  bool MayReturnPrefetchedUnits() const;
   // Until the site has saved the units that it has started.
   double GetDrainSeconds() const { return drain_seconds_; }
   const UnitCosts& costs() const { return costs_; }

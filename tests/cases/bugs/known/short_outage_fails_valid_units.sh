@@ -3,7 +3,6 @@
 # next member succeeds.
 # Expected: status 0, and every member is saved.
 # CONTROL=1 has the default max_attempts.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir server
