@@ -60,3 +60,33 @@ def test_master_with_an_old_log_does_not_displace_the_current_one(workspace, com
         process.resume()
     assert "lacks results that were acknowledged" in second_job.read_output()
     finish_job(first_job, last_hold_path)
+
+
+def test_rollback_of_the_last_second_is_reported(workspace, compile_program):
+    """Every process dies before the gateways' periodic write of their state."""
+    program = [compile_program("programs/scheduling_probe.c"), UNIT_COUNT, 120, 4]
+    last_hold_path = hold_unit(workspace, 6)
+    job, hold_path, _ = start_job_with_held_unit(workspace, program, 5)
+    copy_output_directory(job, "backup")
+    hold_path.unlink()
+    job.wait_for_saved_count(6)
+    directories = list(workspace.directory.glob("job/data/gateways/*"))
+
+    def has_later_commit_point(directory):
+        # Both files have a big-endian epoch and position.
+        backup_point = (workspace.directory / "backup/log/commit").read_bytes()[12:28]
+        return any(path.read_bytes()[8:24] > backup_point for path in directory.glob("commit"))
+
+    wait_until(lambda: all(map(has_later_commit_point, directories)))
+    workspace.kill_live_processes()
+    for directory in directories:
+        (directory / "state").unlink(missing_ok=True)
+    shutil.rmtree(job.output_directory)
+    (workspace.directory / "backup").rename(job.output_directory)
+    last_hold_path.unlink()
+    for index in (0, 1):
+        start_role(workspace, "gateway", "--index", index)
+    start_role(workspace, "worker", "--", *program)
+    job = start_master(workspace, program, "first")
+    job.wait_for_exit(3)
+    assert "lacks results that were acknowledged" in job.read_output()

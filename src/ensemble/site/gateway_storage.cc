@@ -23,11 +23,35 @@ struct StateFile {
 GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t run_id)
     : file_system_(file_system),
       state_path_(directory + "/state"),
+      commit_path_(directory + "/commit"),
       run_id_(run_id),
       has_run_before_(!file_system.ListDirectory(directory + "/spool").empty()),
       spool_(file_system, directory + "/spool", run_id) {}
 
 PersistentGatewayState GatewayStorage::ReadState() {
+  PersistentGatewayState state = ReadStateFile();
+  if (const std::optional<SharedBytes> body = ReadCheckedRecord(file_system_, commit_path_, 0, run_id_)) {
+    ByteReader reader(*body);
+    const CommitPoint point{reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint64_t>(),
+                            reader.ReadFixed<uint64_t>()};
+    state.commit_point = std::max(state.commit_point.value_or(point), point);
+  }
+  return state;
+}
+
+void GatewayStorage::WriteCommitPoint(const CommitPoint& point) {
+  ByteWriter writer;
+  for (const uint64_t value : {point.epoch, point.position, point.chained_hash}) writer.WriteFixed(value);
+  // After a failure, the next WriteState tests the disk, which limits the rate of messages.
+  if (is_state_stale_ || !WriteCheckedRecord(file_system_, commit_path_, 0, run_id_, writer.bytes())) return;
+  TryStorageOperation([&] {
+    file_system_.OpenFile(commit_path_, OpenMode::kWrite)->Sync();
+    if (!has_commit_file_) file_system_.SyncDirectory(GetParentDirectory(commit_path_));
+    has_commit_file_ = true;
+  });
+}
+
+PersistentGatewayState GatewayStorage::ReadStateFile() {
   const std::optional<std::string> contents = ReadFileIfExists(state_path_, file_system_);
   if (!contents) return {.has_run_before = has_run_before_};
   const ByteView bytes = AsBytes(*contents);

@@ -17,6 +17,8 @@ class GatewayStorage {
 
   // These log a failure instead of throwing: a gateway works without its disk, within its memory.
   void WriteState(const PersistentGatewayState& state);
+  // Durable and cheaper than WriteState. ReadState returns the later of the two points.
+  void WriteCommitPoint(const CommitPoint& point);
   // Returns whether all of `batches` are durable.
   bool WriteBatches(const std::vector<std::pair<uint64_t, SharedBytes>>& batches);
   // Returns no bytes if the entry is damaged.
@@ -24,13 +26,16 @@ class GatewayStorage {
   void ReleaseBatches(const RangeSet& batch_ids);
 
  private:
+  PersistentGatewayState ReadStateFile();
+
   FileSystem& file_system_;
-  const std::string state_path_;
+  const std::string state_path_, commit_path_;
   const uint64_t run_id_;
   const bool has_run_before_;
   Spool spool_;
   std::map<uint64_t, uint64_t> entry_ids_;  // By batch id.
   bool is_state_stale_ = false;
+  bool has_commit_file_ = false;
 };
 
 }  // namespace metacomm

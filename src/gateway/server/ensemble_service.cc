@@ -132,6 +132,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     if (!std::exchange(is_flush_scheduled_, true)) {
       scheduler_.Defer([this] {
         is_flush_scheduled_ = false;
+        StoreCommitPoint();
         node_.Flush(GetRunningTime());
       });
     }
@@ -175,6 +176,22 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     submit_storage_task_([this, state] { storage_.WriteState(state); });
   }
 
+  // Without replicas, only this point shows that the master's disk has lost results.
+  void StoreCommitPoint() {
+    const std::optional<CommitPoint>& point = node_.relay().commit_point();
+    if (!context_.job.replicas.empty() || !point || point == stored_commit_point_ ||
+        std::exchange(is_storing_commit_point_, true))
+      return;
+    stored_commit_point_ = point;
+    submit_storage_task_([this, new_point = *point] {
+      storage_.WriteCommitPoint(new_point);
+      scheduler_.Post([this] {
+        is_storing_commit_point_ = false;
+        StoreCommitPoint();
+      });
+    });
+  }
+
   void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) override {
     submit_storage_task_([this, batches = std::move(batches)] {
       RangeSet batch_ids;
@@ -214,6 +231,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   CheckpointServer* const checkpoints_;
   GatewayStorage storage_;  // After construction, used only by storage tasks.
   GatewayNode node_;
+  std::optional<CommitPoint> stored_commit_point_;
+  bool is_storing_commit_point_ = false;
   bool is_flush_scheduled_ = false;
   Timer tick_timer_{scheduler_};
   Duration tick_interval_ = kMaxTickInterval;
