@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "base/files/pinned_directory.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
-#include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -108,7 +109,17 @@ void HolderSlot::AddMasterInputs(SpawnOptions& options) {
   const int fifo = index_ == kOriginHolder ? options_.master_input : -1;
   if (std::exchange(has_started_master_, true) || fifo < 0)
     replayed_input_ = ReplayStandardInput(directory, fifo);
-  options.input = replayed_input_ ? replayed_input_.get() : fifo;
+  options.input = replayed_input_ ? replayed_input_->descriptor.get() : fifo;
+}
+
+void HolderSlot::ApplyInputRefusal(ProcessState& state) const {
+  if (!IsInputOverrun() || state.final_state) return;
+  state.exit = {.status = kExitInvalidUsage};
+  state.final_state = JobState::kRefused;
+  state.failure =
+      "was restarted, and needs more standard input than is stored (at most 64 MiB); repeat the command to "
+      "resume the run";
+  state.final_message = "the master " + state.failure;
 }
 
 void HolderSlot::AnnounceStop(const std::optional<JobOutcome>& outcome) {
@@ -172,6 +183,7 @@ bool HolderSlot::HandleExit(ProcessState& state) {
 bool HolderSlot::UpdateProcessState(ProcessState& state) {
   const HolderMemory memory = record_ != nullptr ? record_->GetHolderMemory() : memory_;
   if (holder_ && state.role == ProcessRole::kMaster && state.pid != 0) holder_->CheckFirstMaster(state.pid);
+  if (IsInputOverrun() && state.pid != 0) kill(state.pid, SIGKILL);
   // A replica that was started with only a job directory has met a run.
   if (has_takeover_ && !holder_ && run_.id == 0 && memory.run_id != 0) {
     for (const Path& directory :

@@ -5,6 +5,7 @@
 #include "launcher/agent/process_state.h"
 #include "launcher/takeover/end_committer.h"
 #include "launcher/takeover/log_holder.h"
+#include "launcher/takeover/master_inputs.h"
 
 namespace metacomm {
 
@@ -24,6 +25,8 @@ class HolderSlot {
   void AdjustCommand(ProcessRole role, SpawnOptions& options) const;
   // Gives a master the variables and the standard input of the launch's first one.
   void AddMasterInputs(SpawnOptions& options);
+  // Call first after a master's exit. Makes the exit a refusal if the master lacked standard input.
+  void ApplyInputRefusal(ProcessState& state) const;
   // The agent is stopping its processes. Without `outcome`, the job goes on without this host.
   void AnnounceStop(const std::optional<JobOutcome>& outcome);
   void AttachRecord(ProcessRecord& record);
@@ -45,6 +48,7 @@ class HolderSlot {
  private:
   ProcessContext MakeContext() const;
   void StartHolder();
+  bool IsInputOverrun() const { return replayed_input_ && *replayed_input_->is_overrun; }
   void PollEndCommitter(std::function<void()> on_committed);
 
   EventLoop& loop_;
@@ -62,7 +66,7 @@ class HolderSlot {
   std::optional<EndCommitter> end_committer_;
   Incarnation ended_incarnation_ = 0;
   bool has_started_master_ = false;
-  FileDescriptor replayed_input_;  // Of the running master.
+  std::optional<ReplayedInput> replayed_input_;  // Of the running master.
   Timer end_timer_{loop_};
 };
 

@@ -407,8 +407,10 @@ void NodeAgent::FinishIncarnation(Process& process, ExitCode exit) {
     state.is_released = summary.exit_reason == ExitReason::kTimeLimit;
     summary.was_running_unit = process.record->GetRunningUnit().has_value();
   }
-  if (state.role == ProcessRole::kMaster)
+  if (state.role == ProcessRole::kMaster) {
     summary.has_saved_results = ReadMasterStatus(process.holder_slot->GetOutputDirectory(), state);
+    process.holder_slot->ApplyInputRefusal(state);
+  }
   if (process.holder_slot && process.holder_slot->StartCommittingEnd(
                                  state, [this, &process, exit] { FinishIncarnation(process, exit); }))
     return;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -24,13 +25,45 @@ constexpr int kReadAheadSize = 1 << 20;
 constexpr int kPollMilliseconds = 50;
 constexpr Duration kAgentStartTimeout = 10min;
 
-void StoreInputSize(const Path& directory, size_t size) {
-  try {
-    ReplaceFile(directory / kMasterInputSizeFile, std::to_string(size), {.is_durable = false});
-  } catch (const Error& error) {
-    LogMessage(error.what());
+// Writes kMasterInputFile, up to kMaximumStoredSize or the first error.
+class InputStore {
+ public:
+  explicit InputStore(const Path& directory)
+      : size_path_(directory / kMasterInputSizeFile),
+        file_(open(ResolvePinnedPath(directory / kMasterInputFile).c_str(),
+                   O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)) {}
+
+  // An empty `text` is the end of the input.
+  void AppendText(std::string_view text) {
+    if (!file_) return;
+    if (text.empty()) StoreSize();
+    if (text.empty() || size_ >= kMaximumStoredSize || !WriteAll(file_.get(), text)) file_ = {};
+    size_ += text.size();
   }
-}
+
+  // Stores the rest of a regular file at once, since a later master may read further than the first one has.
+  void AppendRegularFile(int descriptor) {
+    if (struct stat status{}; fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return;
+    char buffer[65536];
+    for (const off_t start = lseek(descriptor, 0, SEEK_CUR); file_;) {
+      const ssize_t size = pread(descriptor, buffer, sizeof buffer, start + static_cast<off_t>(size_));
+      AppendText({buffer, static_cast<size_t>(std::max<ssize_t>(size, 0))});
+    }
+  }
+
+ private:
+  void StoreSize() const {
+    try {
+      ReplaceFile(size_path_, std::to_string(size_), {.is_durable = false});
+    } catch (const Error& error) {
+      LogMessage(error.what());
+    }
+  }
+
+  const Path size_path_;
+  FileDescriptor file_;
+  size_t size_ = 0;
+};
 
 // Closing the FIFO would discard its contents until the agent has opened and removed it. After that, a
 // descriptor without read access shows when the agent has ended.
@@ -44,11 +77,9 @@ FileDescriptor WaitForReader(FileDescriptor fifo) {
 }
 
 void CopyStandardInput(const Path& directory, FileDescriptor fifo) {
-  const FileDescriptor copy(open(ResolvePinnedPath(directory / kMasterInputFile).c_str(),
-                                 O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  InputStore store(directory);
+  store.AppendRegularFile(STDIN_FILENO);
   const FileDescriptor writer = WaitForReader(std::move(fifo));
-  size_t total_size = 0;
-  bool is_stored = true;
   char buffer[4096];
   while (true) {
     std::array<pollfd, 2> events = {{{writer.get(), 0, 0}, {STDIN_FILENO, POLLIN, 0}}};
@@ -57,17 +88,17 @@ void CopyStandardInput(const Path& directory, FileDescriptor fifo) {
     const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
     if (size <= 0) break;
     const std::string_view text(buffer, size);
-    is_stored = is_stored && total_size < kMaximumStoredSize && WriteAll(copy.get(), text);
-    total_size += size;
+    store.AppendText(text);
     WriteAll(writer.get(), text);
   }
-  if (is_stored) StoreInputSize(directory, total_size);
+  store.AppendText({});
 }
 
 // Follows the stored input until it is complete, or `output` has no reader. Reading from `fifo` lets the
-// launcher store more. A master that needs more than is stored waits, since an early end could change
+// launcher store more. A master that needs more than is stored gets no end of the file, which could change
 // results.
-void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const FileDescriptor& output) {
+void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const FileDescriptor& output,
+                     std::atomic<bool>& is_overrun) {
   char buffer[65536];
   off_t offset = 0;
   for (bool has_fifo_ended = false, has_warned = false;;) {
@@ -85,6 +116,10 @@ void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const Fi
                       "job and repeat its command",
                       offset));
     }
+    // A short input without an end is that of a terminal or an idle pipe, and the master may need no more.
+    if (int unread_size = 0; offset >= kReadAheadSize && (is_exhausted || !fifo) &&
+                             ioctl(output.get(), FIONREAD, &unread_size) == 0 && unread_size == 0)
+      is_overrun = true;
     std::array<pollfd, 2> events = {{{output.get(), 0, 0}, {is_exhausted ? -1 : fifo.get(), POLLIN, 0}}};
     poll(events.data(), events.size(), kPollMilliseconds);
     if (events[0].revents != 0) return;
@@ -130,19 +165,20 @@ FileDescriptor TakeStandardInput(const Path& output_directory) {
   return fifo;
 }
 
-FileDescriptor ReplayStandardInput(const Path& holder_directory, int fifo) {
+ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo) {
   Pipe pipe;
+  const auto is_overrun = std::make_shared<std::atomic<bool>>(false);
   FileDescriptor source(fifo < 0 ? -1 : fcntl(fifo, F_DUPFD_CLOEXEC, 0));
-  std::thread([holder_directory, source = std::move(source), output = std::move(pipe.write_end)] {
+  std::thread([holder_directory, is_overrun, source = std::move(source), output = std::move(pipe.write_end)] {
     try {
-      FeedStoredInput(holder_directory, source, output);
+      FeedStoredInput(holder_directory, source, output, *is_overrun);
     } catch (const Error& error) {
       LogMessage(error.what());
       pollfd event{output.get(), 0, 0};
       poll(&event, 1, -1);
     }
   }).detach();
-  return std::move(pipe.read_end);
+  return {std::move(pipe.read_end), is_overrun};
 }
 
 void StoreMasterVariables(const Path& output_directory, const std::vector<std::string>& host_names) {

@@ -2,6 +2,9 @@
 // the output directory, and copied to the other holders.
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "launcher/config/host.h"
 
 namespace metacomm {
@@ -20,9 +23,14 @@ void ForwardStandardInput(const Path& output_directory);
 void RunInputForwarder(const Path& output_directory);
 // Opens and removes that FIFO. Returns an invalid descriptor if it does not exist.
 FileDescriptor TakeStandardInput(const Path& output_directory);
-// Returns a descriptor that yields the standard input from its beginning. `fifo` is the result of
-// TakeStandardInput, or -1.
-FileDescriptor ReplayStandardInput(const Path& holder_directory, int fifo);
+
+struct ReplayedInput {
+  FileDescriptor descriptor;  // Yields the standard input from its beginning.
+  // Set once the reader has consumed the stored part of an input whose rest is lost.
+  std::shared_ptr<const std::atomic<bool>> is_overrun;
+};
+// `fifo` is the result of TakeStandardInput, or -1.
+ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo);
 
 // Stores the variables of this process unless the launch has some, except those of its session and those
 // whose value is one of `host_names`.
