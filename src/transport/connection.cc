@@ -82,6 +82,7 @@ class SocketConnection final : public Connection {
   size_t GetQueuedSize() const override { return queue_.size(); }
   uint64_t GetReceivedSize() const override { return received_size_; }
   bool IsOpen() const override { return *is_active_ && !handshake_; }
+  bool HasPeerNamedJob() const override { return !handshake_ || handshake_->has_greeting(); }
   const ClientIdentity& GetPeer() const override { return peer_; }
   std::string GetLocalHost() const override { return GetLocalAddress(socket_.get()).host; }
 

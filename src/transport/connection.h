@@ -39,6 +39,8 @@ class Connection {
   virtual uint64_t GetReceivedSize() const = 0;
   // Authenticated and not closed.
   virtual bool IsOpen() const = 0;
+  // Whether the peer has sent the job's id, which precedes its authentication.
+  virtual bool HasPeerNamedJob() const { return IsOpen(); }
   // The remaining methods need an authenticated connection.
   virtual const ClientIdentity& GetPeer() const = 0;
   // Numeric. This and the following have no effect on a connection without a socket of its own.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <random>
 
@@ -140,6 +141,34 @@ TEST_F(ConnectionTest, DropsAForeignPeerAndKeepsServing) {
   char byte = 0;
   EXPECT_TRUE(RunUntil(loop_, [&] { return recv(foreign_peer.get(), &byte, 1, MSG_DONTWAIT) == 0; }, 5s));
   Connect();
+}
+
+TEST_F(ConnectionTest, ConnectionFloodDoesNotEvictASlowHandshake) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low_limit{64, limit.rlim_max};  // For 16 handshakes.
+  setrlimit(RLIMIT_NOFILE, &low_limit);
+  listener_.reset();
+  listener_ = Listen(port_);
+  setrlimit(RLIMIT_NOFILE, &limit);
+
+  EventLoop dialer_loop;
+  bool is_closed = false;
+  const auto dialer = Dial(dialer_loop, {"127.0.0.1", port_}, kCredentials,
+                           {.on_closed = [&](const Error&) { is_closed = true; }});
+  ASSERT_TRUE(RunUntil(dialer_loop, [&] { return !dialer->GetLocalHost().empty(); }));
+  int round_count = 0;
+  RunUntil(dialer_loop, [&] { return ++round_count > 20; });  // Sends the greeting.
+  std::vector<FileDescriptor> flood;
+  const ResolvedAddress address = ResolveFirstAddress({"127.0.0.1", port_});
+  ASSERT_TRUE(RunUntil(loop_, [&] {
+    flood.push_back(StartConnect(address));
+    char byte = 0;
+    return recv(flood.front().get(), &byte, 1, MSG_DONTWAIT) == 0;
+  }));
+  ASSERT_TRUE(RunUntil(
+      loop_, [&] { return RunUntil(dialer_loop, [&] { return is_closed || dialer->IsOpen(); }, 2ms); }));
+  EXPECT_FALSE(is_closed);
 }
 
 TEST_F(ConnectionTest, ClosesOnAProtocolErrorFromTheHandler) {

@@ -5,11 +5,16 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
+
+#include "transport/handshake_eviction.h"
 
 namespace metacomm {
 namespace {
 
 constexpr int kMaxAcceptsPerEvent = 64;
+// Only the oldest handshakes are compared, which bounds the time for each connection of a flood.
+constexpr int kMaxEvictionCandidateCount = 512;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kMinLogInterval = 1s;
 
@@ -39,12 +44,11 @@ void Listener::AcceptConnections() {
       if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) SuspendAccepting();
       return;
     }
-    // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own processes.
-    if (pending_.size() >= max_pending_count_) pending_.erase(pending_.begin());
+    if (pending_.size() >= max_pending_count_) EvictConnection();
     const uint64_t id = next_id_++;
     Connection::Handlers handlers;
     handlers.on_connected = [this, id] {
-      std::unique_ptr<Connection> connection = std::move(pending_.extract(id).mapped());
+      std::unique_ptr<Connection> connection = std::move(pending_.extract(id).mapped().connection);
       connection->SetHandlers({});
       on_accepted_(std::move(connection));
     };
@@ -52,8 +56,17 @@ void Listener::AcceptConnections() {
       if (error.code() == ErrorCode::kProtocol) LogRateLimited(std::string("refused ") + error.what());
       pending_.erase(id);
     };
-    pending_[id] = Authenticate(loop_, std::move(socket), credentials_, std::move(handlers));
+    std::string remote_host = GetRemoteAddress(socket.get()).host;
+    pending_[id] = {std::move(remote_host),
+                    Authenticate(loop_, std::move(socket), credentials_, std::move(handlers))};
   }
+}
+
+void Listener::EvictConnection() {
+  HandshakeEviction eviction;
+  for (const auto& [id, pending] : pending_ | std::views::take(kMaxEvictionCandidateCount))
+    eviction.AddHandshake(id, pending.remote_host, pending.connection->HasPeerNamedJob());
+  pending_.erase(eviction.GetEvictedId());
 }
 
 void Listener::SuspendAccepting() {

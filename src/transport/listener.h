@@ -19,7 +19,13 @@ class Listener {
   uint16_t GetPort() const { return GetLocalAddress(socket_.get()).port; }
 
  private:
+  struct PendingConnection {
+    std::string remote_host;
+    std::unique_ptr<Connection> connection;
+  };
+
   void AcceptConnections();
+  void EvictConnection();
   void SuspendAccepting();
   void LogRateLimited(const std::string& message);
 
@@ -28,7 +34,7 @@ class Listener {
   const AcceptHandler on_accepted_;
   const FileDescriptor socket_;
   const size_t max_pending_count_;
-  std::map<uint64_t, std::unique_ptr<Connection>> pending_;
+  std::map<uint64_t, PendingConnection> pending_;
   uint64_t next_id_ = 0;
   Timer retry_timer_{loop_};
   TimePoint next_log_time_ = TimePoint::min();

@@ -42,6 +42,8 @@ class Handshake {
   Bytes TakeOutput() { return std::exchange(output_, {}); }
 
   bool is_complete() const { return state_ == State::kComplete; }
+  // The peer's greeting has the job's id.
+  bool has_greeting() const { return state_ != State::kAwaitingGreeting; }
   // Authenticated once the handshake is complete.
   const ClientIdentity& peer() const { return peer_; }
 

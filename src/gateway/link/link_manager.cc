@@ -7,7 +7,9 @@
 
 #include "gateway/link/link_topology.h"
 #include "gateway/link/tcp_tuning.h"
+#include "transport/handshake_eviction.h"
 #include "wire/frame_type.h"
+#include "wire/hmac.h"
 
 namespace metacomm {
 namespace {
@@ -45,6 +47,10 @@ const GatewayDescription& GetOwnDescription(const ProcessContext& context) {
 
 }  // namespace
 
+std::string FormatServerName(uint64_t job_id) {
+  return fmt::format("job-{:016x}", LoadBigEndian<uint64_t>(ComputeSha256(Serialize(job_id)).data()));
+}
+
 LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
     : loop_(loop),
       job_(context.job),
@@ -53,6 +59,7 @@ LinkManager::LinkManager(EventLoop& loop, const ProcessContext& context)
       launch_filter_(context.launch_id),
       keepalive_interval_(std::clamp<Duration>(job_.reissue_timeout / 6, 500ms, 5s)),
       tls_context_(CreateTlsContext(context.job_directory)),
+      server_name_(FormatServerName(job_.job_id)),
       listener_(ListenOn(GetOwnDescription(context).link_address)) {
   AddNeighbors();
   loop_.Watch(listener_.get(), EPOLLIN, [this](uint32_t) { AcceptStreams(); });
@@ -231,13 +238,20 @@ void LinkManager::AcceptStreams() {
       if (is_accept_suspended_) loop_.SetEvents(listener_.get(), 0);
       return;
     }
-    // Dropping the oldest keeps idle unauthenticated peers from locking out the job's own gateways.
     const auto is_accepted = [](const auto& entry) { return !entry.second.dialed_neighbor; };
-    if (static_cast<size_t>(std::ranges::count_if(attempts_, is_accepted)) >= kMaxAcceptedAttemptCount) {
-      attempts_.erase(std::ranges::find_if(attempts_, is_accepted));
-    }
+    if (static_cast<size_t>(std::ranges::count_if(attempts_, is_accepted)) >= kMaxAcceptedAttemptCount)
+      EvictAttempt();
     StartAttempt(std::move(socket), std::nullopt);
   }
+}
+
+void LinkManager::EvictAttempt() {
+  HandshakeEviction eviction;
+  for (const auto& [id, attempt] : attempts_) {
+    if (!attempt.dialed_neighbor)
+      eviction.AddHandshake(id, attempt.remote_host, attempt.stream->GetServerName() == server_name_);
+  }
+  attempts_.erase(eviction.GetEvictedId());
 }
 
 LinkManager::Attempt& LinkManager::StartAttempt(FileDescriptor socket,
@@ -258,6 +272,7 @@ LinkManager::Attempt& LinkManager::StartAttempt(FileDescriptor socket,
                           const SharedBytes& frame) { HandleAttemptFrame(attempt_id, type, frame); },
           .on_closed = [this, attempt_id](const Error& error) { FailAttempt(attempt_id, error); },
           .on_established = [this, attempt_id] { SendJoin(attempt_id); }});
+  if (dialed_neighbor) attempt.stream->SetServerName(server_name_);
   attempt.stream->Send(LinkFrameType::kHello, Serialize(own_hello));
   attempt.has_bbr = own_hello.has_bbr;
   return attempts_.emplace(attempt_id, std::move(attempt)).first->second;

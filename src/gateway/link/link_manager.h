@@ -7,6 +7,9 @@
 
 namespace metacomm {
 
+// A digest of `job_id`, by which a full listener tells the job's handshakes from a flood.
+std::string FormatServerName(uint64_t job_id);
+
 // Keeps a session of TLS streams with each gateway of the own site and of the linked sites. While a session
 // is missing or silent, the dialing side starts a fresh attempt several times a second, without waiting for
 // the earlier ones, whose TCP retransmissions back off. The failure or the silence of any stream ends its
@@ -76,6 +79,7 @@ class LinkManager final : public LinkLayer {
   void HandleTick();
   void RecordData(Neighbor& neighbor);
   void AcceptStreams();
+  void EvictAttempt();
   void ResolveAddress(GatewayId id, TimePoint now);
   size_t CountUnjoinedAttempts(GatewayId id) const;
   void DialStreams(GatewayId id, TimePoint now);
@@ -97,6 +101,7 @@ class LinkManager final : public LinkLayer {
   LaunchFilter launch_filter_;
   const Duration keepalive_interval_;
   const TlsContext tls_context_;
+  const std::string server_name_;
   const FileDescriptor listener_;
   std::map<GatewayId, Neighbor> neighbors_;
   std::map<uint64_t, Attempt> attempts_;  // By order of start.

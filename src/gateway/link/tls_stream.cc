@@ -104,6 +104,13 @@ TlsStream::~TlsStream() {
   loop_.Unwatch(socket_.get());
 }
 
+void TlsStream::SetServerName(const std::string& name) { SSL_set_tlsext_host_name(ssl_.get(), name.c_str()); }
+
+std::string_view TlsStream::GetServerName() const {
+  const char* name = SSL_get_servername(ssl_.get(), TLSEXT_NAMETYPE_host_name);
+  return name == nullptr ? "" : name;
+}
+
 // Returns -1 if the caller should retry after the next event, and 0 at the end of the input.
 int TlsStream::ReadSocket(char* buffer, int size) {
   if (read_allowance_ == 0) return -1;

@@ -40,6 +40,9 @@ class TlsStream {
   ~TlsStream();
 
   void SetHandlers(Handlers handlers) { handlers_ = std::make_shared<Handlers>(std::move(handlers)); }
+  // The server name of TLS, which is in the dialer's first message. Set it directly after the construction.
+  void SetServerName(const std::string& name);
+  std::string_view GetServerName() const;
   // Queues a frame of at most kMaxLinkFrameSize bytes. Frames wait for the end of the TLS handshake.
   void Send(LinkFrameType type, ByteView header, ByteView payload = {});
   void Flush();

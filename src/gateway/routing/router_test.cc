@@ -7,8 +7,10 @@
 
 #include "base/files/file_system.h"
 #include "gateway/link/credentials.h"
+#include "gateway/link/link_manager.h"
 #include "gateway/link/tls_stream.h"
 #include "gateway/routing/router_thread.h"
+#include "launcher/config/host.h"
 #include "testing/run_until.h"
 #include "transport/socket.h"
 #include "wire/frame_type.h"
@@ -251,6 +253,32 @@ TEST_F(RouterTest, LateJoinOfADeadGatewayDoesNotDisplaceItsSuccessor) {
   successor.router->SendMessage({0, 0}, Service::kEnsemble, TrafficClass::kControl, AsBytes("alive"));
   EXPECT_TRUE(RunUntil([&] { return !listener.messages.empty(); }));
   EXPECT_EQ((listener.session_counts[{1, 0}]), 1);
+}
+
+TEST_F(RouterTest, ConnectionFloodDoesNotEvictASlowHandshake) {
+  AddSite("a", 1);
+  AddSite("b", 1);
+  AddLink(1, 0);
+  RaiseDescriptorLimit();
+  StartGateway({0, 0});
+  const TlsContext context = CreateTlsContext(directory_);
+  int frame_count = 0;
+  bool is_closed = false;
+  TlsStream stream(loop_, context, ConnectToFirstGateway(), TlsStream::Side::kDialer,
+                   {.on_frame = [&](LinkFrameType, const SharedBytes&) { ++frame_count; },
+                    .on_closed = [&](const Error&) { is_closed = true; }});
+  const TimePoint start_time = GetMonotonicTime();
+  stream.SetServerName(FormatServerName(job_.job_id));
+  ASSERT_TRUE(RunUntil([&] { return frame_count == 1; }));
+  std::vector<FileDescriptor> flood(600);
+  std::ranges::generate(flood, [&] { return ConnectToFirstGateway(); });
+  char byte = 0;
+  ASSERT_TRUE(RunUntil([&] { return recv(flood.front().get(), &byte, 1, MSG_DONTWAIT) == 0; }));
+  stream.Send(LinkFrameType::kHello, Serialize(LinkHello{kProtocolVersion, job_.job_id, {1, 0}, 1}));
+  stream.Send(LinkFrameType::kJoin, Serialize(LinkJoin{{0, 0}, 1, 0}));
+  stream.Flush();
+  ASSERT_TRUE(RunUntil([&] { return is_closed || frame_count > 1; }));
+  EXPECT_TRUE(!is_closed || GetMonotonicTime() - start_time > 7s) << "closed before the handshake timeout";
 }
 
 TEST_F(RouterTest, AddressOfAnotherGatewayOpensNoSession) {
