@@ -108,6 +108,8 @@ struct EnsembleDefinition {
   // get_withholding_reason is not empty. The master sends it to no site, and fails the unit with that reason.
   uint64_t input_version = 0;
   std::function<std::string(ByteView input)> get_withholding_reason;
+  // Optional. Returns `input` without the parts that may differ between two masters of one revision.
+  std::function<Bytes(ByteView input)> select_hashed_input;
   // Optional, both or neither. Called once per unit, after its outcome is durable, in the order of the log.
   // They return the number of units to add.
   std::function<uint64_t(uint64_t unit_id, const TypePtr& type, ByteView result)> handle_result;

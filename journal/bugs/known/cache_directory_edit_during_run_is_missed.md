@@ -17,10 +17,8 @@ A file below `~/.cache` is a listing, which is compared at the next launch.
 
 ## Fix
 
-Open: libraries rewrite their caches there during correct runs.
-
-To avoid it: keep data sets outside `~/.cache`, or use `--shared-input`.
+That of marker_created_during_run_is_missed: the change causes a check of a saved unit, unless units have side effects.
 
 ## Cost
 
-Unknown.
+One execution of a unit for each such change.

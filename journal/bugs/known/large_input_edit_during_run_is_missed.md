@@ -18,10 +18,8 @@ The contents of a file above 1 GiB are not hashed. Its change time is a listing,
 
 ## Fix
 
-Open: `chmod` and `ln` also alter the change time, and only reading the whole file would tell them from an edit.
-
-To avoid it: let the edit update the modification time, or use `--shared-input`.
+That of marker_created_during_run_is_missed: the change causes a check of a saved unit, unless units have side effects.
 
 ## Cost
 
-Unknown.
+One execution of a unit for each such change.

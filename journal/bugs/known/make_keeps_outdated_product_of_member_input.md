@@ -18,10 +18,9 @@ The files of `--input` have the time of staging, so grid.txt is not older than d
 
 ## Fix
 
-Open: the bytes of these files are hashed in the log, and adding their times would recompute existing runs.
-
-To avoid it: remove the products from the directories, or use `--shared-input`.
+A unit's input carries the order of its files' modification times, and the worker dates the files in that order. The
+master hashes the input without it, so existing runs and copies of the files resume as before.
 
 ## Cost
 
-Unknown.
+One more `stat` for each file, and one more copy of the input in the master's memory while it is hashed.

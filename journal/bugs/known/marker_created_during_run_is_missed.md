@@ -17,10 +17,12 @@ The existence of a path that units only test is a listing, which is compared at 
 
 ## Fix
 
-Open: units also test for stop files, locks and outputs, which come and go during correct runs.
+A worker reports a listing again when something outside the job has changed it, with the time of the change. The master
+then holds the site's results and repeats a saved unit, as a resume does. It stops for a path whose changes had no
+effect three times.
 
-To avoid it: put the switch into the table, or into a file that the model reads.
+If units have side effects, none can be repeated, and the change is not checked.
 
 ## Cost
 
-Unknown.
+One execution of a unit for each such change. The tracer looks up each path that a unit tests, not only the first time.

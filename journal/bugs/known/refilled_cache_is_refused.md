@@ -18,11 +18,10 @@ Reading a file without writing it is a conflict once two units have left differe
 
 ## Fix
 
-Open: the system calls equal those of a member that reads the previous member's stale output, which gives a wrong
-answer.
-
-To avoid it: fill the cache with equal bytes, read it under a lock, or keep it below `~/.cache`.
+A rename from a temporary name that no other unit has used, over contents that other units have read, is a refill,
+unless the unit has read a file that is newer than those contents (files/edit_reaches_results_through_cache). The path
+still causes a conflict once two successive units leave different contents there.
 
 ## Cost
 
-Unknown.
+A stale output is missed if the model renames it from a unique name, and no two successive units ever write it.

@@ -18,10 +18,9 @@ A signal that is read from a `signalfd` is never delivered, so the tracer does n
 
 ## Fix
 
-Open: the observer would have to trace every `read` of such a descriptor.
-
-To avoid it: exit with a nonzero status after the signal, or add a `--check` for complete output.
+The filter stops at `signalfd`. If its mask has a termination signal, the threads of that process stop at every system
+call until the next `exec`, and the tracer takes the signals from each `read` of a signalfd.
 
 ## Cost
 
-Unknown.
+Two stops for each system call of such a process. Other processes are not affected.

@@ -18,10 +18,12 @@ The units of a program with `handle_result` or `plan_next_round` may read files 
 
 ## Fix
 
-Open: the system calls equal those of a calibration whose units pass files on purpose.
+Only a unit that the program has added can depend on earlier ones. The first `unit_count` units get the rules of
+independent units.
 
-To avoid it: remove old outputs before the model starts, or give each unit its own directory.
+An added unit may still read any file of an earlier one: its system calls equal those of a particle filter that takes
+over another member's state.
 
 ## Cost
 
-Unknown.
+None known.

@@ -20,9 +20,10 @@ writes and reads back.
 
 ## Fix
 
-Open. The members make the same system calls as correct ones that share a best score under a lock, where each reads the
-file and some rewrite it first. Refusing the one would refuse the other.
+A path is a work file once two successive units have each replaced it unread, and read back different contents. Reading
+it without writing it is then a conflict under a lock too. A shared score is read before it is rewritten, and so is no
+work file. A reader that also reads or tests another file of the same writer, such as a cache's key, is exempt.
 
 ## Cost
 
-None.
+One more update of the writer mark for each shared file that an attempt reads back.

@@ -15,8 +15,9 @@ attempt then finds another execution's write, and is discarded.
 
 ## Fix
 
-Open. The script of large inputs now counts the workers that start the unit, and this one has its count of starts.
+Before a member first truncates a file whose writer is a running execution of the same unit, the tracer waits up to 5 s
+for that one to end. The script of large inputs counts starts again.
 
 ## Cost
 
-Unknown.
+An attempt loses 5 s if the other execution is alive, or has lost its tracer too.

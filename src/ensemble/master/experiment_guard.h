@@ -94,7 +94,7 @@ class ExperimentGuard {
   const LogDirectory log_directory_;
   EventScheduler& scheduler_;
   const Abi hash_abi_ = FindHashAbi(log_.state(), context_.job, *ensemble_.input_type);
-  InputHasher hasher_{ensemble_.input_type, hash_abi_};
+  InputHasher hasher_{ensemble_.input_type, hash_abi_, ensemble_.select_hashed_input};
   const uint64_t description_hash_;  // Without the generation.
   // A program without a version is assumed to make the same inputs throughout one launch.
   uint64_t input_version_ =

@@ -25,8 +25,6 @@ constexpr size_t kMaxEnteredLinkCount = 100;  // Each costs a comparison for eac
 constexpr uint64_t kMaxLockFileSize = 256;
 // A file that stays open is looked for this often. Marks still show the writers of this site directory.
 constexpr int kMaxOpenFileListingCount = 32;
-// Most of the further ones belong to single units, which a check would not repeat.
-constexpr size_t kMaxStatusCount = 5000;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
@@ -209,12 +207,10 @@ void FileRules::ReadFile(const std::string& path, Kind kind) {
     return RecordInput(path, file, kind);
   }
   if (file.type != Type::kDirectory || IsInSharedMemory(file.path)) return;
-  if (ObservedFile* listing = AddListing(path)) listing->digest = environment_.ComputeDigest(file);
-}
-
-ObservedFile* FileRules::AddListing(const std::string& name) {
-  if (listing_names_.size() >= kMaxRememberedPathCount) listing_names_.clear();
-  return listing_names_.insert(name).second ? &report_.files.emplace_back(Kind::kListing, name) : nullptr;
+  // A directory may be large, and the job's own logs and outputs change it. A worker reads it once.
+  if (!reported_listings_.contains(path))
+    reported_listings_[path] = {Kind::kListing, path, environment_.ComputeDigest(file)};
+  listings_[path] = {path, file, reported_listings_[path].digest};
 }
 
 // Download tools keep data sets there, but most of the files change without any effect on results.
@@ -223,19 +219,38 @@ void FileRules::RecordCacheRead(const std::string& path) {
       IsBelowAny(path, directories_.privates))
     return;
   const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
-  if (ObservedFile* listing = file.type == Type::kRegular ? AddListing(path) : nullptr)
-    listing->digest = environment_.ComputeDigest(file);
+  if (file.type != Type::kRegular) return;
+  if (const std::optional<uint64_t> digest = FindInputDigest(file)) listings_[path] = {path, file, *digest};
 }
 
 void FileRules::ReadStatus(const std::string& path) {
-  const std::string name = path + " (status)";
-  if (status_count_ >= kMaxStatusCount || IsExempt(path) || HasOwnLink(path) || outputs_.contains(path) ||
-      listing_names_.contains(name))
-    return;
-  ++status_count_;
+  if (IsExempt(path) || HasOwnLink(path) || outputs_.contains(path)) return;
   const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
-  AddListing(name)->digest =
-      file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
+  listings_[path + " (status)"] = {
+      path, file, file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0),
+      file.type == Type::kMissing || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path)};
+}
+
+Duration FileRules::ReadChangeTime(const FileState& file) {
+  if (file.type != Type::kMissing) return file.change_time;
+  FileState directory = file;
+  for (size_t size = 0;
+       directory.type == Type::kMissing && (size = directory.path.rfind('/')) != std::string::npos;)
+    directory = environment_.ReadState(directory.path.substr(0, size));
+  return directory.modification_time;
+}
+
+// The report of a failed attempt is dropped, so each attempt repeats its listings.
+void FileRules::FinishListing(const std::string& name, const Listing& listing) {
+  const auto [reported, is_new] =
+      reported_listings_.try_emplace(name, ObservedFile{Kind::kListing, name, listing.digest});
+  if ((is_new || reported->second.digest != listing.digest) && !outputs_.contains(listing.state.path) &&
+      !FindCoveringMark(environment_.ReadState(listing.state.path))) {
+    reported->second.digest = listing.digest;
+    reported->second.change_time =
+        std::max(ReadChangeTime(listing.state), is_new ? 0s : environment_.ReadPathTime(listing.path));
+  }
+  report_.files.push_back(reported->second);
 }
 
 std::optional<WriterMark> FileRules::FindCoveringMark(const FileState& file) {
@@ -246,7 +261,8 @@ std::optional<WriterMark> FileRules::FindCoveringMark(const FileState& file) {
 // Where units may depend on each other, only the work file of one function is known to be no message.
 bool FileRules::IsIndependentOf(const WriterMark& mark) const {
   return unit_id_ && mark.revision != 0 && mark.unit_id != *unit_id_ &&
-         (!allows_changes_ || (function_id_ != 0 && mark.function_id == function_id_ && mark.is_read_back));
+         (!allows_changes_ || (function_id_ != 0 && mark.function_id == function_id_ &&
+                               (mark.is_read_back || mark.is_own_output)));
 }
 
 bool FileRules::HasReaderLock(const std::string& path) {
@@ -266,7 +282,24 @@ void FileRules::RecordForeignRead(const FileState& file) {
       (known != known_digests_.end() && known->second.stamp == file.stamp))
     return;
   const std::optional<WriterMark> mark = FindCoveringMark(file);
-  if (mark && IsIndependentOf(*mark) && !HasReaderLock(file.path)) foreign_reads_[file.path] = *mark;
+  if (!mark || !IsIndependentOf(*mark)) return;
+  // The next writer may come before the end of this attempt.
+  if (all_foreign_reads_.try_emplace(file.path, *mark).second && mark->is_own_output) {
+    environment_.UpdateMark(file.path, [&](std::optional<WriterMark> current) {
+      if (current && current->attempt_id == mark->attempt_id) current->is_own_output = false;
+      return current;
+    });
+  }
+  if (!HasReaderLock(file.path)) foreign_reads_[file.path] = *mark;
+}
+
+WriterMark FileRules::InheritFlags(WriterMark mark, const std::optional<WriterMark>& previous,
+                                   const FileState& file) const {
+  if (!unit_id_ || !previous || !previous->Covers(file, revision_)) return mark;
+  mark.is_varying = previous->is_varying;
+  mark.is_work_file = previous->is_work_file;
+  mark.has_any_reader = previous->has_any_reader;
+  return mark;
 }
 
 std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
@@ -301,9 +334,8 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
       digest ? ObservedFile{kind, name, *digest, file.stamp, change_time} : ObservedFile{Kind::kOutput, name},
       file};
   // The digest of such a file covers only its size and modification time.
-  if (ObservedFile* listing =
-          digest && file.size > kMaxDigestedInputSize ? AddListing(name + " (change time)") : nullptr)
-    listing->digest = file.change_time.count();
+  if (digest && file.size > kMaxDigestedInputSize)
+    listings_[name + " (change time)"] = {name, file, static_cast<uint64_t>(file.change_time.count())};
   const auto [entry, is_new] = inputs_.try_emplace(name, input);
   const ObservedFile& earlier = entry->second.file;
   if (is_new && digest && on_input_) on_input_(input.file);
@@ -326,6 +358,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   const bool was_appended = output.is_appended;
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
+  output.is_own_output = false;
   output.digest.reset();
   output.closed_version.reset();
   output.source_writer.reset();
@@ -335,8 +368,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   const bool replaces_contents = mode != WriteMode::kAppend && !output.is_shared_update;
   const std::optional<WriterMark> mark =
       environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
-        const bool is_varying = previous && previous->is_varying && previous->Covers(file, revision_);
-        return WriterMark{attempt_id_, *unit_id_, true, revision_, std::nullopt, false, is_varying};
+        return InheritFlags({attempt_id_, *unit_id_, true, revision_}, previous, file);
       });
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
@@ -358,9 +390,12 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
 
 // Contents that nobody has read may be those of a killed writer.
 void FileRules::RecordEarlierVersion(const FileState& file, const std::optional<WriterMark>& mark) {
-  if (mark && IsIndependentOf(*mark) && file.type == Type::kRegular && !mark->is_varying &&
-      ((mark->stamp && mark->is_read_back) || mark->has_reader) && mark->Covers(file, revision_))
+  if (!mark || !IsIndependentOf(*mark) || file.type != Type::kRegular || !mark->Covers(file, revision_))
+    return;
+  if (!mark->is_varying && ((mark->stamp && mark->is_read_back) || mark->has_reader))
     earlier_versions_[file.path] = {environment_.ComputeDigest(file), mark->has_reader, file.change_time};
+  if (mark->is_own_output && !mark->is_work_file)
+    earlier_output_digests_[file.path] = environment_.ComputeDigest(file);
 }
 
 // `digest` is of the attempt's own contents.
@@ -419,8 +454,24 @@ bool FileRules::HasOwnContents(const std::string& path, const Output& output) {
   return output.digest && ComputeContentDigest(environment_.ReadState(path)) == output.digest;
 }
 
+// The next holder of a lock may come before the end of this attempt.
+void FileRules::RecordOwnOutput(const std::string& path) {
+  const auto earlier = earlier_output_digests_.extract(path);
+  const bool is_different = earlier && ComputeContentDigest(environment_.ReadState(path)) != earlier.mapped();
+  environment_.UpdateMark(path, [&](std::optional<WriterMark> mark) {
+    if (!mark || mark->attempt_id != attempt_id_) return std::optional<WriterMark>();
+    if (is_different && mark->has_any_reader) report_.conflict = DescribeForeignRead(path);
+    mark->is_own_output = true;
+    mark->is_work_file |= is_different;
+    mark->function_id = function_id_;
+    return mark;
+  });
+}
+
 void FileRules::RecordReadBack(const std::string& path, Output& output) {
   if (!output.is_overwritten && !output.is_appended) return;
+  if (output.is_replaced && !all_foreign_reads_.contains(path) && !std::exchange(output.is_own_output, true))
+    RecordOwnOutput(path);
   const std::optional<uint64_t> lock_index = FindProtectingLock(path);
   if (lock_index > output.write_index || (lock_index && !output.is_replaced)) return;
   std::optional<WriterMark> writer = environment_.ReadMark(path);
@@ -537,15 +588,27 @@ void FileRules::MoveEntry(const std::string& old_path, const std::optional<std::
     if (writer && (writer->attempt_id == attempt_id_ || source.type == Type::kDirectory ||
                    HasOwnContents(source.path, own_source->second)))
       writer.reset();
-    Output& output = RecordWrite(environment_.ReadState(*target_path), WriteMode::kReplace);
+    const bool has_unique_source = own_source != outputs_.end() && !own_source->second.has_earlier_unit;
+    const FileState target = environment_.ReadState(*target_path);
+    Output& output = RecordWrite(target, WriteMode::kReplace);
     output.digest = ComputeContentDigest(source);
     output.source_writer = writer;
     open_outputs_.erase(*target_path);
     // Units that have both missed a cache may store equal data in different bytes.
     const auto earlier = earlier_versions_.find(*target_path);
-    const bool is_concurrent =
-        earlier != earlier_versions_.end() && earlier->second.change_time + kMaxClockLag > start_time_;
-    CompareWithEarlierUnit(*target_path, allows_changes_ || is_concurrent ? std::nullopt : output.digest);
+    const bool is_concurrent = target.change_time + kMaxClockLag > start_time_;
+    // So may a unit that refills one which others have used. It takes a temporary name of its own.
+    // An edited input must not reach other units in that way.
+    const bool is_refill =
+        has_unique_source && earlier != earlier_versions_.end() && earlier->second.has_reader &&
+        std::ranges::all_of(inputs_, [&](const auto& entry) {
+          const Input& input = entry.second;
+          return input.state.path == *target_path ||
+                 std::max(input.file.change_time, input.state.change_time) < target.change_time;
+        });
+    const bool is_cache = allows_changes_ || is_concurrent || is_refill;
+    if (is_cache) earlier_output_digests_.erase(*target_path);
+    CompareWithEarlierUnit(*target_path, is_cache ? std::nullopt : output.digest);
   } else if (source.type == Type::kRegular) {
     // Later reads are private.
     ReadFile(source.path, Kind::kData);
@@ -563,6 +626,7 @@ void FileRules::RemoveFile(const std::string& path) {
     // What the attempt has both written and removed is a temporary file.
     CheckConflict(file.path, output.mapped());
     foreign_reads_.erase(file.path);
+    all_foreign_reads_.erase(file.path);
   } else if (file.type == Type::kMissing) {
     return;
   } else if (unit_id_ && !IsInSharedMemory(file.path)) {
@@ -570,11 +634,7 @@ void FileRules::RemoveFile(const std::string& path) {
   }
   if (file.type == Type::kDirectory) return;
   const auto mark = environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
-    return WriterMark{
-        .attempt_id = attempt_id_,
-        .unit_id = unit_id_.value_or(0),
-        .revision = unit_id_ ? revision_ : 0,
-        .is_varying = unit_id_ && previous && previous->is_varying && previous->Covers(file, revision_)};
+    return InheritFlags({attempt_id_, unit_id_.value_or(0), false, unit_id_ ? revision_ : 0}, previous, file);
   });
   RecordEarlierVersion(file, mark);
 }
@@ -617,13 +677,17 @@ void FileRules::WriteDatabase(const std::string& resolved_path) {
     RecordWrite(environment_.ReadState(resolved_path), WriteMode::kMap);
 }
 
-bool FileRules::IsSecondAppender(const std::string& path) {
+bool FileRules::HasRunningExecution(const std::string& path) {
   const std::optional<std::string> resolved_path =
       unit_id_ ? ResolveSharedPath(path, true, false) : std::nullopt;
   if (!resolved_path || outputs_.contains(*resolved_path)) return false;
   const std::optional<WriterMark> mark = environment_.ReadMark(*resolved_path);
-  return mark && mark->is_running && IsOtherExecution(*mark) &&
-         environment_.ReadState(*resolved_path).change_time > start_time_;
+  return mark && mark->is_running && IsOtherExecution(*mark);
+}
+
+bool FileRules::IsSecondAppender(const std::string& path) {
+  return HasRunningExecution(path) &&
+         environment_.ReadState(environment_.ResolvePath(path, true)).change_time > start_time_;
 }
 
 void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mark) {
@@ -633,6 +697,28 @@ void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mar
   if (mark.has_reader) return;
   environment_.UpdateMark(path, [&](std::optional<WriterMark> current) {
     if (current && current->attempt_id == mark.attempt_id) current->has_reader = true;
+    return current;
+  });
+}
+
+bool FileRules::HasReadKeyOf(const WriterMark& writer) {
+  const auto is_key = [&](const std::string& path, const std::optional<WriterMark>& mark) {
+    return mark && mark->attempt_id == writer.attempt_id && !mark->is_own_output && !mark->has_any_reader &&
+           !outputs_.contains(path) && !locked_files_.contains(path);
+  };
+  return std::ranges::any_of(all_foreign_reads_,
+                             [&](const auto& read) { return is_key(read.first, read.second); }) ||
+         std::ranges::any_of(listings_, [&](const auto& entry) {
+           return is_key(entry.second.state.path, entry.second.writer);
+         });
+}
+
+// A lock keeps other units out, but does not make the previous unit's output this one's.
+void FileRules::FinishOutputRead(const std::string& path, const WriterMark& mark) {
+  if (!mark.is_own_output || outputs_.contains(path) || HasReadKeyOf(mark)) return;
+  environment_.UpdateMark(path, [&](std::optional<WriterMark> current) {
+    if (current.value_or(mark).is_work_file) report_.conflict = DescribeForeignRead(path);
+    if (current) current->has_any_reader = true;
     return current;
   });
 }
@@ -693,7 +779,7 @@ void FileRules::FinishOutput(const std::string& path, Output& output) {
   });
 }
 
-size_t FileRules::CountFiles() const { return inputs_.size() + outputs_.size(); }
+size_t FileRules::CountFiles() const { return inputs_.size() + outputs_.size() + listings_.size(); }
 
 bool FileRules::HasReport() const {
   return CountFiles() > 0 || !locked_files_.empty() || !report_.files.empty() ||
@@ -736,15 +822,21 @@ void FileRules::ReportRemovedInputs() {
 
 AttemptReport FileRules::TakeReport() {
   if (unit_id_) ReportRemovedInputs();
+  for (const auto& [name, listing] : listings_) FinishListing(name, listing);
   for (const auto& [path, input] : inputs_) FinishInput(input);
   for (const auto& [path, mark] : std::exchange(foreign_reads_, {})) FinishForeignRead(path, mark);
+  for (const auto& [path, mark] : all_foreign_reads_) FinishOutputRead(path, mark);
   for (auto& [path, output] : outputs_) FinishOutput(path, output);
+  if (reported_listings_.size() >= kMaxRememberedPathCount) reported_listings_.clear();
+  listings_.clear();
   inputs_.clear();
   outputs_.clear();
   link_times_.clear();
   held_locks_.clear();
   open_outputs_.clear();
   earlier_versions_.clear();
+  all_foreign_reads_.clear();
+  earlier_output_digests_.clear();
   for (auto* paths : {&descriptor_reads_, &locked_files_}) paths->clear();
   has_fixed_output_path_ = false;
   ++attempt_id_;

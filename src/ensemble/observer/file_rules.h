@@ -39,6 +39,12 @@ struct WriterMark {
   bool is_varying = false;  // Units have left different contents there.
   bool is_read_back = false;  // By the attempt itself, as a result is.
   uint16_t function_id = 0;   // See FileRules::SetFunctionId.
+  // The attempt has replaced the contents unread, and then read them back, with or without a lock. No other
+  // unit has read them.
+  bool is_own_output = false;
+  // These two outlast the contents. Successive units have each had such an output there, and they differed.
+  bool is_work_file = false;
+  bool has_any_reader = false;  // Another unit has read such an output, with or without a lock.
 
   // Whether the job has written what `file` holds, in `current_revision`. Otherwise the file is an input.
   bool Covers(const FileState& file, uint32_t current_revision) const {
@@ -142,6 +148,8 @@ class FileRules {
   void LockFile(const std::string& resolved_path, LockType type);
   // A transaction is about to write to the write-ahead log of an SQLite database.
   void WriteDatabase(const std::string& resolved_path);
+  // Whether another execution of the unit has written `path` and not ended, and this one has not written it.
+  bool HasRunningExecution(const std::string& path);
   // Whether opening `path` to append would be the attempt's first write of a file that a running execution of
   // the same unit has written since the attempt began.
   bool IsSecondAppender(const std::string& path);
@@ -168,6 +176,13 @@ class FileRules {
 
     bool WasEditedInPlace(const FileState& current, uint64_t current_digest) const;
   };
+  // Something that may matter to a unit, but whose change only calls for a check.
+  struct Listing {
+    std::string path;  // As the unit has named it.
+    FileState state;
+    uint64_t digest = 0;
+    std::optional<WriterMark> writer;  // Of a file that was tested under a lock.
+  };
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
     Duration path_time{};  // Zero until it is read.
@@ -190,6 +205,7 @@ class FileRules {
     std::optional<uint64_t> digest;         // Of the contents that a rename or a link has put there.
     bool is_shared_update = false;          // It is mapped, or was updated under a lock.
     bool has_earlier_unit = false;          // Another unit has written the path too.
+    bool is_own_output = false;             // See WriterMark.
     bool has_unmarked_writer = false;       // It was read back with other contents than `closed_version`.
     uint64_t write_index = 0;               // In the order of writes and locks.
     std::optional<KnownDigest> closed_version;
@@ -212,9 +228,9 @@ class FileRules {
   std::optional<uint64_t> ComputeContentDigest(const FileState& file);
   void ReadFile(const std::string& path, ObservedFile::Kind kind);
   void RecordInput(const std::string& path, const FileState& file, ObservedFile::Kind kind);
-  // Reports something that may matter to a unit, but whose change only calls for a check. Returns the entry
-  // for the caller to give a digest, or null if this worker has reported it before.
-  ObservedFile* AddListing(const std::string& name);
+  // Returns when `file` came to be as it is, or to be missing.
+  Duration ReadChangeTime(const FileState& file);
+  void FinishListing(const std::string& name, const Listing& listing);
   void RecordCacheRead(const std::string& path);
   std::optional<WriterMark> FindCoveringMark(const FileState& file);
   void RecordForeignRead(const FileState& file);
@@ -230,6 +246,7 @@ class FileRules {
   void CompareWithEarlierUnit(const std::string& path, std::optional<uint64_t> digest);
   void MoveEntry(const std::string& old_path, const std::optional<std::string>& source_path,
                  const std::optional<std::string>& target_path);
+  void RecordOwnOutput(const std::string& path);
   void RecordReadBack(const std::string& path, Output& output);
   bool IsInSharedMemory(const std::string& path) const;
   // Returns when the attempt took the latest lock that protects the file, as a write_index.
@@ -238,6 +255,12 @@ class FileRules {
   void CheckConflict(const std::string& path, const Output& output);
   void ReportRemovedInputs();
   void FinishForeignRead(const std::string& path, const WriterMark& mark);
+  // Whether the attempt has also read or tested a file of `writer` that is no output, such as a cache's key.
+  bool HasReadKeyOf(const WriterMark& writer);
+  void FinishOutputRead(const std::string& path, const WriterMark& mark);
+  // Returns `mark` with those flags of `previous` that outlast the contents of `file`.
+  WriterMark InheritFlags(WriterMark mark, const std::optional<WriterMark>& previous,
+                          const FileState& file) const;
   void FinishInput(const Input& input);
   void FinishOutput(const std::string& path, Output& output);
 
@@ -257,19 +280,22 @@ class FileRules {
   // Of the current attempt.
   AttemptReport report_;
   std::map<std::string, Input> inputs_;    // By the path that was opened.
-  std::map<std::string, Output> outputs_;  // By resolved path, as are the next six.
+  std::map<std::string, Output> outputs_;  // By resolved path, as are the next eight.
   std::set<std::string> descriptor_reads_, locked_files_;
-  std::map<std::string, uint64_t> held_locks_;       // See FindProtectingLock.
-  std::map<std::string, WriterMark> foreign_reads_;  // Of what other units have written.
-  std::map<std::string, int> open_outputs_;          // The threads that have opened them.
+  std::map<std::string, uint64_t> held_locks_;              // See FindProtectingLock.
+  std::map<std::string, WriterMark> foreign_reads_;         // Of what other units have written.
+  std::map<std::string, WriterMark> all_foreign_reads_;     // Also those under a lock.
+  std::map<std::string, uint64_t> earlier_output_digests_;  // Of the replaced contents with is_own_output.
+  std::map<std::string, int> open_outputs_;                 // The threads that have opened them.
   std::map<std::string, EarlierVersion> earlier_versions_;
+  // By name. Only the last state counts, since a unit may wait for a file.
+  std::map<std::string, Listing> listings_;
   int open_file_listing_count_ = 0;
   std::map<std::string, Duration> link_times_;  // Of EnterDirectory, by the resolved path and a slash.
   bool has_fixed_output_path_ = false;
 
-  std::unordered_map<std::string, KnownDigest> known_digests_;  // By resolved path.
-  std::set<std::string> listing_names_;
-  size_t status_count_ = 0;
+  std::unordered_map<std::string, KnownDigest> known_digests_;       // By resolved path.
+  std::unordered_map<std::string, ObservedFile> reported_listings_;  // By name.
   std::set<std::string> previous_inputs_;  // Of the previous attempt, and one that is gone.
   std::string contended_path_;             // An attempt was repeated because of it.
   bool has_unseen_writes_ = false;

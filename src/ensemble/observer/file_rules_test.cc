@@ -159,6 +159,48 @@ TEST_F(FileRulesTest, TwoExecutionsOfAUnitThatAppendToAFileAndReadItHaveAConflic
   }
 }
 
+class LockedDirectoryTest : public FileRulesTest {
+ protected:
+  // The next unit writes its id to `written_paths` between two series of reads. Returns its conflict.
+  std::string RunUnit(const std::vector<std::string>& first_paths,
+                      const std::vector<std::string>& written_paths,
+                      const std::vector<std::string>& last_paths) {
+    first_.SetRunningUnit(++unit_id_);
+    first_.LockFile("/project.lock", LockType::kExclusive);
+    for (const std::string& path : first_paths) first_.Read(path);
+    for (const std::string& path : written_paths) first_.Write(path, std::to_string(unit_id_));
+    for (const std::string& path : last_paths) first_.Read(path);
+    return first_.TakeReport().conflict;
+  }
+
+  uint64_t unit_id_ = 0;
+};
+
+TEST_F(LockedDirectoryTest, EarlyReadOfAStaleOutputIsAConflictOnceTheOutputVaries) {
+  EXPECT_EQ(RunUnit({}, {"/out"}, {"/out"}), "");
+  EXPECT_EQ(RunUnit({}, {}, {"/out"}), "");
+  EXPECT_EQ(RunUnit({}, {"/out"}, {"/out"}), "");
+  EXPECT_THAT(RunUnit({}, {"/out"}, {"/out"}), HasSubstr("has read /out without writing it"));
+}
+
+TEST_F(LockedDirectoryTest, SharedScoreAndCacheWithAKeyAreNoConflict) {
+  for (const bool is_writer : {true, false, true, true, true, false, false}) {
+    using Paths = std::vector<std::string>;
+    EXPECT_EQ(RunUnit({"/best"}, is_writer ? Paths{"/best"} : Paths(), {"/best"}), "");
+    EXPECT_EQ(RunUnit({"/key"}, is_writer ? Paths{"/grid", "/key"} : Paths(), {"/grid"}), "");
+  }
+}
+
+TEST_F(FileRulesTest, EachAttemptReportsTheLastStateOfAnyNumberOfTestedPaths) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (int index = 0; index < 6000; ++index) first_.ReadStatus("/data/" + std::to_string(index));
+    first_.ReadStatus("/gate");
+    files_.WriteFile("/gate", "");
+    first_.ReadStatus("/gate");
+    EXPECT_EQ(first_.TakeReport().files.back(), (ObservedFile{Kind::kListing, "/gate (status)", 1}));
+  }
+}
+
 TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
   for (const char* path :
        {"/data/rain", "/usr/lib/libc.so", "/home/.cache/fonts", "/scratch/own", "/env/model"})

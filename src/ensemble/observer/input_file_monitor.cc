@@ -10,8 +10,11 @@ namespace {
 using Kind = ObservedFile::Kind;
 using PathChange = InputFileMonitor::PathChange;
 
-// Each costs an execution, and another program may create the units' own files while the job runs.
+// Each costs an execution, and another program may create the units' own files while the job runs. After
+// this many, a new file causes a check only once a second batch has it.
 constexpr uint32_t kMaxPathChangeCount = 3;
+// A listing whose changes had no effect this often is that of a log, a lock or a cache.
+constexpr uint8_t kMaxListingCheckCount = 3;
 
 // Returns those of `keys` that the kCommonInputs `list` lacks.
 std::vector<uint64_t> ListMissingKeys(const std::set<uint64_t>& keys, const ObservedFile& list) {
@@ -83,8 +86,10 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
         if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
           shared_directory_keys_.insert(ComputeDirectoryKey(name, record.site, file.path));
       }
-      const Entry entry{file.digest,       file.stamp,      file.change_time,
-                        record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
+      Entry entry{file.digest,       file.stamp,      file.change_time,
+                  record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
+      if (const Entry* previous = FindEntry(sites_, record.site, file))
+        entry.check_count = previous->check_count;
       entry_count_ += site.entries.insert_or_assign(key, entry).second ? 1 : 0;
     }
   }
@@ -161,7 +166,8 @@ PathChange InputFileMonitor::DescribeNewFile(const ObservedFile& file, bool is_r
 }
 
 std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const LoggedObservation& record,
-                                                            bool is_new_context, bool has_changed_listing) {
+                                                            bool is_new_context,
+                                                            bool has_other_staged_files) {
   const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
   if (list == record.files.end()) return std::nullopt;
   // A spool may repeat the reports of an earlier launch's workers.
@@ -178,7 +184,7 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
       // Another PATH also selects a program that was always there.
       const bool is_selected_code = is_first_report && is_new_context && file.kind != Kind::kData;
       // A staged file that was only edited has been in every member's directory.
-      if (file.is_input() && (file.kind != Kind::kStaged || has_changed_listing || is_selected_code) &&
+      if (file.is_input() && (file.kind != Kind::kStaged || has_other_staged_files || is_selected_code) &&
           (file.change_time > std::max(site.start_time, site.replacement_time) || is_selected_code))
         return DescribeNewFile(file, true);
     } else if (file.kind == Kind::kRemoved && !entry->second.is_removed &&
@@ -202,7 +208,12 @@ std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
                                                             const LoggedObservation& record) const {
   for (const ObservedFile& file : record.files) {
     const auto entry = site.entries.find(ComputePathKey(file.path));
-    if (entry == site.entries.end()) {
+    if (site.change_count >= kMaxPathChangeCount) {
+      if (file.is_input() && entry != site.entries.end() &&
+          entry->second.change_time > std::max(site.start_time, site.change_time) &&
+          file.change_time >= entry->second.change_time)
+        return DescribeNewFile(file, false);
+    } else if (entry == site.entries.end()) {
       // LD_LIBRARY_PATH is no part of a context, so a resume may also select an old library.
       const bool is_library = file.kind == Kind::kModule && !file.path.ends_with(".py");
       const Duration time = std::max(file.change_time, is_library ? options_.start_time : 0s);
@@ -214,6 +225,24 @@ std::optional<PathChange> InputFileMonitor::FindChangedPath(Site& site,
     }
   }
   return std::nullopt;
+}
+
+// Something outside the job has changed it since this master started.
+std::optional<PathChange> InputFileMonitor::FindChangedListing(Site& site,
+                                                               const LoggedObservation& record) const {
+  const Duration checked_time = std::max(options_.start_time, site.listing_time);
+  std::optional<PathChange> change;
+  for (const ObservedFile& file : record.files) {
+    if (file.kind != Kind::kListing || file.change_time <= checked_time) continue;
+    const auto entry = site.entries.find(ComputePathKey(file.path));
+    if (entry == site.entries.end() || entry->second.digest == file.digest ||
+        entry->second.check_count == kMaxListingCheckCount || MayChange(record, {Kind::kData}, entry->second))
+      continue;
+    ++entry->second.check_count;
+    site.listing_time = std::max(site.listing_time, file.change_time);
+    change = {.description = "the changed file " + file.path, .is_listing = true};
+  }
+  return change;
 }
 
 // A unit that the job had before lists a directory with other entries, and reads a new file in it.
@@ -270,11 +299,14 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     if (file.kind == Kind::kOutput) new_output_keys.insert(ComputePathKey(file.path));
   }
   Comparison comparison;
+  bool has_other_staged_files = false;
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     const Entry* entry = FindEntry(sites_, record.site, file);
-    comparison.has_changed_listing |=
-        file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest;
+    if (file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest) {
+      comparison.has_changed_listing = true;
+      has_other_staged_files |= file.path == kStagedListingPath;
+    }
     if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
     if (entry == nullptr) entry = FindSharedEntry(record, file, context);
     // A revision that another change has begun accepts no edit after the command either.
@@ -294,17 +326,16 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   site.working_directory = context.working_directory;
   // If the list of staged files has changed, those that no unit has read may be new.
   for (ObservedFile& file : record.files) {
-    if (file.kind == Kind::kStaged && comparison.has_changed_listing)
-      file.change_time = site.start_time + 1ns;
+    if (file.kind == Kind::kStaged && has_other_staged_files) file.change_time = site.start_time + 1ns;
   }
   std::optional<PathChange>& change = comparison.path_change =
-      FindReplacement(site, record, context.is_new, comparison.has_changed_listing);
+      FindReplacement(site, record, context.is_new, has_other_staged_files);
   if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};
-  if (!change && has_earlier_units && site.change_count < kMaxPathChangeCount)
-    change = FindChangedPath(site, record);
+  if (!change && has_earlier_units) change = FindChangedPath(site, record);
   if (change) RecordChange(site, record, *change);
+  if (!change && context.can_repeat_unit) change = FindChangedListing(site, record);
   if (comparison.has_changed_listing)
     comparison.has_changed_listing = !std::exchange(site.has_changed_listing, true);
   if ((context.defers_changes && (change || comparison.has_changed_listing)) ||

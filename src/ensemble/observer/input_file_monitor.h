@@ -76,6 +76,7 @@ class InputFileMonitor {
     bool is_input = false;
     bool is_of_this_start = false;  // The acceptance no longer covers it.
     bool is_removed = false;
+    uint8_t check_count = 0;  // Of a listing: how often its change has caused a check.
   };
   struct Site {
     std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the other keys.
@@ -93,7 +94,7 @@ class InputFileMonitor {
     uint64_t unit_count = 0;
     uint64_t initial_unit_count = 0;  // Of the job, at its first record.
     // Of the path changes that AddRecord has returned.
-    Duration change_time{}, replacement_time{};
+    Duration change_time{}, replacement_time{}, listing_time{};
     uint32_t change_count = 0;
     bool has_changed_listing = false;
   };
@@ -110,10 +111,11 @@ class InputFileMonitor {
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
   std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context,
-                                            bool has_changed_listing);
+                                            bool has_other_staged_files);
   std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
   bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
   static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);
+  std::optional<PathChange> FindChangedListing(Site& site, const LoggedObservation& record) const;
   std::optional<PathChange> FindChangedPath(Site& site, const LoggedObservation& record) const;
 
   const Options options_;

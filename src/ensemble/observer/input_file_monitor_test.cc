@@ -55,6 +55,33 @@ TEST(InputFileMonitorTest, FindsTwoVersionsInOneBatch) {
   EXPECT_EQ(monitor.AddRecord(record, {}).differences.size(), 1U);
 }
 
+TEST(InputFileMonitorTest, ChecksANewCommonFileAfterAnyNumberOfOtherNewFiles) {
+  InputFileMonitor monitor({});
+  const auto causes_check = [&](const std::string& path, Duration time) {
+    return AddRecord(monitor,
+                     {.site = "x86", .revision = 1, .time = time, .files = {{Kind::kData, path, 1, 1, time}}})
+        .path_change.has_value();
+  };
+  for (int index = 0; index < 10; ++index)
+    EXPECT_EQ(causes_check(std::to_string(index), index * 1s), index >= 1 && index <= 3);
+  for (const bool is_second_batch : {false, true, false})
+    EXPECT_EQ(causes_check("levee", 20s), is_second_batch);
+}
+
+TEST(InputFileMonitorTest, ListingThatKeepsChangingHidesNoChangeOfAnother) {
+  InputFileMonitor monitor({});
+  const auto causes_check = [&](const std::string& path, uint32_t version) {
+    return AddRecord(
+               monitor,
+               {.site = "x86", .revision = 1, .files = {{Kind::kListing, path, version, 0, version * 1s}}})
+        .path_change.has_value();
+  };
+  EXPECT_FALSE(causes_check("marker", 0));
+  for (uint32_t version = 0; version < 10; ++version)
+    EXPECT_EQ(causes_check("log", version), version >= 1 && version <= 3);
+  EXPECT_TRUE(causes_check("marker", 20));
+}
+
 TEST(InputFileMonitorTest, LogsAFileOnce) {
   InputFileMonitor monitor({});
   for (const size_t expected_count : {1, 0}) {

@@ -14,6 +14,9 @@ namespace metacomm {
 // The digest of an input that no longer exists.
 constexpr uint64_t kMissingFileDigest = 0;
 
+// The path of the listing that stands for the names of a table's staged files.
+constexpr const char* kStagedListingPath = "the list of staged files";
+
 struct ObservedFile {
   // The values are stored in the log: append only.
   enum class Kind : uint8_t {
@@ -37,6 +40,7 @@ struct ObservedFile {
   uint64_t digest = 0;
   uint64_t stamp = 0;  // FileState::stamp at that digest, or 0.
   // When `path` last came to lead to these contents, or 0. A renamed directory or a new link counts too.
+  // A listing has 0 if it is a directory's, or if the job has made the change.
   Duration change_time{};
   METACOMM_FIELDS(kind, path, digest, stamp, change_time)
 

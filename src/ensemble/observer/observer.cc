@@ -239,8 +239,8 @@ void Observer::RedirectPaths(std::map<std::string, std::string> copy_paths) {
 
 void Observer::SetRevision(uint32_t revision, bool allows_changes) {
   if (!is_active()) return;
-  page_->revision = revision;
-  page_->allows_changes = allows_changes;
+  page_->revision.store(revision, std::memory_order_relaxed);
+  page_->allows_changes.store(allows_changes, std::memory_order_relaxed);
 }
 
 void Observer::SetFunction(uint64_t digest) {

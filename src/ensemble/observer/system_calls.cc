@@ -83,6 +83,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_tgkill, kKill, 0, false, {{2, SIGKILL}}},
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_rt_sigtimedwait, kWaitForSignal, 1},
+    {SYS_signalfd4, kOpenSignalDescriptor, 1},
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
     {SYS_prlimit64, kLimitProcessorTime, 2, false, {{1, RLIMIT_CPU}}},
     {SYS_ptrace, kTrace},

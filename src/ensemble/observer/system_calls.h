@@ -44,6 +44,7 @@ enum class Operation : uint8_t {
   kClone,
   kKill,
   kWaitForSignal,
+  kOpenSignalDescriptor,  // The argument is the mask.
   kSetParentDeathSignal,
   kLimitProcessorTime,  // The argument is the new limit, or null.
   kTrace,

@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -18,6 +19,7 @@
 #include <deque>
 #include <fstream>
 #include <random>
+#include <thread>
 #include <utility>
 
 #include "base/system/message_socket.h"
@@ -50,6 +52,8 @@ constexpr size_t kMaxUnreportedFileCount = 200'000;
 constexpr size_t kMaxPinnedFileCount = 1000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
+// A unit is re-issued while the processes of its killed worker are still being ended.
+constexpr Duration kEarlierExecutionTimeout = 5s;
 
 // A descriptor that can read and write a shared file. Its thread stops at every system call, until it has
 // done both or has closed it.
@@ -67,6 +71,9 @@ struct Tracee {
   PathRedirection redirection;
   // While it is in sigwait(3), which takes a signal without a stop.
   std::optional<uint64_t> signal_information_address;
+  // A signalfd(2) does that too. If one accepts termination signals, the thread stops at every system call.
+  bool has_signal_descriptor = false;
+  std::optional<uint64_t> signal_buffer_address;  // While it reads from a signalfd.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
@@ -198,7 +205,7 @@ class Tracer {
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
                              tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-                             tracee.signal_information_address;
+                             tracee.signal_information_address || tracee.has_signal_descriptor;
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -285,6 +292,7 @@ class Tracer {
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     step_count_ = 0;
+    has_wait_timed_out_ = false;
     copy_paths_.clear();
     attempt_start_time_.reset();
     abandoned_versions_.clear();
@@ -307,6 +315,12 @@ class Tracer {
     }
     UpdateRunningUnit();
     rules_.SetThread(thread_id);
+    // A new thread's first stop may precede its parent's event.
+    if (event == kGroupStopEvent) {
+      tracee.has_signal_descriptor = std::ranges::any_of(tracees_, [&](const auto& other) {
+        return other.second.has_signal_descriptor && IsThreadOf(other.first, thread_id);
+      });
+    }
     if (event == 0 && signal_number != kSystemCallSignal)
       tracee.interrupted_call.HandleSignal(thread_id, signal_number, !IsRankThread(thread_id));
     // A thread without the filter has only the other stops.
@@ -422,6 +436,8 @@ class Tracer {
       case Operation::kWaitForSignal:
         tracee.signal_information_address = arguments[call.argument_index];
         return;
+      case Operation::kOpenSignalDescriptor:
+        return RecordSignalDescriptor(thread_id, arguments[call.argument_index]);
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
       case Operation::kLimitProcessorTime:
@@ -441,6 +457,35 @@ class Tracer {
     }
   }
 
+  void RecordSignalDescriptor(pid_t thread_id, uint64_t mask_address) {
+    constexpr unsigned long kTerminationMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1);
+    unsigned long mask = 0;
+    if (!ReadTraceeMemory(thread_id, mask_address, &mask, sizeof mask) || (mask & kTerminationMask) == 0)
+      return;
+    const auto process_id = static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
+    for (auto& [id, tracee] : tracees_) tracee.has_signal_descriptor |= IsThreadOf(process_id, id);
+  }
+
+  void FollowSignalDescriptor(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
+    const std::optional<uint64_t> address = std::exchange(tracee.signal_buffer_address, {});
+    signalfd_siginfo entry{};
+    if (stop.phase == Phase::kEntry) {
+      if (stop.number_or_result == SYS_read && stop.arguments[2] >= sizeof entry &&
+          ReadDescriptorPath(thread_id, stop.arguments[0]) == "anon_inode:[signalfd]")
+        tracee.signal_buffer_address = stop.arguments[1];
+      return;
+    }
+    for (size_t offset = 0; address && std::cmp_less(offset, static_cast<int>(stop.number_or_result)) &&
+                            ReadTraceeMemory(thread_id, *address + offset, &entry, sizeof entry);
+         offset += sizeof entry) {
+      siginfo_t signal{};
+      signal.si_signo = static_cast<int>(entry.ssi_signo);
+      signal.si_code = entry.ssi_code;
+      signal.si_pid = static_cast<pid_t>(entry.ssi_pid);
+      RecordSignal(thread_id, tracee, signal);
+    }
+  }
+
   // Returns whether the call will use the pinned copy of `path`, which a container may not have.
   bool RedirectPath(pid_t thread_id, Tracee& tracee, const FilteredCall& call, const std::string& path) {
     const auto copy = copy_paths_.find(path);
@@ -455,6 +500,15 @@ class Tracer {
     RecordKill(thread_id);
     kill(thread_id, SIGKILL);
     return true;
+  }
+
+  void WaitForEarlierExecution(const std::string& path) {
+    const TimePoint deadline = GetMonotonicTime() + kEarlierExecutionTimeout;
+    while (!has_wait_timed_out_ && rules_.HasRunningExecution(path)) {
+      ContinueExemptCalls();
+      std::this_thread::sleep_for(5ms);
+      has_wait_timed_out_ = GetMonotonicTime() > deadline;
+    }
   }
 
   // SQLite takes WAL_WRITE_LOCK in DATABASE-shm to write, and also to rebuild that file. Only in the first
@@ -491,6 +545,7 @@ class Tracer {
       case Operation::kOpen:
         if ((flags & O_ACCMODE) == O_RDONLY && RedirectPath(thread_id, tracee, call, path)) return;
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
+        if ((flags & O_TRUNC) != 0 && !IsRankThread(thread_id)) WaitForEarlierExecution(path);
         CopySharedInode(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
         return;
@@ -521,6 +576,7 @@ class Tracer {
 
   void HandleStep(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kEntry);
+    if (tracee.has_signal_descriptor) FollowSignalDescriptor(thread_id, tracee, stop);
     if (stop.phase == Phase::kEntry) {
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
@@ -588,6 +644,7 @@ class Tracer {
     LoseDescriptors(tracee);
     tracee.mounts.reset();
     tracee.redirection = {};
+    tracee.has_signal_descriptor = false;
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
     if (path.empty() ? errno == EACCES
@@ -700,6 +757,7 @@ class Tracer {
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
+  bool has_wait_timed_out_ = false;  // See WaitForEarlierExecution.
   std::string interruption_, unobservable_reason_;
 };
 

@@ -17,7 +17,12 @@ class AttemptObservation {
 
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation(CheckpointInputs& checkpoint_inputs);
+  void SetRevision(uint32_t revision) { revision_ = revision; }
   void BeginAttempt(uint64_t unit_id) {
+    // The units with which a job begins run in any order, so none of them can depend on another.
+    const bool is_added =
+        (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
+    observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
     if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
     observer_.BeginAttempt(unit_id);
   }
@@ -43,6 +48,7 @@ class AttemptObservation {
   const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
   const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
+  uint32_t revision_ = 0;
   bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;

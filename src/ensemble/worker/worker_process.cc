@@ -250,8 +250,7 @@ class WorkerProcess : private WorkerEnvironment {
     // The program may keep what it has derived from an earlier revision's shared input or files.
     if (is_admitted && (revision_ == 0 || revision_ == verdict.revision || ensemble_.isolates_units)) {
       revision_ = verdict.revision;
-      Observer::GetInstance().SetRevision(
-          revision_, ensemble_.forget_files || ensemble_.plan_next_round || ensemble_.handle_result);
+      observation_.SetRevision(revision_);
       lock.unlock();
       code_.PinFiles(verdict.revision);
       lock.lock();

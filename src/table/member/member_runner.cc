@@ -280,7 +280,7 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
   }
   ObservedFile names{
       Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
-      "the list of staged files"};
+      kStagedListingPath};
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) {
       if (file.target.find("__pycache__/") == std::string::npos) names.digest += ComputePathKey(file.target);

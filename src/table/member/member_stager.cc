@@ -125,13 +125,17 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     }
   }
   scratch.AddLinks(input.links, targets);
-  for (const MemberInput::File& file : input.files) {
+  ScratchDirectory::RankedTargets ranked_targets;
+  for (size_t index = 0; index < input.files.size(); ++index) {
+    const MemberInput::File& file = input.files[index];
     const SharedBytes contents =
         file.sha256.empty() ? file.contents : ReadRepeatedInput(file, *options_.cache);
     // A file that --input names itself may be an output too, which the model updates in place.
     if (std::ranges::count(definition_.member_inputs, file.target, &MemberInputOption::target) > 0) {
       scratch.AddContents(file.target, contents, file.is_executable);
     } else {
+      if (!input.time_ranks.empty() && !scratch.HasTarget(file.target))
+        ranked_targets[input.time_ranks.at(index)].push_back(file.target);
       scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
@@ -151,7 +155,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     const std::string& word = command.arguments.emplace_back(argument.Render(unit_id, cells));
     if (argument.has_placeholders() && !scratch.HasTarget(word)) StageCellFiles(word, scratch, command);
   }
-  scratch.DateOwnFiles();
+  scratch.DateOwnFiles(ranked_targets);
   for (size_t index = 0; index < command.arguments.size(); ++index) {
     if (index >= files.program.size() && argument_templates_[index - files.program.size()].has_placeholders())
       continue;

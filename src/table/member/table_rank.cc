@@ -101,6 +101,12 @@ int RunTableMaster(const ProcessContext& context) {
     ensemble.get_withholding_reason = [&](ByteView input) {
       return UnpackMemberInput(job->definition, input.subspan(kArrayLengthSize)).withholding_reason;
     };
+    ensemble.select_hashed_input = [](ByteView input) {
+      const Bytes contents = RemoveTimeRanks(input.subspan(kArrayLengthSize));
+      Bytes output;
+      PackVariableArray(contents.size(), contents, output);
+      return output;
+    };
   }
   std::optional<MemberInputSource> input_source(std::in_place, *job, context.output_directory);
   ensemble.load_extended_table = [&] {

@@ -49,6 +49,7 @@ void RecordHashAbi(ResultLog& log, const Abi& abi) {
 }
 
 ByteView InputHasher::NormalizeInput(ByteView input) {
+  if (select_hashed_input_) input = selected_input_ = select_hashed_input_(input);
   try {
     return converter_.Convert(input);
   } catch (const Error& error) {

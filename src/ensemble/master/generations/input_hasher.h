@@ -15,8 +15,11 @@ void RecordHashAbi(ResultLog& log, const Abi& abi);
 // Use an object on one thread at a time.
 class InputHasher {
  public:
-  InputHasher(const TypePtr& type, const Abi& abi)
-      : converter_(type, abi), is_identity_(converter_.type()->id() == type->id()) {}
+  // See EnsembleDefinition for `select_hashed_input`.
+  InputHasher(const TypePtr& type, const Abi& abi, std::function<Bytes(ByteView)> select_hashed_input = {})
+      : converter_(type, abi),
+        is_identity_(!select_hashed_input && converter_.type()->id() == type->id()),
+        select_hashed_input_(std::move(select_hashed_input)) {}
 
   // Returns the bytes to hash, which are valid until the next call.
   ByteView NormalizeInput(ByteView input);
@@ -29,6 +32,8 @@ class InputHasher {
 
   AbiConverter converter_;
   bool is_identity_;
+  std::function<Bytes(ByteView)> select_hashed_input_;
+  Bytes selected_input_;
 };
 
 // Calls `append_generation`, which forgets each hash that covers a discarded unit, and logs again what those

@@ -77,9 +77,37 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_t
 }
 
 Bytes SerializeInput(const LinkedMemberInput& input) {
-  return input.links.empty()
-             ? Serialize(input)
-             : Serialize(std::pair<const MemberInput&, const InputLinks&>(input, input.links));
+  Bytes bytes = Serialize(input);
+  if (!input.links.empty() || !input.time_ranks.empty())
+    std::ranges::copy(Serialize(input.links), std::back_inserter(bytes));
+  if (!input.time_ranks.empty()) std::ranges::copy(Serialize(input.time_ranks), std::back_inserter(bytes));
+  return bytes;
+}
+
+LinkedMemberInput DeserializeInput(ByteView packed) {
+  const SharedBytes bytes(nullptr, packed);
+  ByteReader reader(bytes);
+  LinkedMemberInput input;
+  ReadValue(reader, bytes, input);
+  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.links);
+  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.time_ranks);
+  return input;
+}
+
+// Returns no ranks if all times are equal.
+std::vector<uint32_t> RankModificationTimes(const FileSelection& selection) {
+  std::map<Duration, std::vector<size_t>> indexes;
+  size_t file_count = 0;
+  for (const auto& [target, source_path] : selection.source_paths)
+    indexes[ReadFileState(source_path, true).modification_time].push_back(file_count++);
+  if (indexes.size() < 2) return {};
+  std::vector<uint32_t> ranks(file_count);
+  uint32_t rank = 0;
+  for (const auto& [time, file_indexes] : indexes) {
+    for (const size_t index : file_indexes) ranks[index] = rank;
+    ++rank;
+  }
+  return ranks;
 }
 
 }  // namespace
@@ -100,13 +128,14 @@ fs::path GetDefaultTarget(const fs::path& source) {
 }
 
 LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
-  const SharedBytes bytes(nullptr, packed);
-  if (definition.member_inputs.empty()) return {{bytes}};
-  ByteReader reader(bytes);
-  LinkedMemberInput input;
-  ReadValue(reader, bytes, input);
-  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.links);
-  return input;
+  if (definition.member_inputs.empty()) return {{SharedBytes(nullptr, packed)}};
+  return DeserializeInput(packed);
+}
+
+Bytes RemoveTimeRanks(ByteView packed) {
+  LinkedMemberInput input = DeserializeInput(packed);
+  input.time_ranks.clear();
+  return SerializeInput(input);
 }
 
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor) {
@@ -237,7 +266,8 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
   const ByteView row = AsBytes(job_.members.GetPackedRow(unit_id));
   if (inputs_.empty()) return {row.begin(), row.end()};
   const FileSelection selection = SelectFiles(unit_id);
-  LinkedMemberInput input{{{nullptr, row}, selection.directories}, selection.links};
+  LinkedMemberInput input{
+      {{nullptr, row}, selection.directories}, selection.links, RankModificationTimes(selection)};
   for (const auto& [target, source_path] : selection.source_paths) {
     const auto repeated = job_.definition.repeated_inputs.find(source_path);
     if (repeated != job_.definition.repeated_inputs.end() && unit_id >= repeated->second.first_unit_id) {

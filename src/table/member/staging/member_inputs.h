@@ -12,13 +12,18 @@ MemberInputOption ParseMemberInputOption(const std::string& text);
 // Returns `source` if it lies below the working directory, and otherwise its name.
 std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 
-// The links follow the serialized MemberInput, unless there are none.
+// These members follow the serialized MemberInput, up to the last one that is not empty.
 struct LinkedMemberInput : MemberInput {
   InputLinks links;
+  // For each of `files`, how many distinct modification times among them precede its own.
+  std::vector<uint32_t> time_ranks;
 };
 
 // The result refers to `packed`.
 LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
+
+// For an input with files. A copy of them has other times, and is still the same input.
+Bytes RemoveTimeRanks(ByteView packed);
 
 // Multiplies the cells that are numbers with a decimal point or an exponent.
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor);

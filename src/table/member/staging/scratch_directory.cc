@@ -178,11 +178,24 @@ void ScratchDirectory::ShareInputFile(const InputFile& file) {
 }
 
 // Otherwise make takes an old product for up to date with the member's own files.
-void ScratchDirectory::DateOwnFiles() const {
-  if (newest_time_ < GetUnixTime()) return;
-  for (const std::string& target : own_files_) {
-    if (!output_matches_.contains(target))
-      SetModificationTime(path_ + '/' + target, newest_time_ + kMaxTimeResolution);
+void ScratchDirectory::DateOwnFiles(const RankedTargets& ranked_targets) {
+  Duration own_time = start_time_;
+  if (newest_time_ >= start_time_) {
+    own_time = newest_time_ + kMaxTimeResolution;
+    for (const std::string& target : own_files_) {
+      if (!output_matches_.contains(target)) SetModificationTime(path_ + '/' + target, own_time);
+    }
+  }
+  const int64_t rank_count = std::ssize(ranked_targets);
+  const Duration step = std::min<Duration>(kMaxTimeResolution, (own_time - newest_time_) / (rank_count + 1));
+  Duration time = own_time - rank_count * step;
+  for (const auto& [rank, targets] : ranked_targets) {
+    for (const std::string& target : targets) {
+      if (!own_files_.contains(target)) continue;
+      SetModificationTime(path_ + '/' + target, time);
+      RecordOutputMatch(target);
+    }
+    time += step;
   }
 }
 

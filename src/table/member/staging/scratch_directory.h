@@ -32,8 +32,10 @@ class ScratchDirectory {
   bool AddCopy(const std::string& target, const std::string& source_path);
   // With `may_share`, the file is a link to the cache's copy. `file` must outlive this object.
   void AddInputFile(const InputFile& file, bool may_share);
-  // Call last. Makes the member's own files newer than the others, whose host may have a fast clock.
-  void DateOwnFiles() const;
+  // Call last. Makes the member's own files newer than the others, whose host may have a fast clock. Those in
+  // `ranked_targets` are the oldest of them, and get times in the order of their keys.
+  using RankedTargets = std::map<uint32_t, std::vector<std::string>>;
+  void DateOwnFiles(const RankedTargets& ranked_targets);
 
   const std::string& path() const { return path_; }
   const std::set<std::string>& files() const { return files_; }
@@ -80,6 +82,7 @@ class ScratchDirectory {
   void RecordOutputMatch(const std::string& target);
 
   std::string path_;
+  Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   const FileCache* cache_;
   std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
   std::vector<std::string> output_globs_;

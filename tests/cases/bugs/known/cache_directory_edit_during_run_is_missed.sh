@@ -2,7 +2,6 @@
 # The model reads a data set below ~/.cache, where download tools keep them. It is updated while the job runs.
 # Expected: every result has the first version's value, or the job has a nonzero status.
 # CONTROL=1 keeps the data set in ~/data.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 export HOME=$PWD/home

@@ -3,7 +3,6 @@
 # modification time. No member has the file open then.
 # Expected: every result has the first version's value, or the job has a nonzero status.
 # CONTROL=1 has a file of 1 MiB.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 mkdir data

@@ -3,7 +3,6 @@
 # corrected dem.txt since grid.txt was made.
 # Expected: the values of the same wrapper in the directory itself, where make rebuilds grid.txt; or a refusal.
 # CONTROL=1 removes grid.txt from the directories.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 command -v make > /dev/null || report_setup_error "make is not installed"
 

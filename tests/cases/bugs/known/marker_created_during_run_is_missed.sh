@@ -2,7 +2,6 @@
 # The model opens a levee if a marker file exists. The user creates it while the job runs.
 # Expected: every result is that without the marker, or the job has a nonzero status.
 # CONTROL=1 does not create the marker.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 mkdir data

@@ -3,7 +3,6 @@
 # The others read it without a lock.
 # Expected: status 0, and every member is saved.
 # CONTROL=1 writes no comment.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # day 10, from outside the job.
 # Expected: the saved result has all 20 days.
 # CONTROL=1 takes the signal with sigtimedwait.
-# Expected failure: open
 source "$(dirname "$0")/sigterm_common.sh"
 
 run_terminated_member 'read(signal_descriptor, &(struct signalfd_siginfo){0}, sizeof(struct signalfd_siginfo))'

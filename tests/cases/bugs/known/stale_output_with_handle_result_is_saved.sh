@@ -3,7 +3,6 @@
 # without an error, and leaves the previous unit's out.txt.
 # Expected: no unit is saved with another unit's value, or the job has a nonzero status.
 # CONTROL=1 has no handle_result.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 cat > model.c <<'C'

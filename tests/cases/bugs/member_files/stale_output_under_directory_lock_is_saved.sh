@@ -2,7 +2,6 @@
 # Members take turns in one project directory, under `flock`. For every fifth, the model stops early with status 0.
 # Expected: no member is saved with another member's value, or the job has a nonzero status.
 # CONTROL=1 has one worker and no lock.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # member's processes can outlive the start of its next attempt.
 # Expected: the member runs once more, and saves 40.
 # CONTROL=1 leaves out the kill.
-# Expected failure: race
 source "$(dirname "$0")/../../common.sh"
 
 step_count=40

@@ -33,8 +33,7 @@ kill -KILL $(list_pids out "process['role'] == 'worker' and process['rank'] == $
 wait $run_pid
 exit_status=$?
 
-# killed_member_overlaps_next_attempt.sh covers a second start by the same worker.
-start_count=$(grep '^1 ' starts.log | sort -u | wc -l)
+start_count=$(grep -c '^1 ' starts.log)
 saved_value=$(metacomm export out 2> /dev/null | awk -F, '$1 == 1 { print $2 == "saved" ? $4 : $2 }')
 summary="after one kill, unit 1 started $((start_count - 1)) more times, and has the outcome '$saved_value' (expected $step_count);"
 summary+=" exit status $exit_status"
