@@ -224,11 +224,22 @@ void FileRules::RecordCacheRead(const std::string& path) {
 }
 
 void FileRules::ReadStatus(const std::string& path) {
-  if (IsExempt(path) || HasOwnLink(path) || outputs_.contains(path)) return;
-  const FileState file = environment_.ReadState(environment_.ResolvePath(path, true));
-  listings_[path + " (status)"] = {
-      path, file, file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0),
-      file.type == Type::kMissing || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path)};
+  if (IsExempt(path) || IsBelowAny(path, directories_.privates) || outputs_.contains(path)) return;
+  const std::string name = path + " (status)";
+  const auto compute_digest = [](const FileState& file) {
+    return file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
+  };
+  FileState file = environment_.ReadState(path);
+  // Most paths are as an earlier attempt has reported them.
+  if (const auto reported = reported_listings_.find(name);
+      reported == reported_listings_.end() || file.type == Type::kOther || !held_locks_.empty() ||
+      reported->second.digest != compute_digest(file)) {
+    file = environment_.ReadState(environment_.ResolvePath(path, true));
+    if (IsInSharedMemory(path) || (file.path != path && HasOwnLink(path))) return;
+  }
+  listings_[name] = {
+      path, file, compute_digest(file),
+      file.type != Type::kRegular || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path)};
 }
 
 Duration FileRules::ReadChangeTime(const FileState& file) {

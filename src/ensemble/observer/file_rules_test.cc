@@ -167,6 +167,7 @@ class LockedDirectoryTest : public FileRulesTest {
                       const std::vector<std::string>& last_paths) {
     first_.SetRunningUnit(++unit_id_);
     first_.LockFile("/project.lock", LockType::kExclusive);
+    first_.SetOpenFileCallback([] { return std::set<std::string>{"/project.lock"}; });
     for (const std::string& path : first_paths) first_.Read(path);
     for (const std::string& path : written_paths) first_.Write(path, std::to_string(unit_id_));
     for (const std::string& path : last_paths) first_.Read(path);
