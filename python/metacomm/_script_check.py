@@ -6,6 +6,7 @@ import json
 import math
 import multiprocessing.connection
 import os
+import resource
 import signal
 import stat
 import threading
@@ -16,6 +17,7 @@ from typing import Any, NoReturn
 
 from . import _worker
 from ._function.modules import compute_digest
+from ._function.unpacking import reseed_global_generators
 from ._job import find_unbound_processors
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
@@ -70,25 +72,55 @@ def detach_descriptors(kept_descriptor: int) -> None:
             os.close(replacement)
 
 
+def count_affordable_children() -> int:
+    """Returns how many executions fit this host's processors and half of its available memory."""
+    with open("/proc/meminfo") as file:
+        available_kib = next((int(line.split()[1]) for line in file if line.startswith("MemAvailable:")), 0)
+    child_kib = max(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, 1)
+    return max(min(len(os.sched_getaffinity(0)), available_kib // (2 * child_kib)), 1)
+
+
+def execute_in_children(execute: Callable[[], Any], call_count: int, child_count: int) -> list[Any]:
+    """Returns `call_count` results from each of `child_count` concurrent children that succeed."""
+    connections = {}
+    for _ in range(child_count):
+        reader, writer = multiprocessing.connection.Pipe(duplex=False)
+        if (child_id := fork_process()) == 0:
+            reseed_global_generators()
+            writer.send([execute() for _ in range(call_count)])
+            os._exit(0)
+        writer.close()
+        connections[child_id] = reader
+    results = []
+    for child_id, reader in connections.items():
+        with reader, contextlib.suppress(EOFError):
+            results += reader.recv()
+        os.waitpid(child_id, 0)
+    return results
+
+
 def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
-    """Answers each row in a child of its own, with the result's type and bytes, or None."""
+    """Answers each row with the result's type and bytes, or None."""
+
+    def execute() -> tuple[Any, bytes]:
+        call = _worker.Call(header, function, memoryview(shared_inputs), lambda description: description)
+        return call.pack_result(call.run_function(row))
+
     try:
         os.setsid()
         detach_descriptors(connection.fileno())
         _worker.is_worker = True
+        repetitions: list[Any] = []
         while True:
-            row, is_repetition = connection.recv()
-            if (child_id := fork_process()) == 0:
-                call = _worker.Call(
-                    header, function, memoryview(shared_inputs), lambda description: description
-                )
-                # Every child has the script's random generators, so only a second call shows randomness.
-                if is_repetition:
-                    call.run_function(row)
-                connection.send(call.pack_result(call.run_function(row)))
-                os._exit(0)
-            if os.waitpid(child_id, 0)[1] != 0:
-                connection.send(None)
+            row, repetition_count = connection.recv()
+            if repetition_count > 0 and not repetitions:
+                # Children share the state of a compiled generator, so only a second call draws other numbers.
+                child_count = min(math.ceil(repetition_count / 2), count_affordable_children())
+                results = execute_in_children(execute, 2, child_count)
+                # The comparison may take only the first few, which must show any variation.
+                repetitions = results[:1] + sorted(results[1:], key=lambda result: result == results[0])
+            results = repetitions if repetition_count > 0 else execute_in_children(execute, 1, 1)
+            connection.send(results.pop(0) if results else None)
     finally:
         os._exit(1)
 
@@ -123,11 +155,11 @@ class ScriptCheck:
         self.elapsed_seconds = time.monotonic() - start_time  # By which it has delayed the script.
 
     def execute_row(
-        self, row: bytearray, is_interrupted: Callable[[], bool], is_repetition: bool, unit_seconds: float
+        self, row: bytearray, is_interrupted: Callable[[], bool], repetition_count: int, unit_seconds: float
     ) -> tuple[bytes, ...]:
         deadline = time.monotonic() + BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * unit_seconds
         with contextlib.suppress(OSError, EOFError):
-            self.connection.send((bytes(row), is_repetition))
+            self.connection.send((bytes(row), repetition_count))
             while time.monotonic() < deadline and not is_interrupted():
                 if self.connection.poll(POLL_SECONDS):
                     return self.connection.recv() or ()

@@ -25,5 +25,3 @@ units, is still not noticed.
 
 The first result of a Pool, or the end of `metacomm.map`, may come one unit's time later, and the script's host computes
 that unit.
-
-Such a unit is repeated only once more after a difference, so an unseeded result of whole numbers can be refused by chance.

@@ -43,6 +43,11 @@ class FunctionPackage:
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
 
 
+def reseed_global_generators() -> None:
+    for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
+        sys.modules[name].seed()
+
+
 def get_global_generator(module_name: str) -> Any:
     module = importlib.import_module(module_name)
     return module.getrandbits.__self__ if module_name == "random" else module.mtrand._rand
@@ -194,8 +199,7 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
             owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value
         )
     # A module that seeds them at import would give every worker the same numbers.
-    for name in set(RANDOM_MODULE_NAMES) & sys.modules.keys():
-        sys.modules[name].seed()
+    reseed_global_generators()
     loading.call_digests = package.digests or {}
     module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
     loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}

@@ -43,7 +43,6 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
   row_type_ = rows.type();
   reproduction_.emplace(std::move(reference->sample), tolerance);
-  reproduction_->LimitRepetitions();  // Each one blocks the script for two unit times.
   return RequestExecution();
 }
 
@@ -67,8 +66,10 @@ Reply ScriptCheck::RequestExecution() {
     if (row == row_) reproduction_->AddExecution(std::nullopt, 0s);
   }
   request_time_ = GetMonotonicTime();
-  if (const ReproductionStage stage = reproduction_->stage(); stage != kEnded)
-    return {{{"unit_seconds", ToSeconds(unit_time_)}, {"is_repetition", stage == kRepeated}}, row};
+  if (reproduction_->stage() != kEnded)
+    return {{{"unit_seconds", ToSeconds(unit_time_)},
+             {"repetition_count", reproduction_->CountUsefulRepetitions()}},
+            row};
   const Reproduction::Outcome& outcome = reproduction_->outcome();
   return {{{"has_unit", true},
            {"unit_id", unit_id_},

@@ -179,9 +179,13 @@ bool Reproduction::NeedsRepetition(const Differences& failing) const {
   const auto varies = [&](const std::string& path) { return GetValue(variations_, path) > kScaleIncrement; };
   const bool has_time = repetition_time_ < kMaxRepetitionTime;
   return std::ranges::all_of(failing | std::views::keys, [&](const std::string& path) {
-    if (limits_repetitions_ && !has_time && !varies(path)) return false;
     return (varies(path) || IsDiscrete(path)) && (has_time || repetition_count_ < kMinNoiseSampleCount);
   });
+}
+
+int Reproduction::CountUsefulRepetitions() const {
+  if (stage_ != kRepeated) return 0;
+  return NeedsRepetition(AssessDifferences().failing) ? kMaxRepetitionCount - repetition_count_ : 1;
 }
 
 void Reproduction::End(const Assessment& assessment) {

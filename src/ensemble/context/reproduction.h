@@ -24,10 +24,9 @@ class Reproduction {
   Reproduction(ValueSample reference, double tolerance, bool ends_unscaled = false)
       : reference_(std::move(reference)), tolerance_(tolerance), ends_unscaled_(ends_unscaled) {}
 
-  // Whole numbers that have not varied are then repeated only within the time budget.
-  void LimitRepetitions() { limits_repetitions_ = true; }
-
   ReproductionStage stage() const { return stage_; }
+  // For a caller that can execute repetitions concurrently. It is 0 unless the stage is kRepeated.
+  int CountUsefulRepetitions() const;
   // For the unit's floating-point inputs at kScaled. Its effect bounds that of another build's rounding.
   double GetScaleFactor() const;
   // `sample` is nullopt if the execution has failed, or if the input has nothing to scale.
@@ -52,7 +51,6 @@ class Reproduction {
   const ValueSample reference_;
   const double tolerance_;
   const bool ends_unscaled_;
-  bool limits_repetitions_ = false;
   ReproductionStage stage_ = ReproductionStage::kFirst;
   ValueSample first_sample_, scaled_sample_;  // The latter is the latest.
   // The first sample, with the reference's values for the elements that have varied widely.
