@@ -18,12 +18,16 @@ effects there is no canary, and the site, whose usable_count is 0, gets no lease
 
 ## Cause
 
-Unknown.
+A site whose circuit breakers were all open got units for its health checks only while the job was stalled. That needs a
+failed health check, and no usable worker anywhere. So the site stayed idle for the rest of the job, which hung if the
+other site had failed its check.
 
 ## Fix
 
-Open.
+Such a site gets a unit whenever it has none queued and no canary, if necessary by a recall from another site. The last
+units are left to usable workers. The script has passed since the peer's outage no longer fails the other site;
+`HealthCheckTest.SiteWithSideEffectsRecoversFromItsOutage` fails without this fix.
 
 ## Cost
 
-Unknown.
+One unit waits at a broken site until the other sites run short.

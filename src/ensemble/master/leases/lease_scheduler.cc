@@ -434,8 +434,16 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
       // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }
-    plans = planner_.PlanLeases(unleased_units_.Subtract(SelectUnrunnableUnits()), excluded_units,
+    RangeSet leasable_units = unleased_units_.Subtract(SelectUnrunnableUnits());
+    std::vector<RangeSet> health_check_units;
+    health_check_units.reserve(sites_.size());
+    for (const SiteRecord& site : sites_)
+      health_check_units.push_back(ReserveHealthCheckUnits(site, leasable_units));
+    plans = planner_.PlanLeases(std::move(leasable_units), excluded_units,
                                 is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
+    for (size_t index = 0; index < sites_.size(); ++index) {
+      if (!health_check_units[index].empty()) plans[index] = {health_check_units[index]};
+    }
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
     SiteRecord& site = sites_[index];
@@ -444,15 +452,6 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     site.directive.recalled_units.Insert(plan.recalled_units.Subtract(site.recalled_units));
     site.recalled_units.Insert(plan.recalled_units);
     SendDirective(index, now);
-    // Workers that run only health checks have no share, but must try each unit if nothing else succeeds.
-    if (!is_paused_ && site.load.needs_health_check && !site.load.has_canary && GetStallCause() &&
-        site.input_request_count == 0 && site.transfers.empty() &&
-        site.leases[kQueued].Subtract(tried_units_).empty()) {
-      plan = {unleased_units_.Subtract(tried_units_)
-                  .Subtract(site.refused_units)
-                  .Subtract(site.outlasting_units)
-                  .TakeFirst(site.load.worker_count)};
-    }
     if (plan.leased_units.empty()) continue;
     if (plan.kind == LeaseKind::kCopy) reissue_count_ += plan.leased_units.size();
     unleased_units_.Erase(plan.leased_units);

@@ -115,6 +115,7 @@ class LeaseScheduler {
   RangeSet SelectUnrunnableUnits() const;
   RangeSet SelectReferenceUnits() const;
   bool ProvideCanary(SiteRecord& site, TimePoint now);
+  RangeSet ReserveHealthCheckUnits(const SiteRecord& site, RangeSet& leasable_units);
   bool IsSuccessExpected(TimePoint now) const;
   void UpdateConfirmation(TimePoint now);
   void UpdateStallDuration(Duration interval, TimePoint now);

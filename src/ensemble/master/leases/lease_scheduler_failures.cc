@@ -104,6 +104,36 @@ bool LeaseScheduler::ProvideCanary(SiteRecord& site, TimePoint now) {
   return true;
 }
 
+// A site whose circuit breakers are all open has no share of the units, but needs some for its health checks
+// if it has no canary. Takes them from `leasable_units`, or recalls some if that has none.
+RangeSet LeaseScheduler::ReserveHealthCheckUnits(const SiteRecord& site, RangeSet& leasable_units) {
+  if (!site.IsActive() || site.load.worker_count == 0 || site.load.usable_count > 0 || site.load.has_canary ||
+      site.input_request_count > 0 || !site.transfers.empty())
+    return {};
+  const auto select_untried = [&](const RangeSet& units) {
+    return units.Subtract(tried_units_).Subtract(site.refused_units).Subtract(site.outlasting_units);
+  };
+  uint64_t usable_count = 0, unstarted_count = leasable_units.size();
+  for (const SiteRecord& other : sites_ | std::views::filter(&SiteRecord::IsActive)) {
+    usable_count += other.load.usable_count;
+    unstarted_count += other.leases[kQueued].size();
+  }
+  // If nothing else succeeds, it must try each unit. Otherwise the last units are left to the usable workers.
+  if (usable_count == 0 ? !select_untried(site.leases[kQueued]).empty()
+                        : !site.leases[kQueued].empty() || unstarted_count <= 2 * usable_count)
+    return {};
+  RangeSet units = select_untried(leasable_units).TakeFirst(usable_count == 0 ? site.load.worker_count : 1);
+  leasable_units.Erase(units);
+  if (!units.empty() || usable_count == 0) return units;
+  SiteRecord& donor = *std::ranges::max_element(sites_, {}, [](const SiteRecord& other) {
+    return other.IsActive() ? other.leases[kQueued].size() : 0;
+  });
+  const RangeSet recalled_units = select_untried(donor.leases[kQueued]).TakeLast(1);
+  donor.directive.recalled_units.Insert(recalled_units.Subtract(donor.recalled_units));
+  donor.recalled_units.Insert(recalled_units);
+  return {};
+}
+
 // Whether a worker with a closed circuit breaker runs a unit, has one to run, or has yet to start.
 bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
   if (!HaveAllWorkersStarted(now, timings_.silence_timeout) && now < start_time_ + job_.site_autonomy)

@@ -3,7 +3,6 @@
 # about 10 s while the second site is checked. Then the outage ends.
 # Expected: the master's site computes the remaining units.
 # CONTROL=1 has no outage.
-# Expected failure: race
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir away_project reports
