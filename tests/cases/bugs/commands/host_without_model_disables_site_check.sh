@@ -1,0 +1,26 @@
+#!/bin/bash
+# An ssh site has a variable that doubles every result, and one of its two hosts lacks the model.
+# Expected: the other host is checked, and the run ends with status 2.
+# CONTROL=1 gives both hosts the model.
+# Expected failure: open
+source "$(dirname "$0")/../operator/hosts_common.sh"
+
+write_ssh_site
+sed -i 's/^\[\[site\]\]/&\nname = "home"\nworkers = 1\naddress = "127.0.0.1"\n&/' sites.toml
+echo 'command_prefix = ["env", "SCALE=2"]' >> sites.toml
+(echo x; seq 60) > table.csv
+cat > model.sh <<'SCRIPT'
+#!/bin/sh
+sleep 0.2
+printf $(($1 * ${SCALE:-1}))
+SCRIPT
+chmod +x model.sh
+for host in 127.0.0.{1,2} ${CONTROL:+127.0.0.3}; do cp model.sh "disks/$host/home/"; done
+
+run_on_origin timeout -k 5 90 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
+  --table "$work_directory/table.csv" -- ./model.sh '{x}' 2> stderr
+exit_status=$?
+((exit_status == 2)) && grep -q 'does not reproduce' stderr && report_pass "the site is refused"
+wrong_count=$(count_saved_rows "$origin_home/out" '$4 != $3')
+((wrong_count > 0)) || report_setup_error "exit status $exit_status, and the ssh site has saved nothing"
+report_failure "exit status $exit_status, with $wrong_count of 60 results doubled: $(tail -n 1 stderr)"
