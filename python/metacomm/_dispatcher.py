@@ -264,6 +264,8 @@ class Dispatcher:
 
     def handle_reply(self, reply: dict[str, Any], data: bytearray) -> None:
         self.decoders += map(make_result_decoder, reply["new_schemas"])
+        if reply["new_schemas"]:
+            self.session.check_command_line()
         self.worker_count, self.may_match = reply["worker_count"], reply["may_match"]
         if reply["has_master"]:
             self.session.handle_master_start()

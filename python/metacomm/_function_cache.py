@@ -7,6 +7,7 @@ import types
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
+from ._function import command_line
 from ._function.definitions import list_module_variables, list_used_attributes
 from ._function.digests import CACHED_FUNCTION_TYPE
 from ._function.modules import FileCache
@@ -66,6 +67,18 @@ class FunctionCache:
         self.file_cache: FileCache = {}
         self.entries: dict[bytes | None, CacheEntry] = {}
         self.process_state: Any = None
+        # See command_line.py: the log's records, and those of the functions without a digest of sys.argv.
+        self.logged_records: dict[str, list[str]] = {}
+        self.undigested_records: set[str] = set()
+
+    def update_records(self, logged_records: dict[str, list[str]]) -> bool:
+        """Returns whether a function that this script has called has parsed another command line."""
+        self.logged_records = logged_records
+        records = list(self.undigested_records)
+        if outdated := [item for item in records if command_line.has_other_arguments(item, logged_records)]:
+            self.undigested_records.difference_update(outdated)
+            self.process_state = None
+        return bool(outdated)
 
     def pack_function(
         self, function: Callable[..., Any], definitions: tuple[Any, ...] = ()
@@ -93,10 +106,16 @@ class FunctionCache:
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         packer = FunctionPacker(function, self.file_cache, self.job_state, definitions)
+        record, argument_digests = command_line.make_record(packer.digests), {}
+        if command_line.has_other_arguments(record, self.logged_records):
+            argument_digests = {command_line.DIGEST_NAME: repr(sys.argv[1:])}
+        else:
+            self.undigested_records.add(record)
+        packer.digests |= argument_digests
         packed_function = packer.pack()
         if self.has_legacy_digests:
             legacy = FunctionPacker(function, self.file_cache, self.job_state, definitions, is_legacy=True)
-            packed_function = packed_function._replace(digests=legacy.digests)
+            packed_function = packed_function._replace(digests=legacy.digests | argument_digests)
         reached = [value for _, _, value, _ in list_used_attributes(packer.modules, packer.references)]
         reached += packer.references.variables.values()
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]

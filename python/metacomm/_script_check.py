@@ -177,8 +177,7 @@ class ScriptCheck:
             self.has_passed = True
             return
         path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
-        identity = self.call.header["code_digests"], self.call.header["command_line"]
-        line = compute_digest(json.dumps(identity, sort_keys=True).encode()) + "\n"
+        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
         start_time = time.monotonic()
         try:
             verdict, row = self.session.send_call(

@@ -152,6 +152,18 @@ class Session:
         )
         self.has_legacy_digests: bool = self.client.send_request("has_legacy_digests")[0]
         self.functions = FunctionCache(job_state, self.has_legacy_digests)
+        self.has_earlier_calls = (self.output_directory / FIRST_CALL_FILE).exists()
+        self.check_command_line()
+
+    def check_command_line(self) -> None:
+        """A stored call keeps the arguments of its script, and only its results show that it parses them."""
+        if self.has_earlier_calls and self.functions.update_records(
+            self.client.send_request("list_parsed_arguments")[0]
+        ):
+            raise RefusedError(
+                f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
+                "add recompute=True to compute the saved results again"
+            )
 
     def restore_legacy_calls(self) -> None:
         """After the loss of the directory, a script can write its calls again only in the current format."""
@@ -189,7 +201,6 @@ class Session:
             "code_digests": function.digests,
             "has_legacy_digests": self.has_legacy_digests,
             "function_name": function.name,
-            "command_line": function.command_line,
             "has_variable_values": any(function.environment.values()),
             "has_undigested_variables": any(
                 f"environment variable {name}" not in function.digests for name in function.environment

@@ -64,10 +64,12 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
             if has_ended:
                 if error := session.job.wait_for_end():
                     raise error
+                session.check_command_line()
                 return check.check_unit() if progress["saved_count"] else None
             # A job that accepts changes may still replace the saved results.
             if progress["saved_count"] > 2 * checked_count and not session.accepts_changes:
                 checked_count = progress["saved_count"]
+                session.check_command_line()
                 check.check_unit()
             if not was_running:
                 # That master's call may have fewer rows.

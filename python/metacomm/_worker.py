@@ -8,6 +8,7 @@ import traceback
 from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
+from ._function import command_line, loading
 from ._function.loading import load_pickle
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
@@ -54,6 +55,13 @@ class Call:
         self.shared = make_decoder(parse_schema(self.options["shared_schema"]), False)(shared_inputs, 0)[0]
         self.result_types: dict[Schema, tuple[Any, Encoder]] = {}
         self.function, self.identify_type = function, identify_type
+        self.arguments = command_line.ObservedArguments(sys.argv)
+        self.command_line_record = ""
+
+    def observe_command_line(self) -> None:
+        if loading.call_digests and command_line.DIGEST_NAME not in loading.call_digests:
+            sys.argv = self.arguments
+            self.command_line_record = command_line.make_record(loading.call_digests)
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
@@ -66,6 +74,9 @@ class Call:
 
     def pack_result(self, result: Any) -> tuple[Any, bytes]:
         """Returns the identity of its type too. A Pool pickles a result that has no typed form."""
+        if self.arguments.is_parsed and "command_line" not in self.options:
+            self.options = self.options | {"command_line": self.command_line_record}
+            self.result_types.clear()
         is_declared = self.options["schema"] is not None
         try:
             schema, value = prepare_result(result, self.is_table, is_declared)
@@ -103,6 +114,7 @@ class Worker:
                 header, packed_function, shared_inputs = self.call_arguments
                 function = unpack_function(packed_function, header["file_change_count"])
                 call = self.call = Call(header, function, shared_inputs, register_result_type)
+                call.observe_command_line()
             result = call.run_function(ctypes.string_at(address, size))
             type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

@@ -11,5 +11,9 @@ constexpr const char* kCoordinateOfAttribute = "coordinate_of";
 constexpr const char* kPythonAttributePrefix = "python_";
 // The NumPy type of a field of times or durations.
 constexpr const char* kTimeTypeAttribute = "python_dtype";
+// On the first field of a result whose function has parsed the command line: "FUNCTION:ARGUMENTS", as hashes.
+constexpr const char* kCommandLineAttribute = "python_command_line";
+// Marks the only field of a record that exists only to hold kCommandLineAttribute.
+constexpr const char* kPlainValueAttribute = "python_plain_value";
 
 }  // namespace metacomm

@@ -42,7 +42,9 @@ TypePtr InheritAnnotations(const TypePtr& type, const Type& source) {
       const Field& other = source.fields()[source_index];
       field.type = InheritAnnotations(field.type, *other.type);
       if (field.units.empty()) field.units = other.units;
-      if (field.attributes.empty()) field.attributes = other.attributes;
+      const bool is_plain = field.attributes.size() == field.attributes.count(kCommandLineAttribute) ||
+                            field.attributes.contains(kPlainValueAttribute);
+      if (is_plain) field.attributes = other.attributes;
     }
   }
   return Type::MakeRecord(std::move(fields));

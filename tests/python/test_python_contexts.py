@@ -173,20 +173,3 @@ def test_later_calls_are_not_repeated_beyond_the_time_budget(run_script):
             assert [pool.map(simulate, [flow]) for flow in range(2)] == [[0], [1]]
         assert sum(name.startswith("check") for name in os.listdir()) == 1
     """)
-
-
-def test_long_unit_with_an_argument_parser_is_repeated_for_another_command_line(run_script):
-    script = """
-        import argparse
-
-        def simulate(flow):
-            time.sleep(5.1 * ("METACOMM_RANK" in os.environ))
-            parser = argparse.ArgumentParser()
-            parser.add_argument("scale", type=float)
-            parser.add_argument("label")
-            return flow * parser.parse_args().scale
-
-        print(metacomm.map(simulate, {"flow": [1.0]}, output="output", workers=1)["value"][0])
-    """
-    assert [run_script(script, 2, label).stdout for label in "ab"] == ["2.0\n"] * 2
-    assert "does not reproduce" in run_script(script, 3, "a", expected_status=1).stderr

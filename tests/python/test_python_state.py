@@ -1,6 +1,7 @@
 """A function sees on a worker what it would in a serial loop, or is refused."""
 
 import json
+import textwrap
 import time
 
 import pytest
@@ -438,3 +439,17 @@ def test_environment_and_directory_of_each_call_reach_the_workers(workspace, run
     """
     assert run_script(script, "wet").stdout == "none.\nwetbasin\nnone..\n"
     assert "environment variable SCENARIO" in run_script(script, "dry", expected_status=1).stderr
+
+
+def test_recompute_notices_a_dependency_that_is_only_added(run_script):
+    script = """
+        os.chdir(sys.argv[1])
+
+        def simulate(x):
+            return os.path.basename(os.getcwd()) == "output"
+
+        print(pool.map(simulate, [1]))
+    """
+    script = 'pool = metacomm.Pool(output="output", workers=1, recompute=True)' + textwrap.dedent(script)
+    assert run_script(script, ".").stdout == "[False]\n"
+    assert run_script(script, "output").stdout == "[True]\n"

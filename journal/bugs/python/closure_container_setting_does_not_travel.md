@@ -14,10 +14,12 @@ Of the closures of a module's functions, only scalars that a setter assigns trav
 
 ## Fix
 
-Open. Sending all plain data in closures was tried and undone: a dict of settings cannot be told from a cache, nor a
-setting that the function assigns from a flag or counter. That gave wrong answers in more common programs, such as
-interfaces/decorator_cache_cannot_be_cleared. Keep settings in a variable of the module.
+A closure's variable travels if code outside the call can reach it, apart from the items that a call changes and no
+setter with a parameter does: those are caches, flags and counters (`_function/closures.py`). The worker changes its
+object in place, so `cache_clear = cache.clear` still works. The attributes of a wrapper function and of a decorator
+class had the same fault; `tests/python/test_python_decorators.py` has nine forms.
 
 ## Cost
 
-Unknown.
+A cache with a setter, such as `cache_set(key, value)`, travels and has a digest, like one in a module's variable. A
+setting that cannot be pickled is left to the script's check.

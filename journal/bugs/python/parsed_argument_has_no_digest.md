@@ -14,9 +14,12 @@ unless the argument affects the unit that the script repeats. Release 0.3.0 does
 
 ## Fix
 
-Open. A digest for all code that names `parse_args` was tried and undone: it refused a resume with another number of
-workers (interfaces/unused_argument_parser_refuses_resume). Parse the arguments in the script, and pass their values.
+A worker observes whether a unit reads `sys.argv[1:]`, and then puts hashes of the function and of the arguments into
+the result's type. A script that finds other arguments there gives `sys.argv` a digest. It looks again when results
+arrive, since a stored call keeps its arguments. A digest for all code that names `parse_args` had refused correct
+resumes (interfaces/unused_argument_parser_refuses_resume).
 
 ## Cost
 
-Unknown.
+A function that parses the command line is refused after a change of any argument, like one that names `sys.argv`;
+`accept_changes=True` keeps its results. Results that release 0.3.0 saved have no such record.

@@ -1,12 +1,10 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
-import contextlib
 import dis
 import enum
 import functools
 import importlib.machinery
 import inspect
-import numbers
 import re
 import sys
 import types
@@ -14,9 +12,10 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from .closures import ANY_KEY, find_cell_usage, find_private_attributes, list_callee_names, list_cells
 from .digests import CACHED_FUNCTION_TYPE, DigestPickler, References, is_script_function
 from .modules import ModuleSet
-from .unpacking import DEFAULTS_NAMES, get_cell, list_wrappers, unwrap_function
+from .unpacking import DEFAULTS_NAMES, DecoratorParts, get_cell, list_wrappers, unwrap_function
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
@@ -108,8 +107,10 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
-        if is_definition and isinstance(value, FUNCTION_TYPES) and not references.is_legacy:
-            yield from list_closure_settings(modules, owner, name)
+        is_function = isinstance(value, FUNCTION_TYPES) or is_own_instance(modules, value)
+        if is_definition and is_function and not references.is_legacy:
+            settings = list_decorator_settings(modules, references, owner, name)
+            yield from (setting for setting in settings if can_be_sent(setting.value))
 
 
 @functools.cache
@@ -120,37 +121,59 @@ def find_nonlocal_names(code: types.CodeType) -> frozenset[str]:
     return frozenset(names.intersection(code.co_freevars))
 
 
-def list_cells(function: Any) -> Iterator[tuple[int, types.CellType, Any]]:
-    """Yields the index, the cell and the value of each variable of a closure."""
-    for index, cell in enumerate(getattr(function, "__closure__", None) or ()):
-        with contextlib.suppress(ValueError):  # The cell is empty.
-            yield index, cell, cell.cell_contents
+def is_own_instance(modules: ModuleSet, value: Any) -> bool:
+    return not isinstance(value, type) and type(value).__module__ in modules.sources
 
 
-def list_closure_settings(modules: ModuleSet, owner: Any, name: str) -> Iterator[Variable]:
-    """Yields the scalars in the closures of a function and its decorators that only a setter assigns.
+def is_mutable_data(modules: ModuleSet, value: Any) -> bool:
+    is_container = isinstance(value, (dict, list, set, types.SimpleNamespace))
+    return is_container or type(value).__name__ == "ndarray" or is_own_instance(modules, value)
 
-    What a call of the function itself changes, such as a counter, a flag or a cache, belongs to one process.
-    """
+
+def can_be_sent(value: Any) -> bool:
+    try:
+        return bool(DigestPickler(References()).compute_digest(value))
+    except Exception:
+        return False
+
+
+def list_decorator_settings(
+    modules: ModuleSet, references: References, owner: Any, name: str
+) -> Iterator[Variable]:
+    """Yields what the script can set in the closures of a function, and in its decorators' attributes."""
     wrappers = list_wrappers(vars(owner)[name])
-    callees = [function for function in wrappers if isinstance(function, types.FunctionType)]
-    for function in callees:
-        values = [value for _, _, value in list_cells(function) if isinstance(value, types.FunctionType)]
-        callees += [value for value in values if value not in callees]
+    callee_names = list_callee_names(wrappers)
+
+    def list_parts(
+        prefix: str, value: Any, private_keys: frozenset[str], *location: int
+    ) -> Iterator[Variable]:
+        parts = value if isinstance(value, dict) else getattr(value, "__dict__", {})
+        for key, part in () if ANY_KEY in private_keys else parts.items():
+            is_used = isinstance(key, str) and (parts is value or key in references.used_names)
+            if is_used and key not in private_keys and not key.startswith("__") and not callable(part):
+                worker_parts = WorkerObject(DecoratorParts, owner, name, *location)
+                yield Variable(f"{prefix}.{key}", worker_parts, id(value), key, part)
+
     for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
-        source = modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))
+        description = f"{owner.__name__}.{name}"
+        if is_own_instance(modules, function):
+            private_keys = find_private_attributes(modules, function, ("__call__", "__get__"))
+            yield from list_parts(description, function, private_keys, depth)
+        if not (source := modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))):
+            continue
         for index, cell, value in list_cells(function):
-            key = function.__code__.co_freevars[index]
-            if (
-                source
-                and isinstance(value, (numbers.Number, str, types.NoneType))
-                and any(key in find_nonlocal_names(code) for code in list_source_code(*source))
-                and not any(key in find_nonlocal_names(callee.__code__) for callee in callees)
-            ):
+            code, key = function.__code__, function.__code__.co_freevars[index]
+            is_rebound = any(key in find_nonlocal_names(other) for other in list_source_code(*source))
+            is_wrapper = any(value is wrapper for wrapper in wrappers)
+            if not (value is function if is_wrapper else is_rebound or is_mutable_data(modules, value)):
+                continue
+            is_settable, private_keys = find_cell_usage(source[1], code, key, callee_names)
+            private_keys |= find_private_attributes(modules, value, code.co_names)
+            if is_settable and (private_keys or is_wrapper):
+                yield from list_parts(f"{description}.{key}", value, private_keys, depth, index)
+            elif is_settable:
                 worker_cell = WorkerObject(get_cell, owner, name, depth, index)
-                yield Variable(
-                    f"{owner.__name__}.{name}.{key}", worker_cell, id(cell), "cell_contents", value
-                )
+                yield Variable(f"{description}.{key}", worker_cell, id(cell), "cell_contents", value)
 
 
 @functools.cache

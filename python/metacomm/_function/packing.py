@@ -37,7 +37,6 @@ from .unpacking import FunctionPackage, get_global_namespace, make_array_view
 
 # These take the name of an attribute as a string.
 ATTRIBUTE_FUNCTION_NAMES = {"attrgetter", "methodcaller", "hasattr"}
-ARGUMENT_PARSER_NAMES = {"parse_args", "parse_known_args"}
 FORMAT_FIELD_PATTERN = re.compile(r"\{\w*\.([\w.]+)")
 
 
@@ -46,7 +45,6 @@ class PackedFunction(NamedTuple):
     digests: dict[str, str]  # Of its parts, by their descriptions.
     name: str
     environment: dict[str, str | None]  # The variables that are in `data`.
-    command_line: list[str]  # The script's arguments, if the code has a parser for them.
 
 
 def get_function_name(function: Any) -> str:
@@ -259,5 +257,4 @@ class FunctionPacker:
             digests=dict(sorted(self.digests.items())),
         )
         data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)
-        command_line = [] if ARGUMENT_PARSER_NAMES.isdisjoint(references.used_names) else sys.argv[1:]
-        return PackedFunction(data, self.digests, name, self.process_state.environment, command_line)
+        return PackedFunction(data, self.digests, name, self.process_state.environment)

@@ -6,6 +6,7 @@ import re
 import sys
 from pathlib import Path
 
+from . import command_line
 from .digests import References
 from .modules import compute_digest
 from .unpacking import ProcessState
@@ -76,7 +77,7 @@ def capture_process_state(
     if (directory := os.path.relpath(os.getcwd(), job.directory)) != os.curdir:
         digests["working directory"] = compute_digest(os.fsencode(directory))
     if "argv" in used_names or (sys.argv != job.arguments and not references.is_legacy):
-        digests["sys.argv"] = repr(sys.argv[1:])
+        digests[command_line.DIGEST_NAME] = repr(sys.argv[1:])
     leading_count = count_leading_paths(initial_environment.get("PYTHONPATH", ""))
     other_paths = [entry for entry in sys.path[leading_count:] if not entry.startswith(sys.base_prefix)]
     search_path = [str(Path(entry).resolve()) for entry in (*sys.path[:leading_count], *other_paths)]

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from . import loading
 from .digests import DEFINITION_TYPES, DigestPickler, References
 from .modules import source_finder
-from .unpacking import copy_container
+from .unpacking import copy_state
 
 
 class UnitVariable(NamedTuple):
@@ -60,21 +60,6 @@ def list_unit_variables(functions: list[types.FunctionType]) -> Iterator[UnitVar
             variable = UnitVariable(module_name, name, value, digest, is_rebound)
             if is_rebound or ((digest or variable.get_call_digest()) and not is_code):
                 yield variable
-
-
-def copy_state(target: Any, source: Any) -> bool:
-    """Returns whether `target` could be changed in place."""
-    kind: Any = type(target)
-    if kind is type(source) and kind.__new__ is object.__new__ and not hasattr(kind, "__slots__"):
-        return copy_container(getattr(target, "__dict__", {}), getattr(source, "__dict__", {}))
-    if kind is type(source) and kind.__name__ == "ndarray":
-        if is_alike := target.flags.writeable and (target.shape, target.dtype) == (
-            source.shape,
-            source.dtype,
-        ):
-            target[...] = source
-        return bool(is_alike)
-    return copy_container(target, source)
 
 
 def restore_variable(variable: UnitVariable) -> Any:

@@ -1,5 +1,6 @@
 """What a worker receives of a function, and how it restores that."""
 
+import contextlib
 import dataclasses
 import functools
 import importlib
@@ -103,6 +104,18 @@ def get_cell(owner: Any, name: str, depth: int, index: int) -> types.CellType:
         return types.CellType(None)
 
 
+class DecoratorParts:
+    """Has the attributes of a decorator or, with `index`, the items or attributes of that cell's value."""
+
+    def __init__(self, owner: Any, name: str, depth: int, index: int | None = None) -> None:
+        with contextlib.suppress(LookupError, TypeError):  # The imported function has no such one.
+            if index is None:
+                value = list_wrappers(vars(owner)[name])[depth]
+            else:
+                value = get_cell(owner, name, depth, index).cell_contents
+            self.__dict__ = value if isinstance(value, dict) else vars(value)
+
+
 def keep_sentinels(imported: Any, defaults: Any, replaced_ids: set[int]) -> Any:
     """A default such as dataclasses.MISSING has no state, and a copy of it would fail the test `is`."""
     imported_parts, parts = get_parts(imported), dict(get_parts(defaults))
@@ -128,6 +141,21 @@ def copy_container(target: Any, source: Any) -> bool:
         target.clear()
         target.update(source)
     return True
+
+
+def copy_state(target: Any, source: Any) -> bool:
+    """Returns whether `target` could be changed in place."""
+    kind: Any = type(target)
+    if kind is type(source) and kind.__new__ is object.__new__ and not hasattr(kind, "__slots__"):
+        return copy_container(getattr(target, "__dict__", {}), getattr(source, "__dict__", {}))
+    if kind is type(source) and kind.__name__ == "ndarray":
+        if is_alike := target.flags.writeable and (target.shape, target.dtype) == (
+            source.shape,
+            source.dtype,
+        ):
+            target[...] = source
+        return bool(is_alike)
+    return copy_container(target, source)
 
 
 def assign_variable(owner: Any, name: str, value: Any) -> None:
@@ -192,8 +220,18 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     get_namespace().update(script_variables)
     matches: dict[tuple[str, int], Any] = {}
     replaced_ids = {id(get_variable(owner, name)) for owner, name, _ in assignments}
+    decorator_types = types.CellType, DecoratorParts
+    variables = [assignment for assignment in assignments if not isinstance(assignment[0], decorator_types)]
+    shared_ids = {id(item) for owner, name, value in variables for item in (get_variable(owner, name), value)}
     for owner, name, value in assignments:
         imported = get_variable(owner, name)
+        # A decorator keeps its own object, since it may have exported that or a method of it.
+        is_own_object = isinstance(owner, decorator_types) and shared_ids.isdisjoint(
+            (id(imported), id(value))
+        )
+        if is_own_object and matches.setdefault(("copy", id(imported)), value) is value:
+            if copy_state(imported, value):
+                continue
         value = merge_value(imported, value, matches)
         assign_variable(
             owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value

@@ -7,6 +7,7 @@
 
 #include "bindings/python/call_comparison.h"
 #include "bindings/python/legacy_call_files.h"
+#include "datatype/field_attributes.h"
 #include "ensemble/master/requested_steering.h"
 
 namespace metacomm::python {
@@ -36,6 +37,18 @@ bool CallClient::HasProvisionalOutcomes() {
   };
   return std::ranges::any_of(reader_->state().contexts.contexts(), is_provisional) ||
          !ListPendingRetries(output_directory_, reader_->state()).empty();
+}
+
+Json CallClient::ListParsedArguments() {
+  if (!RefreshLog(true)) return parsed_arguments_;
+  for (const auto& [type_id, description] : reader_->state().types) {
+    if (!visited_type_ids_.insert(type_id).second) continue;
+    const TypePtr type = ParseType(description);
+    if (type->fields().empty() || !type->fields()[0].attributes.contains(kCommandLineAttribute)) continue;
+    const std::string& record = type->fields()[0].attributes.at(kCommandLineAttribute);
+    parsed_arguments_[record.substr(0, record.find(':'))].insert(record.substr(record.find(':') + 1));
+  }
+  return parsed_arguments_;
 }
 
 void CallClient::DiscardUnstartedCall() {

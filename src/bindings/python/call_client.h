@@ -26,6 +26,8 @@ class CallClient {
   // Whether a master may still discard or refuse saved outcomes: those of `metacomm retry`, or of a context
   // that has failed its check or awaits it.
   bool HasProvisionalOutcomes();
+  // Returns the hashes of the arguments in the log's kCommandLineAttribute values, by those of the functions.
+  Json ListParsedArguments();
 
  private:
   // Returns whether the log has a job, after extending the snapshot.
@@ -34,6 +36,8 @@ class CallClient {
   std::string output_directory_;
   CallFiles files_{output_directory_};
   std::optional<ResultReader> reader_;
+  std::set<uint64_t> visited_type_ids_;
+  std::map<std::string, std::set<std::string>> parsed_arguments_;
 };
 
 }  // namespace metacomm::python

@@ -21,7 +21,11 @@ class CallMaster {
     ensemble.shared_input_digest = ComputeDigest(first_call_.shared_inputs);
     ensemble.describe_code = [this] {
       Fingerprint fingerprint = {{"Python options", first_call_.definition.options}};
-      for (const auto& [name, digest] : first_call_.code_digests) fingerprint["Python " + name] = digest;
+      std::vector<std::string> names;
+      for (const auto& [name, digest] : first_call_.code_digests)
+        fingerprint["Python " + names.emplace_back(name)] = digest;
+      // Fingerprints are compared only in the components that both have.
+      fingerprint["Python dependencies"] = ComputeDigest(Serialize(names));
       fingerprint["Python files"] = ComputeDigest(Serialize(first_call_.file_digests));
       return fingerprint;
     };

@@ -88,6 +88,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     return {stored && stored->function_record.has_legacy_digests};
   }
   if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
+  if (operation == "list_parsed_arguments") return {client.calls.ListParsedArguments()};
   if (operation == "begin_check")
     return client.check.Begin(client.output_directory, call, request.at("unit_id"), request.at("row_index"));
   if (operation == "continue_check") return client.check.AddExecution(parts);

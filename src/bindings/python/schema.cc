@@ -55,22 +55,7 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
   return Type::MakeRecord(std::move(fields));
 }
 
-}  // namespace
-
-TypePtr ParseSchema(const Json& schema) {
-  if (schema.is_string()) {
-    const auto name = schema.get<std::string>();
-    return Type::MakeScalar(FindCType(name).value(), GetNativeAbi());
-  }
-  if (IsWrapper(schema)) return ParseSchema(schema.at(1));
-  if (schema.at(0) == "array") return Type::MakeArray(ParseSchema(schema.at(1)), schema.at(2));
-  if (schema.at(0) == "vector") return Type::MakeVariableArray(ParseSchema(schema.at(1)));
-  std::vector<Field> fields;
-  for (const Json& field : schema.at(1)) fields.push_back(ParseField(field.at(0), field.at(1)));
-  return Type::MakeRecord(std::move(fields));
-}
-
-TypePtr ParseResultType(const Json& options) {
+TypePtr ParseAnnotatedType(const Json& options) {
   const Json& schema = options.at("schema");
   Field value = ParseField("value", schema);
   TypePtr type = value.type;
@@ -88,6 +73,33 @@ TypePtr ParseResultType(const Json& options) {
                                                  "', which the result " + DescribeType(*type) + " lacks");
   }
   return type;
+}
+
+}  // namespace
+
+TypePtr ParseSchema(const Json& schema) {
+  if (schema.is_string()) {
+    const auto name = schema.get<std::string>();
+    return Type::MakeScalar(FindCType(name).value(), GetNativeAbi());
+  }
+  if (IsWrapper(schema)) return ParseSchema(schema.at(1));
+  if (schema.at(0) == "array") return Type::MakeArray(ParseSchema(schema.at(1)), schema.at(2));
+  if (schema.at(0) == "vector") return Type::MakeVariableArray(ParseSchema(schema.at(1)));
+  std::vector<Field> fields;
+  for (const Json& field : schema.at(1)) fields.push_back(ParseField(field.at(0), field.at(1)));
+  return Type::MakeRecord(std::move(fields));
+}
+
+TypePtr ParseResultType(const Json& options) {
+  TypePtr type = ParseAnnotatedType(options);
+  if (!options.contains("command_line")) return type;
+  std::vector<Field> fields = type->fields();
+  if (fields.empty()) {
+    fields.push_back({"value", type});
+    fields[0].attributes = {{kBareValueAttribute, ""}, {kPlainValueAttribute, ""}};
+  }
+  fields[0].attributes[kCommandLineAttribute] = options.at("command_line");
+  return Type::MakeRecord(std::move(fields));
 }
 
 Json FormatSchema(const Field& field) {

@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/text.h"
+#include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
 #include "ensemble/context/result_text.h"
 
@@ -200,6 +201,8 @@ void MaskName(ValueSample& sample, std::string_view name) {
 }
 
 ValueSample SampleValues(const Type& type, ByteView packed) {
+  if (type.fields().size() == 1 && type.fields()[0].attributes.contains(kPlainValueAttribute))
+    return SampleValues(*type.fields()[0].type, packed);
   std::map<std::string, FieldSampler> samplers;
   VisitValues(type, packed,
               [&](const ScalarRun& run) { samplers[run.path.empty() ? "result" : run.path].AddRun(run); });

@@ -3,7 +3,6 @@
 # affect the first item.
 # Expected: the results of the new scale, or a refusal.
 # CONTROL=1 passes sys.argv[1:] to parse_args.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > script.py <<'PYTHON'
