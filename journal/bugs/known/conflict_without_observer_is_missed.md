@@ -17,10 +17,13 @@ Only the observer finds conflicts between units.
 
 ## Fix
 
-Open: without tracing, nothing shows which files a member writes and reads back.
+A table's worker watches the directories that the command and its scripts name, with inotify. If a file that they name
+is written twice and then read, during each of three successive members, the worker runs a member twice. Different
+numbers are a conflict.
 
-To avoid it: write such files in the scratch directory.
+This does not cover members on different hosts, members with checkpoints, or C and Python units.
 
 ## Cost
 
-Unknown.
+Each such worker runs up to three members twice. The results that were saved before the refusal stay in the log, so the
+message advises `--recompute`.

@@ -19,10 +19,9 @@ changes during the first attempt, or only grows.
 
 ## Fix
 
-Open: without the observer, a member's write cannot be told from a user's edit of an input.
-
-To avoid it: write the file with `>`, or in the scratch directory.
+The worker watches the directories of those paths with inotify, and leaves out a file that nothing on its host has read
+during the attempt. It does not if a script calls `srun`, `mpirun` or `ssh`.
 
 ## Cost
 
-Unknown.
+One inotify descriptor for each worker; without one, each path counts as before.

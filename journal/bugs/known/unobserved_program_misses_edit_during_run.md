@@ -15,8 +15,12 @@ named files are inputs.
 
 ## Fix
 
-Open. Refusing every such change refused correct programs (3f2642d). Keep the observer on, or do not edit inputs during a run.
+The worker of a C or Fortran program watches its working directory, the subdirectories, and the directories of named
+files, with inotify. A file that is older than the worker, and is read during three successive attempts, is reported as
+an input. If an argument names it, any later change but growth ends the run. Programs with `handle_result` or
+`plan_next_round` are left out, since their master may rewrite such files.
 
 ## Cost
 
-Unknown.
+One system call for each unit. A named file that every unit reads and a few rewrite is refused, unless the first rewrite
+is among a worker's first three units.

@@ -19,10 +19,8 @@ not affect.
 
 ## Fix
 
-Open: nothing tells an unobserved master which files the program opens.
-
-To avoid it: name the file as an argument of the command, or add `--recompute` after an edit.
+That of unobserved_program_misses_edit_during_run: the log has the files that units read, and a resume compares them.
 
 ## Cost
 
-Unknown.
+None further.

@@ -18,10 +18,9 @@ The unit's handler replaces the worker's, and no tracer sees the signal, so the 
 
 ## Fix
 
-Open: an unobserved worker has no record of a signal that another handler takes.
-
-To avoid it: return nonzero from the unit after the signal.
+The rank library defines `sigaction` and `signal`. In a worker without the observer, they chain a SIGTERM handler to the
+worker's. Python calls the C library's own, so the worker also chains a replaced handler at each tick.
 
 ## Cost
 
-Unknown.
+A Python unit's handler is not covered until the worker's next tick.

@@ -6,6 +6,7 @@
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/retained_inputs.h"
+#include "ensemble/worker/watched_inputs.h"
 #include "ensemble/worker/worker_node.h"
 
 namespace metacomm {
@@ -30,6 +31,7 @@ class AttemptObservation {
   void EndAttempt(ExecutionOutcome& outcome) {
     has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
     if (has_report_) TakeReport(outcome);
+    if (watched_inputs_) TakeWatchedFiles();
     if (observer_.WasRankTerminated()) RecordObservedTermination();
     if (HasProgramHandledTermination())
       outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got SIGTERM"};
@@ -44,6 +46,7 @@ class AttemptObservation {
 
  private:
   void TakeReport(ExecutionOutcome& outcome);
+  void TakeWatchedFiles();
 
   const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
@@ -53,6 +56,7 @@ class AttemptObservation {
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
   RetainedInputs retained_inputs_;
+  std::optional<WatchedInputs> watched_inputs_;
 };
 
 }  // namespace metacomm

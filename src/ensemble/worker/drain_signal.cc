@@ -17,6 +17,7 @@ pid_t worker_process_id = 0;
 std::atomic<bool> was_terminated = false, was_terminated_from_outside = false, was_handler_replaced = false;
 std::atomic<uint32_t> warning_count = 0;
 struct sigaction program_action;  // What the program had installed for SIGTERM.
+std::atomic<bool> chains_unit_handlers = false, is_unit_action = false;
 
 bool HasProgramHandler() { return program_action.sa_handler != SIG_DFL; }
 
@@ -28,9 +29,13 @@ void RequestDrain(int signal_number, siginfo_t* information, void* context) {
     const bool is_from_unit =
         sender_id == worker_process_id || (sender_id > 0 && getpgid(sender_id) == worker_process_id);
     if (!is_from_unit && (sender_id != getppid() || HasProgramHandler())) was_terminated_from_outside = true;
-    was_terminated = true;
-    ++warning_count;
-    eventfd_write(drain_event_descriptor, 1);
+    if (!is_from_unit || !is_unit_action || !HasProgramHandler()) {
+      // The unit may remove its handler before it returns.
+      if (HasProgramHandler()) was_handler_replaced = true;
+      was_terminated = true;
+      ++warning_count;
+      eventfd_write(drain_event_descriptor, 1);
+    }
   } else if (!HasProgramHandler()) {
     // A child that the program has forked inherits the handler.
     std::signal(signal_number, SIG_DFL);
@@ -41,6 +46,15 @@ void RequestDrain(int signal_number, siginfo_t* information, void* context) {
   if ((program_action.sa_flags & SA_SIGINFO) != 0)
     return program_action.sa_sigaction(signal_number, information, context);
   program_action.sa_handler(signal_number);
+}
+
+// Returns the action that drains the worker, and then takes `action`.
+struct sigaction ChainAction(struct sigaction action) {
+  program_action = action;
+  action.sa_sigaction = RequestDrain;
+  action.sa_flags =
+      SA_SIGINFO | (HasProgramHandler() ? action.sa_flags & (SA_RESTART | SA_ONSTACK) : SA_RESTART);
+  return action;
 }
 
 void CountWarning(int /*signal_number*/) { ++warning_count; }
@@ -65,15 +79,38 @@ int InstallDrainHandler() {
   struct sigaction action{};
   sigaction(SIGTERM, nullptr, &action);
   if (action.sa_handler == SIG_IGN) return -1;
-  program_action = action;
   drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
   worker_process_id = getpid();
-  action.sa_sigaction = RequestDrain;
-  action.sa_flags =
-      SA_SIGINFO | (HasProgramHandler() ? action.sa_flags & (SA_RESTART | SA_ONSTACK) : SA_RESTART);
+  action = ChainAction(action);
   sigaction(SIGTERM, &action, nullptr);
   return drain_event_descriptor;
+}
+
+void ChainUnitHandlers() { chains_unit_handlers = drain_event_descriptor >= 0; }
+
+bool ExchangeUnitAction(const struct sigaction* action, struct sigaction* previous) {
+  if (!chains_unit_handlers || getpid() != worker_process_id) return false;
+  struct sigaction current{};
+  __sigaction(SIGTERM, nullptr, &current);
+  if (current.sa_sigaction == RequestDrain) current = program_action;
+  if (action != nullptr) {
+    is_unit_action = true;
+    const struct sigaction chained = action->sa_handler == SIG_IGN || action->sa_sigaction == RequestDrain
+                                         ? *action
+                                         : ChainAction(*action);
+    __sigaction(SIGTERM, &chained, nullptr);
+  }
+  if (previous != nullptr) *previous = current;
+  return true;
+}
+
+void RestoreDrainHandler() {
+  struct sigaction action{};
+  // A handler with SA_SIGINFO, such as a crash reporter's, calls the one that it has replaced.
+  if (chains_unit_handlers && __sigaction(SIGTERM, nullptr, &action) == 0 &&
+      (action.sa_flags & SA_SIGINFO) == 0)
+    ExchangeUnitAction(&action, nullptr);
 }
 
 void RecordObservedTermination() {

@@ -1,7 +1,13 @@
 // The signals of a batch system: SIGTERM, which drains a worker, and the warnings SIGUSR1 and SIGUSR2.
 #pragma once
 
+#include <csignal>
 #include <cstdint>
+
+// The C library's own sigaction; see signal_interposition.cc.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" int __sigaction(int signal_number, const struct sigaction* action,
+                           struct sigaction* previous) noexcept;
 
 namespace metacomm {
 
@@ -16,6 +22,13 @@ uint32_t GetWarningCount();
 
 // The observer has seen SIGTERM arrive. If a unit has replaced the drain handler, this takes its place.
 void RecordObservedTermination();
+
+// For a worker without the observer: from now on, the drain handler calls a handler that a unit installs.
+void ChainUnitHandlers();
+// After ChainUnitHandlers, this does the work of sigaction for SIGTERM. Otherwise it returns false.
+bool ExchangeUnitAction(const struct sigaction* action, struct sigaction* previous);
+// Chains a handler whose installation has bypassed ExchangeUnitAction, as Python's does.
+void RestoreDrainHandler();
 
 bool WasTerminated();
 // The program's own handler has got SIGTERM, and may make any further unit return early.

@@ -194,6 +194,7 @@ class WorkerProcess : private WorkerEnvironment {
     tick_interval_ = node_.GetTickInterval();
     tick_timer_ = loop_.StartTimer(tick_interval_, [this] {
       tick_interval_ = Duration::max();
+      RestoreDrainHandler();
       if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
       Update([&] { node_.Tick(GetMonotonicTime()); });
     });

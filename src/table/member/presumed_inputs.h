@@ -1,36 +1,37 @@
 // The files that a member is taken to read when the observer cannot see its processes.
 #pragma once
 
-#include "ensemble/observer/host_files.h"
+#include "ensemble/observer/file_watcher.h"
+#include "ensemble/observer/input_versions.h"
 #include "table/member/process/reaper_process.h"
 
 namespace metacomm {
 
-// They are the absolute paths in the command and in the scripts that it names, transitively. A file is an
-// output instead if it changes during the first attempt that names it, or only grows.
+// They are the absolute paths in the command and in the scripts that it names, transitively, unless nothing
+// has read them during the attempt. See InputVersions for those that are outputs.
 class PresumedInputs {
  public:
   // Files below `private_directory` are no inputs. See HostFiles for `table_directory`.
   PresumedInputs(std::string private_directory, const std::string& table_directory)
-      : private_directory_(std::move(private_directory)), files_(table_directory, 0) {}
+      : private_directory_(std::move(private_directory)), versions_(table_directory) {}
 
-  // Appends them for an attempt of `process` that began at `start_time`, since the Unix epoch.
-  void ReportFiles(const SpawnRequest& process, Duration start_time, std::vector<ObservedFile>& files);
+  void BeginAttempt(const SpawnRequest& process);
+  // Appends them for an attempt of `process` that began at `start_time`, since the Unix epoch. Returns a file
+  // that the member names, and may have read back after another one's write; or an empty string.
+  std::string ReportFiles(const SpawnRequest& process, Duration start_time, std::vector<ObservedFile>& files);
 
  private:
-  struct Entry {
-    FileState state;
-    uint64_t digest = 0, tail_checksum = 0;
-    std::set<std::string> words;  // Of a script.
-    bool is_output = false;
-  };
-
-  // Returns null unless `path` is a regular file.
-  const Entry* UpdateEntry(const std::string& path, Duration start_time, std::vector<ObservedFile>& files);
+  // Returns the words of the command and its scripts. Calls `visit` for each that is the path of a shared
+  // file; it returns whether the file may be one of those scripts.
+  std::set<std::string> VisitPaths(const SpawnRequest& process,
+                                   const std::function<bool(const std::string&, const FileState&)>& visit);
 
   const std::string private_directory_;
-  HostFiles files_;
-  std::map<std::string, Entry> entries_;  // By path.
+  InputVersions versions_;
+  FileWatcher watcher_;
+  bool has_begun_ = false;
+  bool may_read_remotely_ = false;
+  std::map<uint64_t, std::set<std::string>> script_words_;  // Of shared files, by stamp.
 };
 
 }  // namespace metacomm

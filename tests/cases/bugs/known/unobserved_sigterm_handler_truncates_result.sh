@@ -3,7 +3,6 @@
 # day 10, as at the end of an allocation.
 # Expected: the saved result has all 20 days.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 cat > model.c <<'C'
