@@ -19,8 +19,9 @@ cell_files.cc ComputeCellFileChecksums samples kSampledRowCount rows.
 
 ## Fix
 
-Open.
+Every row is examined. One listing of the working directory rules out the words that name no file.
 
 ## Cost
 
-Unknown.
+A table of 2 million rows and four arguments is stored after 4.7 to 5.4 s, against 3.4 to 4.2 s (three alternating runs
+on a loaded host).

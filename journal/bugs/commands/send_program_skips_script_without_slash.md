@@ -18,8 +18,8 @@ deployment.cc MakeSentProgram skips every word without a slash (has_parent_path)
 
 ## Fix
 
-Open.
+A later word without a slash is sent if it is a script or an executable.
 
 ## Cost
 
-Unknown.
+None.

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/checksum.h"
+#include "ensemble/identity/code_pin.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/shell_session.h"
@@ -72,8 +73,11 @@ CommandLine MakeSentProgram(const SiteConfig& site, const CommandLine& program,
   bool has_file = false;
   for (auto word = words.rbegin(); word != words.rend(); ++word) {
     const Path path = *word;
-    if (!path.has_parent_path() || !std::filesystem::is_regular_file(path)) continue;
+    if (std::error_code error; !std::filesystem::is_regular_file(path, error)) continue;
     const bool is_executable = access(path.c_str(), X_OK) == 0;
+    // Without a slash, the first word is found in PATH, and another one may be the value of an option.
+    if (!path.has_parent_path() && (word + 1 == words.rend() || (!is_executable && !IsScript(path))))
+      continue;
     if (std::exchange(has_file, true) && (!is_executable || IsInstalledProgram(path))) continue;
     Package package = DescribePackage("program", path);
     package.name += fmt::format("-{:08x}", ComputeChecksum(AsBytes(path.filename().native())));

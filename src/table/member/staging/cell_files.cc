@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/checksum.h"
 #include "table/input/text_template.h"
@@ -13,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Most arguments are numbers, and looking for 2 million of those as files would take seconds.
+// TableJob::cell_file_checksums has only the arguments that name a file in one of these first rows.
 constexpr uint64_t kSampledRowCount = 100;
 constexpr size_t kMaxEntryCount = 100'000;
 constexpr uint64_t kMaxReadSize = 16 << 20;
@@ -44,30 +45,45 @@ PathChecksums ComputePathChecksums(const std::string& word, const fs::path& work
   return checksums;
 }
 
+// Most arguments are numbers, and asking the file system for 2 million of those would take seconds.
+bool MayNameFile(const std::string& word, const std::unordered_set<std::string>& entry_names) {
+  return std::ranges::any_of(ListPathCandidates(word), [&](const std::string& path) {
+    return path.starts_with("./") || entry_names.contains(path.substr(0, path.find('/')));
+  });
+}
+
 }  // namespace
 
 void ComputeCellFileChecksums(TableJob& job) {
   const uint64_t row_count = job.members.row_count();
   std::unordered_map<std::string, PathChecksums> checksums_by_word;
+  std::unordered_set<std::string> entry_names;
+  for (const fs::directory_entry& entry :
+       fs::directory_iterator(job.working_directory, fs::directory_options::skip_permission_denied))
+    entry_names.insert(entry.path().filename());
   std::vector<std::string_view> cells;
   const auto compute_checksum = [&](const TextTemplate& argument, uint64_t row) {
     SplitPackedRow(job.members.GetPackedRow(row), cells);
-    const auto [entry, is_new] = checksums_by_word.try_emplace(argument.Render(row, cells));
+    std::string word = argument.Render(row, cells);
+    if (!MayNameFile(word, entry_names)) return PathChecksums();
+    const auto [entry, is_new] = checksums_by_word.try_emplace(std::move(word));
     if (is_new) entry->second = ComputePathChecksums(entry->first, job.working_directory);
     return entry->second;
   };
   for (const TextTemplate& argument :
        ParseCommandTemplate(job.definition.command, job.definition.column_names)) {
-    bool names_files = false;
-    for (uint64_t row = 0; argument.has_placeholders() && row < std::min(row_count, kSampledRowCount); ++row)
-      names_files = names_files || compute_checksum(argument, row).of_contents != 0;
-    if (!names_files) continue;
-    job.cell_file_checksums.resize(row_count);
-    job.cell_content_checksums.resize(row_count);
+    if (!argument.has_placeholders()) continue;
+    bool is_in_sample = false;
+    for (uint64_t row = 0; row < std::min(row_count, kSampledRowCount); ++row)
+      is_in_sample = is_in_sample || compute_checksum(argument, row).of_contents != 0;
     for (uint64_t row = 0; row < row_count; ++row) {
       const PathChecksums checksums = compute_checksum(argument, row);
-      job.cell_file_checksums[row] = 31 * job.cell_file_checksums[row] + checksums.of_times;
-      job.cell_content_checksums[row] = 31 * job.cell_content_checksums[row] + checksums.of_contents;
+      if (checksums.of_contents == 0 && !is_in_sample) continue;
+      job.cell_file_checksums.resize(row_count);
+      job.cell_content_checksums.resize(row_count);
+      if (is_in_sample) job.cell_file_checksums[row] = 31 * job.cell_file_checksums[row] + checksums.of_times;
+      if (checksums.of_contents != 0)
+        job.cell_content_checksums[row] = 31 * job.cell_content_checksums[row] + checksums.of_contents;
     }
   }
 }

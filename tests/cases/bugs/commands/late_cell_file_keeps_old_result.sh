@@ -3,7 +3,6 @@
 # file and resumes with --accept-changes.
 # Expected: "a resume treats a changed one like a changed row", so that member runs again.
 # CONTROL=1 has only 99 rows before it.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 row_count=100

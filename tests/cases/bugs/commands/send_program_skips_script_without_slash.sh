@@ -2,7 +2,6 @@
 # An ssh site has send_program = true and program = ["./wrapper.sh", "model.sh"]. The site has an old model.sh.
 # Expected: "the last file in program is sent", so the results are those of the current model.sh; or a refusal.
 # CONTROL=1 writes "./model.sh".
-# Expected failure: open
 source "$(dirname "$0")/../launchers/send_program_common.sh"
 
 printf '#!/bin/sh\nexec sh "$@"\n' > wrapper.sh
