@@ -99,7 +99,15 @@ def test_conformance_program_passes_under_mpich(workspace, source):
 
 
 @pytest.mark.parametrize(
-    "scenario", ["notification", "revocation", "repeated_shrinking", "asynchronous_deaths", "tolerant_master"]
+    "scenario",
+    [
+        "notification",
+        "revocation",
+        "crossing_send",
+        "repeated_shrinking",
+        "asynchronous_deaths",
+        "tolerant_master",
+    ],
 )
 def test_survivors_finish_after_a_death(workspace, compile_program, scenario):
     output = run_on_three_sites(

@@ -253,7 +253,11 @@ void Messenger::WaitUntil(Lock& lock, const std::function<bool()>& is_done) {
 void Messenger::NotifyWaiters() { implementation_->engine().NotifyWaiters(); }
 
 void Messenger::NotifyWaitersAfter(Duration delay) {
-  implementation_->loop().StartTimer(delay, [this] { NotifyWaiters(); });
+  StartTimer(delay, [this] { NotifyWaiters(); });
+}
+
+void Messenger::StartTimer(Duration delay, std::function<void()> callback) {
+  implementation_->loop().StartTimer(delay, std::move(callback));
 }
 
 bool Messenger::IsDead(Rank rank) const { return implementation_->IsDead(rank); }

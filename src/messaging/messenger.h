@@ -64,6 +64,8 @@ class Messenger {
   void NotifyWaiters();
   // The same after `delay`.
   void NotifyWaitersAfter(Duration delay);
+  // Calls `callback` after `delay`, with the mutex held.
+  void StartTimer(Duration delay, std::function<void()> callback);
 
   // With [mpi_reissue], workers do not die: the messages to and from a rank start afresh with its first
   // message from a newer process, or with this call.

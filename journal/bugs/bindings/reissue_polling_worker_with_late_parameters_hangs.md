@@ -23,8 +23,9 @@ sentinel.
 
 ## Fix
 
-Open.
+A process that has answered its tasks without polling for the next one is blocked when it polls after an unanswered
+message. It then gets the next task, as in a blocking receive.
 
 ## Cost
 
-Unknown.
+None.

@@ -23,8 +23,9 @@ reissue_acknowledgement_overtakes_task covers only blocking receives).
 
 ## Fix
 
-Open.
+A message is also a reply if the worker has waited or polled in vain for its tag since its result, and has not looked
+for a task.
 
 ## Cost
 
-Unknown.
+Such a worker repeats its tasks after a restart, like one that receives its acknowledgements with MPI_Recv.

@@ -20,8 +20,8 @@ an answered task (the exception needs a non-task input after it), so the replay 
 
 ## Fix
 
-Open.
+The log keeps a worker's first message that only a request for work follows, and each later one with the same value.
 
 ## Cost
 
-Unknown.
+A restart may repeat one more task that has no result. A sentinel whose value varies is still cut.

@@ -16,9 +16,12 @@ Rank 0 logs a task until it is answered, and a standard send never waits.
 
 ## Fix
 
-Open. A worker reports what it consumes, not what it matches, so a window would deadlock a correct program that posts
-its receives early. Send such tasks with MPI_Ssend, or after the previous answer.
+K50. Once rank 0 holds 64 MiB of unconsumed messages, 8 MiB of them for one worker, a standard send to that worker waits
+for its match or for room. The same holds for the workers' unmatched messages to rank 0
+(`test_results_wait_for_a_slow_master` in `tests/test_mpi_reissue.py`). No job without [mpi_reissue] buffers more.
+
+The log of a table that declares too little must still grow: a new process needs each message that is no answered task.
 
 ## Cost
 
-Unknown.
+A worker waits for one round trip in each 8 MiB that it sends.

@@ -16,9 +16,10 @@ The report looks like any answer until the worker calls MPI_Finalize, and is jud
 
 ## Fix
 
-Open. Withholding it until then deadlocks a correct rank 0 that stops its workers one after another. Discard the output
-of a failed job, or give the stop message a tag of its own: the report is then refused at its send.
+K33. Rank 0 holds back each answer of a process that lacks tasks until that process next receives, probes or calls
+MPI_Finalize, and judges the last answers at each worker's MPI_Finalize. reissue_report_before_barrier_is_used has the
+remaining form.
 
 ## Cost
 
-Unknown.
+Without `stop_tags`, such an answer is delayed until the worker's next receive, by at most 5 s.

@@ -10,7 +10,7 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from .modules import ModuleSet, list_nodes
+from .modules import FUNCTION_NODE_TYPES, ModuleSet, list_nodes
 
 MUTATING_METHOD_NAMES = frozenset(
     "add append appendleft clear discard extend fill insert move_to_end pop popitem popleft remove reverse "
@@ -19,7 +19,6 @@ MUTATING_METHOD_NAMES = frozenset(
 # Stands for the variable itself, or for a key that is no constant.
 ANY_KEY = ""
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
-FUNCTION_NODE_TYPES = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
 
 
 class Usage(NamedTuple):

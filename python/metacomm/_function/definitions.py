@@ -78,12 +78,17 @@ def list_used_attributes(modules: ModuleSet, references: References) -> Iterator
                 yield owner, name, value, is_definition
 
 
-def find_source_function(modules: ModuleSet, value: Any) -> types.FunctionType | None:
-    """Returns the function behind the decorators of `value`, if the source of its module defines it."""
+def find_source_function(modules: ModuleSet, value: Any, may_be_generated: bool = False) -> types.FunctionType | None:
+    """Returns the function behind the decorators of `value`, if the source of its module defines it.
+
+    With `may_be_generated`, it may also be the constructor of a dataclass.
+    """
     function = inspect.unwrap(value) if isinstance(value, FUNCTION_TYPES) else None  # type: ignore[arg-type]
     if not isinstance(function, types.FunctionType) or function.__module__ not in modules.sources:
         return None
-    return function if function.__code__.co_filename == modules.sources[function.__module__][0] else None
+    path = function.__code__.co_filename
+    is_constructor = may_be_generated and function.__name__ == "__init__" and path.startswith("<")
+    return function if is_constructor or path == modules.sources[function.__module__][0] else None
 
 
 def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
@@ -101,12 +106,16 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
                     yield Variable(
                         f"{description}.{member.name}.{key}", member, id(member), key, vars(member)[key]
                     )
-        elif is_definition and is_named and (function := find_source_function(modules, value)):
+        elif is_definition and is_named and (function := find_source_function(modules, value, not references.is_legacy)):
             attributes = {key: getattr(function, key) for key in DEFAULTS_NAMES if getattr(function, key)}
             attributes |= {key: item for key, item in vars(function).items() if key in used_names}
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
+        elif name == "__new__" and is_named and hasattr(owner, "_field_defaults") and not references.is_legacy:
+            constructor, key = inspect.unwrap(value), DEFAULTS_NAMES[0]  # Of a named tuple.
+            worker_function = WorkerObject(unwrap_function, owner, name)
+            yield Variable(f"{description}.{key}", worker_function, id(constructor), key, constructor.__defaults__)
         is_function = isinstance(value, FUNCTION_TYPES) or is_own_instance(modules, value)
         if is_definition and is_function and not references.is_legacy:
             settings = list_decorator_settings(modules, references, owner, name)

@@ -5,6 +5,8 @@ import dis
 import enum
 import functools
 import hashlib
+import operator
+import re
 import sys
 import types
 from collections.abc import Callable
@@ -106,6 +108,7 @@ class References:
     used_names: set[str] = dataclasses.field(default_factory=set)  # Of variables and attributes.
     function_names: set[str] = dataclasses.field(default_factory=set)  # Of those that travel by value.
     strings: set[str] = dataclasses.field(default_factory=set)  # Constants, values and paths.
+    code_objects: set[types.CodeType] = dataclasses.field(default_factory=set)  # Those that travel by value.
     # A function that calls globals(), by the id of that dict.
     reflected_namespaces: dict[int, Any] = dataclasses.field(default_factory=dict)
     # By their ids.
@@ -167,6 +170,7 @@ class DigestPickler(cloudpickle.CloudPickler):
             return sorted(DigestPickler(self.references).compute_digest(item) for item in value)
         if isinstance(value, types.CodeType):
             self.references.used_names.update(value.co_names)
+            self.references.code_objects.add(value)
             self.references.function_names.add(value.co_name)
             counts = (
                 value.co_argcount,
@@ -186,6 +190,8 @@ class DigestPickler(cloudpickle.CloudPickler):
             return value.__name__
         if not callable(value):
             return None
+        if isinstance(value, (operator.attrgetter, operator.methodcaller)) and not self.references.is_legacy:
+            self.references.used_names.update(re.findall(r"\w+", repr(value)))
         if not isinstance(value, (type, types.FunctionType)):
             # A compiled or cached function has state that is not part of its meaning.
             self.references.module_names.add(getattr(value, "__module__", None) or "")

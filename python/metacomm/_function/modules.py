@@ -21,6 +21,8 @@ RUNTIME_MODULE_NAMES = ("metacomm", "cloudpickle")
 ARRAY_PACKAGE_NAMES = ("numpy", "scipy", "pandas", "xarray", "dateutil", "pytz", "tzdata", "six", "packaging")
 # The first call of get_path imports a module, so SourceFinder.find_spec must not be its caller.
 STANDARD_LIBRARY_DIRECTORY = sysconfig.get_path("stdlib")
+FUNCTION_NODE_TYPES = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
+COMPREHENSION_TYPES = ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 # By path: the __spec__ of the module, which a reload replaces, and the contents.
 FileCache = dict[Path, tuple[Any, bytes]]
 
@@ -70,16 +72,42 @@ def list_nodes(source: bytes) -> list[ast.AST]:
         return []
 
 
+def list_scope_nodes(node: ast.AST) -> Iterator[ast.AST]:
+    """Yields `node`, and its descendants outside nested scopes."""
+    pending_nodes = [node]
+    for item in pending_nodes:
+        yield item
+        if not isinstance(item, (*FUNCTION_NODE_TYPES, *COMPREHENSION_TYPES, ast.ClassDef)):
+            pending_nodes += ast.iter_child_nodes(item)
+
+
+def find_local_nodes(module_nodes: list[ast.AST]) -> frozenset[ast.AST]:
+    """Returns the names among `module_nodes` that are parameters or local variables."""
+    local_nodes: set[ast.AST] = set()
+    for scope in module_nodes:
+        if isinstance(scope, FUNCTION_NODE_TYPES):
+            body: list[Any] = scope.body if isinstance(scope.body, list) else [scope.body]
+            own_nodes = [node for part in (scope.args, *body) for node in list_scope_nodes(part)]
+            nodes = [node for part in body for node in ast.walk(part)]
+            names = {node.arg for node in own_nodes if isinstance(node, ast.arg)}
+            names |= {node.id for node in own_nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store}
+            names -= {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+            local_nodes.update(node for node in nodes if isinstance(node, ast.Name) and node.id in names)
+    return frozenset(local_nodes)
+
+
 @functools.cache
-def scan_source(source: bytes) -> tuple[frozenset[str], dict[str, set[str]]]:
+def scan_source(source: bytes, includes_locals: bool = False) -> tuple[frozenset[str], dict[str, set[str]]]:
     """Returns the modules that `source` imports, and the names that each of its definitions uses."""
     nodes = list_nodes(source)
     modules = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
     modules |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
     uses: dict[str, set[str]] = {}
+    local_nodes = frozenset() if includes_locals else find_local_nodes(nodes)
     for definition in nodes:
         if isinstance(definition, (ast.FunctionDef, ast.ClassDef)):
-            names = {getattr(node, "id", getattr(node, "attr", "")) for node in ast.walk(definition)}
+            names = {getattr(node, "id", getattr(node, "attr", "")) for node in ast.walk(definition) if node not in local_nodes}
+            names |= {node.name for node in ast.walk(definition) if isinstance(node, ast.alias) and not includes_locals}
             uses.setdefault(definition.name, set()).update(names)
     return frozenset(modules), uses
 

@@ -2,16 +2,18 @@
 
 import ast
 import ctypes
+import dis
 import functools
 import io
 import pickle
 import re
 import sys
+import types
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .definitions import WorkerObject, check_loaded_code, list_module_variables
+from .definitions import WorkerObject, check_loaded_code, list_module_variables, list_source_code
 from .digests import (
     PICKLE_PROTOCOL,
     DigestPickler,
@@ -53,6 +55,24 @@ def get_function_name(function: Any) -> str:
         function = function.func
     name = str(getattr(function, "__name__", type(function).__name__))
     return " ".join((name, *function.__code__.co_names)) if name == "<lambda>" else name
+
+
+@functools.cache
+def find_attribute_arguments(code: types.CodeType) -> frozenset[str | None]:
+    """Returns the strings that `code` passes to ATTRIBUTE_FUNCTION_NAMES, with None for a computed one."""
+    instructions = [item for item in dis.get_instructions(code) if item.opname != "PRECALL"]
+    arguments: set[str | None] = set()
+    start_index = None
+    for index, item in enumerate(instructions):
+        if item.opcode in dis.hasname and item.argval in ATTRIBUTE_FUNCTION_NAMES:
+            start_index = index
+        elif item.opname.startswith("CALL") and start_index is not None:
+            operands = [other.argval if other.opname == "LOAD_CONST" else None for other in instructions[start_index:index]]
+            arguments.update(operand for operand in operands if isinstance(operand, str))
+            arguments.update([] if isinstance(operands[-1], str) else [None])
+            start_index = None
+    nested_code = [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+    return frozenset(arguments.union(*map(find_attribute_arguments, nested_code)))
 
 
 def find_array_views(arrays: Iterable[Any]) -> dict[int, Any]:
@@ -177,9 +197,13 @@ class FunctionPacker:
         used_names = self.references.used_names
         for _, source in self.modules.sources.values():
             used_names.update([name for alias, name in find_imported_names(source) if alias in used_names])
-        takes_strings = not ATTRIBUTE_FUNCTION_NAMES.isdisjoint(used_names)
-        for text in self.list_strings() if takes_strings or "format" in used_names else ():
-            for path in FORMAT_FIELD_PATTERN.findall(text) + [text] * takes_strings:
+        arguments: set[str | None] = set()
+        if not ATTRIBUTE_FUNCTION_NAMES.isdisjoint(used_names):
+            sources = self.modules.sources.values()
+            used_code = [code for item in sources for code in list_source_code(*item) if code.co_name in used_names]
+            arguments.update(*map(find_attribute_arguments, self.references.code_objects.union(used_code)))
+        for text in self.list_strings() if arguments or "format" in used_names else ():
+            for path in FORMAT_FIELD_PATTERN.findall(text) + [text] * (not arguments.isdisjoint((text, None))):
                 if all(map(str.isidentifier, names := path.split("."))):
                     used_names.update(names)
 
@@ -197,7 +221,7 @@ class FunctionPacker:
                 self.visited_keys.add(key)
             self.modules = collect_modules(references.module_names, self.cache)
             for _, source in self.modules.sources.values():
-                for name, names in scan_source(source)[1].items():
+                for name, names in scan_source(source, references.is_legacy)[1].items():
                     references.used_names |= names if name in references.used_names else set()
             if not references.is_legacy:
                 self.add_indirect_names()

@@ -157,10 +157,10 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   Engine::Lock lock = engine.AcquireLock();
   Message* message = nullptr;
   std::optional<MpiError> error;
+  const Stall::Kind kind = flag == nullptr ? Stall::Kind::kExclusive : Stall::Kind::kPoll;
   const auto find_message = [&] {
     message = queue.FindMessage(source, tag);
     if (message == nullptr && engine.is_reissuing()) {
-      const Stall::Kind kind = flag == nullptr ? Stall::Kind::kExclusive : Stall::Kind::kPoll;
       engine.ReportStall(lock, kind, context, Lane::kPointToPoint, source, tag);
       message = queue.FindMessage(source, tag);
     }
@@ -175,7 +175,7 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   }
   if (error) throw MpiError(*error);
 
-  if (message->receipt != 0) engine.ReportProbe(lock);
+  if (message->receipt != 0) engine.ReportProbe(lock, kind, tag);
   if (flag != nullptr) *flag = 1;
   result.MPI_SOURCE = message->source;
   result.MPI_TAG = message->tag;

@@ -1,6 +1,8 @@
 #include "bindings/python/script_check.h"
 
+#include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
@@ -17,6 +19,13 @@ bool AreUnitsRepeatable(const std::string& output_directory, const LogState& sta
   inputs.Refresh(state);
   inputs.ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &files));
   return files.GetUnrepeatableReason().empty();
+}
+
+// The script has another hash seed than the workers, so the items of a set have another order.
+bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
+  return reference.is_text && sample.is_text &&
+         std::ranges::is_permutation(std::views::values(reference.values), std::views::values(sample.values)) &&
+         (!reference.words || !sample.words || std::ranges::is_permutation(*reference.words, *sample.words));
 }
 
 }  // namespace
@@ -42,6 +51,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   row_.clear();
   rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
   row_type_ = rows.type();
+  reference_ = reference->sample;
   reproduction_.emplace(std::move(reference->sample), tolerance);
   return RequestExecution();
 }
@@ -53,6 +63,9 @@ Reply ScriptCheck::AddExecution(std::span<const mc_array> output) {
     Bytes result(GetView(output[1]).begin(), GetView(output[1]).end());
     RoundToPrecision(*type, result);
     sample = SampleValues(*type, result);
+    for (auto& [path, field] : *sample) {
+      if (IsReorderedText(GetField(reference_, path), field)) field = reference_.at(path);
+    }
   }
   reproduction_->AddExecution(sample, GetMonotonicTime() - request_time_);
   return RequestExecution();

@@ -20,6 +20,7 @@ class ScriptCheck {
   Reply RequestExecution();
 
   std::optional<Reproduction> reproduction_;
+  ValueSample reference_;
   uint64_t unit_id_ = 0;
   Duration unit_time_{};
   TimePoint request_time_;

@@ -74,14 +74,14 @@ class Engine final : private MessageReceiver {
     if (request.receipt != 0) ReportConsumption(lock, request, request.tag != MPI_ANY_TAG);
   }
 
-  // The rest of this group is for jobs with [mpi_reissue], in which every send is buffered.
+  // The rest of this group is for jobs with [mpi_reissue].
   bool is_reissuing() const { return reissue_ != nullptr; }
   // Sends one block of a collective operation to several ranks.
   void SendToAll(Lock& lock, const Context& context, std::span<const int> ranks, int tag, const Block& block);
   // The program learns that a receive with a receipt is complete.
   // `is_specific` is as in Replay.
   void ReportConsumption(Lock& lock, Request& request, bool is_specific = false);
-  void ReportProbe(Lock& /*lock*/) { reissue_->HandleProbe(); }
+  void ReportProbe(Lock& /*lock*/, Stall::Kind kind, int tag) { reissue_->HandleProbe(kind, tag); }
   // Says which non-blocking collective operation this thread runs, or null. The program consumes the last
   // message of that operation only when it completes `operation`.
   static void SetThreadOperation(Request* operation);

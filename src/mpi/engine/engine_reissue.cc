@@ -56,13 +56,14 @@ void Engine::SendLogged(Request& request, SendMode mode) {
   ReportLoadedCode();
   ReportDeferredConsumption();
   const Context& context = *request.context;
-  request.transfer_id = mode == SendMode::kSynchronous ? next_transfer_id_++ : 0;
+  const bool is_standard = mode == SendMode::kStandard && request.lane == Lane::kPointToPoint;
+  request.transfer_id = is_standard || mode == SendMode::kSynchronous ? next_transfer_id_++ : 0;
   const Envelope envelope{GetProcess(request), MakeAddress(context.id, request.lane), context.rank,
                           request.tag, request.transfer_id};
   const Block block = request.datatype == nullptr
                           ? request.block
                           : Block{request.GetMessageType(), {nullptr, request.GetPayload()}, true};
-  if (!reissue_->Send(envelope, block)) return;
+  if (!reissue_->Send(envelope, block, is_standard)) return;
   request.state = Request::State::kAwaitingPeer;
   awaiting_sends_.emplace(request.transfer_id, &request);
 }

@@ -325,7 +325,7 @@ void Engine::AcceptMessage(Request& request, const MessageEnvelope& envelope) {
   if (reissue_ && envelope.sender != process_.rank) {
     if (envelope.transfer_id != 0) reissue_->SendAcceptance(envelope.sender, envelope.transfer_id);
     request.receipt = envelope.receipt;
-    return reissue_->HandleMatch(envelope.receipt);
+    return reissue_->HandleMatch(envelope.sender, envelope.size, envelope.receipt);
   }
   if (envelope.transfer_id != 0 &&
       (envelope.excess_end == 0 || envelope.excess_end > GetPeer(envelope.sender).receive_limit)) {

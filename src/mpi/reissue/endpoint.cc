@@ -27,7 +27,7 @@ void ReissueEndpoint::EndMessage(Rank sender) {
 void ReissueEndpoint::SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block) {
   for (const Rank destination : destinations) {
     envelope.peer = destination;
-    Send(envelope, block);
+    Send(envelope, block, false);
   }
 }
 

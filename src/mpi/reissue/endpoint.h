@@ -35,15 +35,16 @@ class ReissueEndpoint {
   virtual void Start(Lock& /*lock*/) {}
   // Rank 0 ends the job if `code` differs from its record, before it takes a later message of this process.
   virtual void ReportCode(const RankCode& code) = 0;
-  // Copies a borrowed block. Returns whether handle_acceptance will follow.
-  virtual bool Send(const Envelope& envelope, const Block& block) = 0;
+  // Copies a borrowed block. Returns whether handle_acceptance will follow. A send with a transfer id awaits
+  // its match; with `is_standard`, only beyond the SendWindows.
+  virtual bool Send(Envelope envelope, const Block& block, bool is_standard) = 0;
   // The same for several destinations; envelope.peer is ignored.
   virtual void SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block);
   virtual void SendAcceptance(Rank sender, uint64_t transfer_id) = 0;
-  virtual void HandleMatch(Receipt /*receipt*/) {}
+  virtual void HandleMatch(Rank sender, uint64_t payload_size, Receipt receipt) = 0;
   // As in Replay.
   virtual void HandleConsumption(Receipt /*receipt*/, bool /*is_specific*/) {}
-  virtual void HandleProbe() {}
+  virtual void HandleProbe(Stall::Kind /*kind*/, int /*tag*/) {}
   // May deliver messages.
   virtual void HandleStall(const Stall& stall) = 0;
   // Returns when every rank has called it.

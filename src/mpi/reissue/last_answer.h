@@ -47,9 +47,11 @@ class AnswerTracker {
 
 // `answers` are those at which workers have left their loops. Returns one that may depend on omitted tasks,
 // or null. That is any from a process that lacks tasks, unless it is a constant acknowledgement: all workers
-// have sent the same, one of them with all its tasks, and in the shape of an ordinary answer.
-inline const LastAnswer* FindUnverifiedAnswer(const std::vector<LastAnswer>& answers) {
-  const bool is_constant = !std::ranges::all_of(answers, &LastAnswer::lacks_tasks) &&
+// have sent the same, one of them with all its tasks, and in the shape of an ordinary answer. With
+// `has_intact_worker`, that one may be yet to come.
+inline const LastAnswer* FindUnverifiedAnswer(const std::vector<LastAnswer>& answers,
+                                              bool has_intact_worker = false) {
+  const bool is_constant = (has_intact_worker || !std::ranges::all_of(answers, &LastAnswer::lacks_tasks)) &&
                            std::ranges::all_of(answers, [&](const LastAnswer& answer) {
                              return answer.checksum == answers[0].checksum;
                            });

@@ -10,6 +10,7 @@
 #include "mpi/common/process_exit.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
+#include "mpi/reissue/send_windows.h"
 #include "mpi/reissue/spill_file.h"
 #include "mpi/reissue/trial_recorder.h"
 #include "mpi/reissue/worker_log.h"
@@ -66,7 +67,12 @@ class MasterEndpoint final : public ReissueEndpoint {
 
   void ReportCode(const RankCode& code) override { CheckCode(kMasterRank, code); }
 
-  bool Send(const Envelope& envelope, const Block& block) override {
+  bool Send(Envelope envelope, const Block& block, bool is_standard) override {
+    if (is_standard && input_windows_.IsFull(envelope.peer)) {
+      input_windows_.AddBlockedSend(envelope.peer, envelope.transfer_id);
+    } else if (is_standard) {
+      envelope.transfer_id = 0;
+    }
     AddInput(kMasterRank, envelope, MakeOwned(block));
     return envelope.transfer_id != 0;
   }
@@ -110,6 +116,10 @@ class MasterEndpoint final : public ReissueEndpoint {
     RelayAcceptance(kMasterRank, {.peer = sender, .transfer_id = transfer_id});
   }
 
+  void HandleMatch(Rank sender, uint64_t payload_size, Receipt /*receipt*/) override {
+    for (const uint64_t id : output_windows_.RemoveMessage(sender, payload_size)) SendAcceptance(sender, id);
+  }
+
   void HandleStall(const Stall& stall) override {
     if (restarted_ranks_.empty()) return;
     const Envelope awaited{.address = stall.address, .tag = stall.tag};
@@ -126,7 +136,6 @@ class MasterEndpoint final : public ReissueEndpoint {
       for (const Rank rank : restarted_ranks_) AnnounceWait(workers_[rank], MessageRole::kFinalize, true);
       return finalized_count_ + 1 == workers_.size();
     });
-    CheckLastAnswers();
     // The workers have all that they need, and wait for this.
     environment_.messenger.Leave(lock);
   }
@@ -161,9 +170,14 @@ class MasterEndpoint final : public ReissueEndpoint {
     bool lacked_tasks_at_result = false;  // At the latest.
   };
 
+  static bool IsInWindow(const Step& input) {
+    return input.envelope.peer == kMasterRank && GetLane(input.envelope.address) == Lane::kPointToPoint;
+  }
+
   void AddInput(Rank sender, Envelope envelope, Block block) {
     Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
     const Step& input = worker.log.AddInput(envelope, std::move(block));
+    if (IsInWindow(input)) input_windows_.AddMessage(worker.rank, input.block.bytes.size());
     SendStep(worker, input);
     if (input.role != MessageRole::kTask && worker.log.size() >= kSpillingLogSize)
       worker.log.ReplaceLatestBytes(SpillToFile(input.block.bytes, environment_.process.output_directory));
@@ -249,8 +263,13 @@ class MasterEndpoint final : public ReissueEndpoint {
   void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
     if (header.takes_replies) worker.log.RecordReplies();
     for (const uint64_t id : header.consumed_ids) {
-      const Step* const input = trial_ ? worker.log.FindUnconsumedInput(id) : nullptr;
-      if (input != nullptr) trial_->RecordMessage(worker.rank, true, input->envelope);
+      const Step* const input = worker.log.FindUnconsumedInput(id);
+      if (input != nullptr && trial_) trial_->RecordMessage(worker.rank, true, input->envelope);
+      if (input != nullptr && IsInWindow(*input)) {
+        for (const uint64_t transfer_id :
+             input_windows_.RemoveMessage(worker.rank, input->block.bytes.size()))
+          environment_.handle_acceptance(worker.rank, transfer_id);
+      }
       worker.log.RecordConsumption(id);
     }
     if (worker.log.size() >= kWarningLogSize && !std::exchange(has_warned_, true) && !trial_) {
@@ -291,16 +310,25 @@ class MasterEndpoint final : public ReissueEndpoint {
         last_answers_.push_back(*answer);
       }
       finalized_count_ += std::exchange(worker.has_finalized, true) ? 0 : 1;
-      return;
+      return CheckLastAnswers();
+    }
+    if (header.is_standard && output_windows_.IsFull(worker.rank)) {
+      output_windows_.AddBlockedSend(worker.rank, envelope.transfer_id);
+    } else if (header.is_standard) {
+      SendAcceptance(worker.rank, std::exchange(envelope.transfer_id, 0));
     }
     if (trial_) trial_->RecordMessage(worker.rank, false, envelope);
     if (envelope.peer != kMasterRank) return AddInput(worker.rank, envelope, block);
     envelope.peer = worker.rank;
+    output_windows_.AddMessage(worker.rank, block.bytes.size());
     environment_.deliver(envelope, block, 0);
   }
 
   void CheckLastAnswers() const {
-    const LastAnswer* const answer = FindUnverifiedAnswer(last_answers_);
+    const bool has_intact_worker = std::ranges::any_of(
+        std::span(workers_).subspan(1),
+        [](const Worker& worker) { return !worker.has_finalized && !worker.lacked_tasks_at_result; });
+    const LastAnswer* const answer = FindUnverifiedAnswer(last_answers_, has_intact_worker);
     // With stop_tags, the table states that every message with a task's tag is a task.
     if (answer == nullptr || !job_.mpi_reissue.stop_tags.empty()) return;
     AbortJob(fmt::format(
@@ -354,6 +382,8 @@ class MasterEndpoint final : public ReissueEndpoint {
   const JobDescription& job_;
   std::vector<Worker> workers_;  // By rank; the first is unused.
   std::set<Rank> restarted_ranks_;
+  SendWindows input_windows_;   // Rank 0's unconsumed messages.
+  SendWindows output_windows_;  // The workers' unmatched ones.
   RankCodeRecord code_record_;
   std::vector<LastAnswer> last_answers_;
   size_t finalized_count_ = 0;

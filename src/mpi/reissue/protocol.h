@@ -12,7 +12,7 @@ struct WorkerHeader {
   enum class Kind : uint8_t {
     kHello,
     kOutput,
-    kPartialOutput,  // A result that rank 0 holds back until the rest of its answer arrives.
+    kPartialOutput,  // A result that rank 0 holds back until a header of another kind arrives.
     kProgress,
     kIdle,        // The process has survived its replay, and is blocked.
     kPolling,     // The same, but it has only polled, which it may also do within a task.
@@ -30,8 +30,9 @@ struct WorkerHeader {
   bool has_stopped_at_result = false;  // As in Replay.
   bool takes_replies = false;          // Some Replay::Consumption has been a reply.
   std::string agent_name;              // In kHello. It is unique to one run of an agent.
+  bool is_standard = false;            // As in ReissueEndpoint::Send.
   METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result, takes_replies,
-                  agent_name)
+                  agent_name, is_standard)
 };
 
 // Where one copy of a broadcast belongs.

@@ -130,7 +130,7 @@ void Replay::OpenTask(bool is_filler, bool is_replayed) {
   has_taken_new_task_ |= !is_replayed;
   has_taken_filler_ |= is_filler;
   is_in_filler_ = is_filler;
-  has_matched_since_task_ = false;
+  has_matched_since_task_ = has_polled_since_task_ = false;
   if (is_replayed && !is_filler) --replayed_task_count_;
   result_count_ = 0;
 }
@@ -147,7 +147,9 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   const bool is_collective = (receipt & kIsCollective) != 0;
   poll_counts_.clear();
   may_have_asked_for_task_ |= is_task || !(is_collective || is_specific);
-  const bool is_reply = !may_have_asked_for_task_ && !is_collective && result_count_ > 0;
+  has_looked_for_task_ |= is_task;
+  const bool is_awaited = !may_have_asked_for_task_ || (has_awaited_other_tag_ && !has_looked_for_task_);
+  const bool is_reply = is_awaited && !is_collective && result_count_ > 0;
   // The loop has asked for a task after its last filler too, and this is the reply to the surplus request.
   if (is_in_filler_ && has_open_task_ && is_latest_result_request_ && id != kFillerId)
     has_surplus_request_ = false;
@@ -163,8 +165,16 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task, is_reply};
 }
 
+void Replay::RecordLookup(Stall::Kind kind, int tag, bool is_awaited) {
+  const bool is_for_task = tag == MPI_ANY_TAG || Envelope{.tag = tag}.HasDeclaredTag(rules_.task_tags);
+  has_looked_for_task_ |= is_for_task;
+  has_awaited_other_tag_ |= is_awaited && !is_for_task;
+  has_polled_since_task_ |= is_for_task && kind == Stall::Kind::kPoll;
+}
+
 // What follows may be the reply to that message, and so no part of the latest answer.
-void Replay::HandleProbe() {
+void Replay::HandleProbe(Stall::Kind kind, int tag) {
+  RecordLookup(kind, tag, kind != Stall::Kind::kPoll);
   may_have_asked_for_task_ = true;
   if (result_count_ > 0 && rules_.result_message_count == 0) has_open_task_ = false;
 }
@@ -194,7 +204,9 @@ bool Replay::OvertakePrerequisites(const Stall& stall) {
   if (!has_unanswered_task() || withheld_steps_.front().kind != Step::Kind::kInput) return false;
   const bool is_task_incomplete = task_message_count_ % std::max(rules_.task_message_count, 1U) != 0;
   // It may poll for its next task while it computes.
-  if (stall.kind == Stall::Kind::kPoll && !is_task_incomplete && !has_matched_since_task_) return false;
+  if (stall.kind == Stall::Kind::kPoll && !is_task_incomplete && !has_matched_since_task_ &&
+      polls_during_tasks_.value_or(true))
+    return false;
   Step task = std::move(withheld_steps_.front());
   withheld_steps_.pop_front();
   ReleaseStep(std::move(task));
@@ -223,6 +235,7 @@ void Replay::HandleStall(const Stall& stall) {
   may_have_asked_for_task_ |= GetLane(stall.address) == Lane::kPointToPoint &&
                               (stall.kind != Stall::Kind::kExclusive || stall.tag == MPI_ANY_TAG ||
                                awaited.HasDeclaredTag(rules_.task_tags));
+  if (GetLane(stall.address) == Lane::kPointToPoint) RecordLookup(stall.kind, stall.tag, true);
   if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
   if ((prerequisites_.empty() && !awaited_result_key_) ||
       (stall.kind == Stall::Kind::kPoll &&
@@ -329,13 +342,15 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
 bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, const Block& block, uint64_t checksum) {
   const bool is_result = role == MessageRole::kResult;
   if (is_result && !has_taken_task_) opening_checksums_.insert(checksum);
+  if (is_result && has_unanswered_task())
+    polls_during_tasks_ = polls_during_tasks_.value_or(false) || has_polled_since_task_;
   if (is_result && has_open_task_) ++result_count_;
   const bool is_new = !SuppressOutput(role, envelope, block, checksum);
   if (is_new) CheckNewOutput(role, envelope, checksum);
   if (is_result) {
     owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);
     missing_result_count_ -= std::min<uint64_t>(missing_result_count_, 1);
-    may_have_asked_for_task_ = false;
+    may_have_asked_for_task_ = has_looked_for_task_ = has_awaited_other_tag_ = false;
     is_latest_result_request_ = IsRequest(role, checksum);
   }
   if (!is_new) return false;

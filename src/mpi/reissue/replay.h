@@ -44,8 +44,8 @@ class Replay {
   // The program has seen the completion of the receive.
   // `is_specific` says that the program has waited for this message's tag and for nothing else.
   Consumption HandleConsumption(Receipt receipt, bool is_specific = false);
-  // A probe has shown the program a message.
-  void HandleProbe();
+  // A probe for `tag` has shown the program a message.
+  void HandleProbe(Stall::Kind kind, int tag);
   // Throws if nothing can end the stall.
   void HandleStall(const Stall& stall);
 
@@ -86,6 +86,7 @@ class Replay {
   void CompletePrerequisite(uint64_t key);
   void OpenTask(bool is_filler, bool is_replayed);
   void CheckAnswerLength() const;
+  void RecordLookup(Stall::Kind kind, int tag, bool is_awaited);
   bool AwaitsWithheldTask(const Stall& stall) const;
   bool DeliverFiller(const Stall& stall);
   bool OvertakePrerequisites(const Stall& stall);
@@ -126,8 +127,12 @@ class Replay {
   std::map<std::pair<uint64_t, int>, uint32_t> poll_counts_;
   uint64_t latest_task_id_ = 0;
   uint64_t replayed_task_count_ = 0;  // The messages of earlier processes' tasks that are yet to be consumed.
-  bool has_matched_since_task_ = false;   // A prerequisite.
-  bool may_have_asked_for_task_ = false;  // Since the latest result.
+  bool has_matched_since_task_ = false;     // A prerequisite.
+  bool may_have_asked_for_task_ = false;    // Since the latest result.
+  bool has_looked_for_task_ = false;        // Since then, by its tag or MPI_ANY_TAG.
+  bool has_awaited_other_tag_ = false;      // Since then.
+  bool has_polled_since_task_ = false;      // For another task.
+  std::optional<bool> polls_during_tasks_;  // Unknown until it has answered one.
   bool is_latest_result_request_ = false;
   bool has_surplus_request_ = false;  // It stands for the first request of the next generation.
   bool has_taken_task_ = false;

@@ -3,6 +3,7 @@
 #include "mpi/datatype/portable_form.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
+#include "mpi/reissue/send_windows.h"
 #include "transport/site_client.h"
 #include "wire/process_record.h"
 
@@ -13,6 +14,8 @@ namespace {
 // that it is not repeated after a crash; otherwise the next result tells it.
 constexpr Duration kReportedTaskDuration = 20ms;
 constexpr size_t kMaxUnreportedInputCount = 64;
+// A program may make no MPI call until rank 0 has acted on its result.
+constexpr Duration kMaxHoldDuration = 5s;
 
 class WorkerEndpoint final : public ReissueEndpoint {
  public:
@@ -37,8 +40,12 @@ class WorkerEndpoint final : public ReissueEndpoint {
              {nullptr, SharedBytes::Copy(Serialize(code))});
   }
 
-  bool Send(const Envelope& envelope, const Block& block) override {
-    return SendOutput(replay_->ClassifyOutput(envelope), envelope, block);
+  bool Send(Envelope envelope, const Block& block, bool is_standard) override {
+    // Once in each window, a send asks whether rank 0 has room.
+    if (is_standard && (envelope.peer != kMasterRank || unchecked_size_ <= kSendWindowSize))
+      envelope.transfer_id = 0;
+    unchecked_size_ += GetBufferedSize(block.bytes.size());
+    return SendOutput(replay_->ClassifyOutput(envelope), envelope, block, is_standard);
   }
 
   void SendAcceptance(Rank sender, uint64_t transfer_id) override {
@@ -47,7 +54,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
     Transmit(kMasterRank, Serialize(header), {});
   }
 
-  void HandleMatch(Receipt receipt) override { replay_->HandleMatch(receipt); }
+  void HandleMatch(Rank /*sender*/, uint64_t /*payload_size*/, Receipt receipt) override {
+    replay_->HandleMatch(receipt);
+  }
 
   void HandleConsumption(Receipt receipt, bool is_specific) override {
     const auto [id, is_task, is_reply] = replay_->HandleConsumption(receipt, is_specific);
@@ -59,12 +68,19 @@ class WorkerEndpoint final : public ReissueEndpoint {
       is_due |= id && now - std::exchange(task_time_, now) >= kReportedTaskDuration;
     }
     if (is_due) SendHeader({.kind = WorkerHeader::Kind::kProgress});
+    if (!replay_->has_stopped_at_result()) ReleaseAnswer();
   }
 
-  void HandleProbe() override { replay_->HandleProbe(); }
+  void HandleProbe(Stall::Kind kind, int tag) override {
+    replay_->HandleProbe(kind, tag);
+    ReleaseAnswer();
+  }
 
   void HandleStall(const Stall& stall) override {
     ExitIfJobHasEnded();
+    ReleaseAnswer();
+    if (!consumed_ids_.empty() && consumed_ids_.front() < awaited_input_id_)
+      SendHeader({.kind = WorkerHeader::Kind::kProgress});
     // The answer is shorter than result_messages says, or rank 0 is asked something in its middle.
     if (has_partial_answer_ && (stall.kind != Stall::Kind::kPoll || ++poll_count_ >= kBlockingPollCount))
       SendHeader({.kind = WorkerHeader::Kind::kProgress});
@@ -90,9 +106,29 @@ class WorkerEndpoint final : public ReissueEndpoint {
     ExitProcess(0);
   }
 
+  // A result of a process that lacks tasks may be a final report (last_answer.h). So rank 0's program gets it
+  // only with the news of what this one does next.
+  void HoldAnswer(bool is_first_result) {
+    has_held_answer_ = true;
+    if (is_first_result) hold_deadline_ = GetMonotonicTime() + kMaxHoldDuration;
+    if (!has_hold_timer_) CheckHoldDeadline();
+  }
+
+  void CheckHoldDeadline() {
+    const Duration remaining_time = hold_deadline_ - GetMonotonicTime();
+    has_hold_timer_ = remaining_time > 0s;
+    if (!has_hold_timer_) return ReleaseAnswer();
+    environment_.messenger.StartTimer(remaining_time, [this] { CheckHoldDeadline(); });
+  }
+
+  void ReleaseAnswer() {
+    if (has_held_answer_) SendHeader({.kind = WorkerHeader::Kind::kProgress});
+  }
+
   void SendHeader(WorkerHeader header, const Block& block = {}) {
     header.takes_replies = takes_replies_;
     has_partial_answer_ = header.kind == WorkerHeader::Kind::kPartialOutput;
+    has_held_answer_ = false;
     poll_count_ = 0;
     header.consumed_ids.swap(consumed_ids_);
     Transmit(kMasterRank, Serialize(header), block);
@@ -100,7 +136,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
     consumed_ids_.clear();
   }
 
-  bool SendOutput(MessageRole role, Envelope envelope, const Block& block) {
+  bool SendOutput(MessageRole role, Envelope envelope, const Block& block, bool is_standard = false) {
     const bool is_result = role == MessageRole::kResult;
     const uint64_t checksum =
         is_result ? ComputePortableChecksum(block.type.get(), block.bytes, envelope.tag) : 0;
@@ -113,14 +149,23 @@ class WorkerEndpoint final : public ReissueEndpoint {
     // Rank 0 may never receive the request of a loop that still counts the omitted tasks.
     if (is_partial || (replay_->IsRequest(role, checksum) && replay_->has_omitted_inputs()))
       envelope.transfer_id = 0;
-    SendHeader({is_partial ? WorkerHeader::Kind::kPartialOutput : WorkerHeader::Kind::kOutput,
+    if (envelope.transfer_id != 0) unchecked_size_ = 0;
+    const bool is_held = is_result && !is_partial && envelope.transfer_id == 0 && rules_.stop_tags.empty() &&
+                         replay_->has_omitted_inputs() && replay_->has_stopped_at_result() &&
+                         !replay_->IsRequest(role, checksum);
+    const bool is_first_result = !has_held_answer_;
+    SendHeader({is_partial || is_held ? WorkerHeader::Kind::kPartialOutput : WorkerHeader::Kind::kOutput,
                 {},
                 role,
                 envelope,
                 sent_types_.Encode(block.type),
                 checksum,
-                replay_->has_stopped_at_result()},
+                replay_->has_stopped_at_result(),
+                false,
+                {},
+                is_standard && envelope.transfer_id != 0},
                block);
+    if (is_held) HoldAnswer(is_first_result);
     return envelope.transfer_id != 0;
   }
 
@@ -135,6 +180,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
         replay_.emplace(rules_, environment_.process.job.result_tolerance, header.history.value(),
                         [this](const Step& input, Receipt receipt) {
                           ++delivery_count_;
+                          if (input.envelope.transfer_id != 0)
+                            awaited_input_id_ = std::max(awaited_input_id_, input.id);
                           environment_.deliver(input.envelope, input.block, receipt);
                         });
         if (auto first = early_steps_.extract(0)) AddStep(0, std::move(first.mapped()));
@@ -182,7 +229,12 @@ class WorkerEndpoint final : public ReissueEndpoint {
   TypeEncoder sent_types_;
   TypeDecoder received_types_;
   std::vector<uint64_t> consumed_ids_;
+  uint64_t awaited_input_id_ = 0;  // Its send may wait until rank 0 knows of the earlier inputs' consumption.
+  uint64_t unchecked_size_ = 0;    // Sent since a send last awaited rank 0.
   TimePoint task_time_;
+  TimePoint hold_deadline_;
+  bool has_held_answer_ = false;
+  bool has_hold_timer_ = false;
   bool has_partial_answer_ = false;
   uint32_t poll_count_ = 0;  // Since its latest part.
   bool has_been_idle_ = false;

@@ -1,5 +1,7 @@
 #include "mpi/reissue/worker_log.h"
 
+#include "base/checksum.h"
+
 namespace metacomm::mpi {
 namespace {
 
@@ -65,8 +67,17 @@ void WorkerLog::CutTasksIfAnswered() {
   if (open_tasks_->unconfirmed_input_count != open_tasks_->input_count) CutOpenTasks();
 }
 
+// Only a request for work has followed `input`. It is a task without a result, or it has ended a generation,
+// and then has the same value each time.
+bool WorkerLog::MayBeSentinel(const Step& input) {
+  const uint64_t checksum = ComputeChecksum(input.block.bytes, input.envelope.tag);
+  if (!sentinel_checksum_) sentinel_checksum_ = checksum;
+  return sentinel_checksum_ == checksum;
+}
+
 void WorkerLog::CutOpenTasks() {
-  const OpenTasks tasks = *std::exchange(open_tasks_, std::nullopt);
+  OpenTasks tasks = *std::exchange(open_tasks_, std::nullopt);
+  tasks.has_other_steps |= !tasks.has_answer && MayBeSentinel(trace_[tasks.first_index].step);
   if (++answer_count_ > max_cut_count_) return;
   std::vector<Step> last_task;
   for (Entry& entry : std::span(trace_).subspan(tasks.first_index)) {

@@ -74,6 +74,7 @@ class WorkerLog {
   MessageRole ClassifyInput(const Envelope& envelope);
   bool AreOpenTasksAnswered() const;
   void CutTasksIfAnswered();
+  bool MayBeSentinel(const Step& input);
   void CutOpenTasks();
   std::vector<Entry> RestoreCutTasks(bool repeats_answered_task) const;
   void AppendOtherStep(Step step);
@@ -89,6 +90,7 @@ class WorkerLog {
   uint64_t answer_count_ = 0;
   AnswerTracker answers_;
   std::set<uint64_t> request_checksums_;  // Of the results that precede the first task.
+  std::optional<uint64_t> sentinel_checksum_;
   bool has_had_answer_ = false;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;

@@ -72,6 +72,25 @@ static void test_revocation(void) {
   CHECK(value == size * (size - 1) / 2 - 2);
 }
 
+/* A send may cross a revocation. Its receiver then gets an error, as does each later call of the sender. */
+static void test_crossing_send(void) {
+  int value = 0;
+  MPI_Comm comm;
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_dup(WORLD, &comm);
+  kill_rank(2);
+  if (rank == 0) {
+    MPIX_Comm_revoke(comm);
+    CHECK(MPI_Sendrecv_replace(&value, 1, MPI_INT, 1, 0, 1, 0, WORLD, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    CHECK(MPI_Recv(&value, 1, MPI_INT, 1, 0, comm, MPI_STATUS_IGNORE) == MPIX_ERR_REVOKED && value == 0);
+  } else if (rank == 1) {
+    CHECK(MPI_Recv(&value, 1, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+    CHECK(MPI_Send(&rank, 1, MPI_INT, 0, 0, comm) == MPI_SUCCESS);
+    CHECK(MPI_Send(&rank, 1, MPI_INT, 0, 0, comm) == MPIX_ERR_REVOKED);
+    CHECK(MPI_Send(&value, 1, MPI_INT, 0, 0, WORLD) == MPI_SUCCESS);
+  }
+}
+
 /* The lowest ranks, which coordinate the agreements, die one after another during collective operations. */
 static void test_repeated_shrinking(void) {
   MPI_Comm comm = WORLD;
@@ -154,6 +173,8 @@ int main(int argc, char** argv) {
     test_notification();
   } else if (strcmp(scenario, "revocation") == 0) {
     test_revocation();
+  } else if (strcmp(scenario, "crossing_send") == 0) {
+    test_crossing_send();
   } else if (strcmp(scenario, "repeated_shrinking") == 0) {
     test_repeated_shrinking();
   } else if (strcmp(scenario, "asynchronous_deaths") == 0) {

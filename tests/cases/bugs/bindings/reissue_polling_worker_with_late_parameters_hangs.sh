@@ -3,7 +3,6 @@
 # after the generation's first task, and waits for each message with MPI_Iprobe and a sleep. It is killed once, in task 8.
 # Expected: exit status 0 and the total 1845.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

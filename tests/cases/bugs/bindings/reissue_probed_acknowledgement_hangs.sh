@@ -4,7 +4,6 @@
 # once, in task 4.
 # Expected: exit status 0 and the total 55, or a refusal.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

@@ -2,7 +2,6 @@
 # A worker requests each task, and the task 0 ends each of 3 generations. It is killed once, in the last task.
 # Expected: exit status 0 and the total 45.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

@@ -3,7 +3,6 @@
 # It holds them all in memory.
 # Expected: a peak resident size below 100 MB on rank 0.
 # CONTROL=1 receives each answer before the next task.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

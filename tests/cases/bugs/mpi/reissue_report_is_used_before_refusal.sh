@@ -3,7 +3,6 @@
 # with status 1, but rank 0 has printed an incomplete sum by then.
 # Expected: the sum 55, or no sum.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 
@@ -28,10 +27,11 @@ int main(int argc, char** argv) {
       MPI_Send(task == 0 ? &sum : &task, 1, MPI_INT, 0, 2, MPI_COMM_WORLD);
     }
   }
+  if (HAS_BARRIER) MPI_Barrier(MPI_COMM_WORLD);
   return MPI_Finalize();
 }
 C
-compile_program model.c model -DIS_CONTROL="${CONTROL:-0}"
+compile_program model.c model -DHAS_BARRIER="${HAS_BARRIER:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 run_job 20 --config sites.toml -- ./model
 require_death
