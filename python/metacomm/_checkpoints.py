@@ -3,43 +3,51 @@
 import ctypes
 import io
 import pickle
+import sys
 from typing import Any
 
 from ._function.definitions import WorkerObject
-from ._function.loading import DefinitionUnpickler, load_pickle
+from ._function.digests import References
+from ._function.loading import DefinitionUnpickler, get_namespace, load_pickle
 from ._function.modules import source_finder
-from ._function.unit_variables import list_unit_variables, restore_variable
+from ._function.unit_variables import compute_value_digest, list_unit_variables
 from ._library import ComputeFunction, check_status, library
 from ._pickling import ValuePickler
 
 
 def pickle_checkpoint(value: Any) -> bytes:
-    """Adds the global variables of the functions in `value`, which refers to their objects by index."""
+    """Adds the digests of the global variables of the functions in `value`, which has their indices."""
     (pickler := ValuePickler(file := io.BytesIO(), source_finder.sources)).dump(value)
     if not pickler.functions or not (variables := list(list_unit_variables(pickler.functions))):
         return file.getvalue()
     indices = {id(variable.value): index for index, variable in enumerate(variables)}
 
     class CheckpointPickler(ValuePickler):
-        has_variables = False
-
         def persistent_id(self, item: Any) -> int | None:
-            return indices.get(id(item)) if self.has_variables else None
+            return indices.get(id(item))
 
-    (checkpoint_pickler := CheckpointPickler(file := io.BytesIO(), source_finder.sources)).dump(variables)
-    checkpoint_pickler.has_variables = True
-    checkpoint_pickler.dump(value)
-    return pickle.dumps(WorkerObject(unpickle_checkpoint, file.getvalue()))
+    CheckpointPickler(file := io.BytesIO(), source_finder.sources).dump(value)
+    digests = [(variable.module_name, variable.name, variable.digest) for variable in variables]
+    return pickle.dumps(WorkerObject(unpickle_checkpoint, file.getvalue(), digests))
 
 
-def unpickle_checkpoint(data: bytes) -> Any:
+def unpickle_checkpoint(data: bytes, digests: list[tuple[str, str, str | None]]) -> Any:
+    """Returns None if a variable differs: it may be the unit's state, or describe the earlier process."""
+    values = [get_namespace(module_name).get(name) for module_name, name, _ in digests]
+    for value, (_, name, digest) in zip(values, digests, strict=True):
+        if digest is None or compute_value_digest(value, References()) != digest:
+            print(
+                "metacomm: the unit starts again, because a function in its checkpoint uses the global "
+                f"variable {name!r}, which has changed; keep that value in the checkpoint instead",
+                file=sys.stderr,
+            )
+            return None
+
     class CheckpointUnpickler(DefinitionUnpickler):
         def persistent_load(self, index: Any) -> Any:
             return values[index]
 
-    unpickler = CheckpointUnpickler(data)
-    values = list(map(restore_variable, unpickler.load()))
-    return unpickler.load()
+    return CheckpointUnpickler(data).load()
 
 
 def save_checkpoint(value: Any) -> None:

@@ -17,11 +17,18 @@ from typing import Any
 
 from ._function import cloudpickle
 from ._function.definitions import WorkerObject
-from ._function.digests import DEFINITION_TYPES, PICKLE_PROTOCOL, is_importable, is_script_definition
+from ._function.digests import (
+    DEFINITION_TYPES,
+    PICKLE_PROTOCOL,
+    find_global_generator,
+    is_importable,
+    is_script_definition,
+)
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
 from ._function.unit_variables import list_unit_variables
+from ._function.unpacking import get_global_generator
 from ._values import BYTES
 from .errors import RemoteTraceback
 
@@ -76,6 +83,8 @@ class ArgumentPickler(ValuePickler):
                 self.definitions[id(value)] = value
         elif isinstance(value, types.ModuleType):
             self.definitions[id(value)] = value
+        elif module_name := find_global_generator(value):  # A copy would give each call the same numbers.
+            return get_global_generator, (module_name,)
         elif isinstance(value, types.CodeType):  # A call must match its saved one after a line is inserted.
             return self.dispatch_table[types.CodeType](
                 value.replace(co_filename="<argument>", co_firstlineno=1)

@@ -44,7 +44,7 @@ def test_returned_function_keeps_the_variables_that_its_unit_has_set(workspace, 
     """)
 
 
-def test_checkpoint_restores_the_variables_of_its_functions_and_keeps_their_aliases(workspace, run_script):
+def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(workspace, run_script):
     workspace.write_file("basin.py", MODULE)
     workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
     run_script("""
@@ -78,7 +78,26 @@ def test_checkpoint_restores_the_variables_of_its_functions_and_keeps_their_alia
 
         results = metacomm.map(simulate, {"rate": [2, 3]}, output="output", config="job.toml")
         assert results["value"][:].tolist() == [simulate(rate, False) for rate in (2, 3)]
-        assert os.path.isdir("has_continued")
+        assert os.path.isdir("has_died") and not os.path.isdir("has_continued")
+    """)
+
+
+def test_checkpoint_whose_functions_find_the_same_variables_is_continued(workspace, run_script):
+    workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
+    run_script("""
+        GRID = numpy.zeros(2)
+
+        def simulate(rate):
+            GRID[:] = rate
+            if state := metacomm.load_checkpoint():
+                state["grid"] += 1
+                return state["get_inflow"]()
+            for _ in range(18):
+                time.sleep(0.15)
+                metacomm.save_checkpoint({"grid": GRID, "get_inflow": lambda: GRID[0]})
+            os.kill(os.getpid(), 9)
+
+        assert metacomm.map(simulate, {"rate": [2]}, output="output", config="job.toml")["value"][0] == 3
     """)
 
 

@@ -453,3 +453,9 @@ def test_recompute_notices_a_dependency_that_is_only_added(run_script):
     script = 'pool = metacomm.Pool(output="output", workers=1, recompute=True)' + textwrap.dedent(script)
     assert run_script(script, ".").stdout == "[False]\n"
     assert run_script(script, "output").stdout == "[True]\n"
+
+
+def test_default_of_a_named_tuple_is_the_modules_object(workspace, run_script):
+    source = "import typing\nSOIL = [1]\nclass Cell(typing.NamedTuple):\n    soil: list = SOIL\n"
+    workspace.write_file("basin.py", source + "def simulate(x):\n    return Cell().soil is SOIL\n")
+    assert run_script("from basin import simulate\noutput = 'output'" + RUN).stdout == "[True, True]\n"

@@ -23,8 +23,8 @@ items) shallowly with the checkpoint's copies, so other references to its parts 
 
 ## Fix
 
-Open.
+A checkpoint no longer assigns global variables; see checkpoint_restores_setup_flag_of_dead_worker.
 
 ## Cost
 
-Unknown.
+The same as there.

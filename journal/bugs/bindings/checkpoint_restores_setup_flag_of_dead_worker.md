@@ -22,8 +22,10 @@ namespace for good (bc310a24); 0.3.0 gave only the lambda copies.
 
 ## Fix
 
-Open.
+A checkpoint no longer assigns global variables, since a unit's state cannot be told from that of its process. It has
+their digests, and is continued only if those agree at `load_checkpoint`. Copies for the lambda alone, as in release
+0.3.0, would skip the set-up too.
 
 ## Cost
 
-Unknown.
+A unit whose checkpoint has a lambda that reaches a changed global variable starts again, with a message.

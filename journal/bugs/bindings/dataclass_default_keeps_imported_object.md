@@ -21,8 +21,9 @@ find_source_function skips the generated __init__ (co_filename <string>), whose 
 
 ## Fix
 
-Open.
+The defaults of a generated constructor, of a dataclass or a named tuple, travel in the same pickle as the module's
+variables.
 
 ## Cost
 
-Unknown.
+None.

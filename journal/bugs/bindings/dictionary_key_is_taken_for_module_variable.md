@@ -21,8 +21,8 @@ hasattr, attrgetter and methodcaller.
 
 ## Fix
 
-Open.
+Only the arguments of `hasattr`, `attrgetter` and `methodcaller` count as names, unless one of them is computed.
 
 ## Cost
 
-Unknown.
+None.

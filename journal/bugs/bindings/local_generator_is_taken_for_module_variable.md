@@ -20,8 +20,8 @@ python/metacomm/_function/modules.py scan_source: collects every ast.Name of a d
 
 ## Fix
 
-Open.
+A function's parameters and local variables no longer count as variables of its module.
 
 ## Cost
 
-Unknown.
+A run that release 0.3.0 began keeps its digests. An attribute with the name of a module's variable still counts.

@@ -20,8 +20,8 @@ FunctionPickler has.
 
 ## Fix
 
-Open.
+In an argument too, the generator behind `random` or `numpy.random` stands for the worker's own.
 
 ## Cost
 
-Unknown.
+A run that release 0.3.0 began keeps its pickles of arguments, by which its calls are matched.

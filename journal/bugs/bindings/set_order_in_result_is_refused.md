@@ -20,8 +20,8 @@ src/ensemble/context/value_sample.cc HaveDifferentWords now compares words in or
 
 ## Fix
 
-Open.
+The script's check takes a text with the same words and numbers in another order as equal.
 
 ## Cost
 
-Unknown.
+It misses a setting that only reorders a text.

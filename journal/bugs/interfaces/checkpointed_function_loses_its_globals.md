@@ -19,9 +19,9 @@ initial value wins.
 
 ## Fix
 
-A checkpoint restores the global variables that its lambdas and local functions reach. An object that came with the call
-is changed in place, so its aliases stay valid. `tests/python/test_python_pickling.py` has other instances.
+A checkpoint is continued only if the global variables that its lambdas and local functions reach have their saved
+values. Restoring them was undone (bindings/checkpoint_restores_setup_flag_of_dead_worker).
 
 ## Cost
 
-Such a checkpoint is pickled twice, and its variables are hashed.
+Such a checkpoint is pickled twice, and its variables are hashed. If one differs, the unit starts again.

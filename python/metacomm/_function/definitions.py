@@ -78,7 +78,9 @@ def list_used_attributes(modules: ModuleSet, references: References) -> Iterator
                 yield owner, name, value, is_definition
 
 
-def find_source_function(modules: ModuleSet, value: Any, may_be_generated: bool = False) -> types.FunctionType | None:
+def find_source_function(
+    modules: ModuleSet, value: Any, may_be_generated: bool = False
+) -> types.FunctionType | None:
     """Returns the function behind the decorators of `value`, if the source of its module defines it.
 
     With `may_be_generated`, it may also be the constructor of a dataclass.
@@ -106,16 +108,24 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
                     yield Variable(
                         f"{description}.{member.name}.{key}", member, id(member), key, vars(member)[key]
                     )
-        elif is_definition and is_named and (function := find_source_function(modules, value, not references.is_legacy)):
+        elif (
+            is_definition
+            and is_named
+            and (function := find_source_function(modules, value, not references.is_legacy))
+        ):
             attributes = {key: getattr(function, key) for key in DEFAULTS_NAMES if getattr(function, key)}
             attributes |= {key: item for key, item in vars(function).items() if key in used_names}
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
-        elif name == "__new__" and is_named and hasattr(owner, "_field_defaults") and not references.is_legacy:
+        elif (
+            name == "__new__" and is_named and hasattr(owner, "_field_defaults") and not references.is_legacy
+        ):
             constructor, key = inspect.unwrap(value), DEFAULTS_NAMES[0]  # Of a named tuple.
             worker_function = WorkerObject(unwrap_function, owner, name)
-            yield Variable(f"{description}.{key}", worker_function, id(constructor), key, constructor.__defaults__)
+            yield Variable(
+                f"{description}.{key}", worker_function, id(constructor), key, constructor.__defaults__
+            )
         is_function = isinstance(value, FUNCTION_TYPES) or is_own_instance(modules, value)
         if is_definition and is_function and not references.is_legacy:
             settings = list_decorator_settings(modules, references, owner, name)

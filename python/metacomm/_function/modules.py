@@ -86,11 +86,13 @@ def find_local_nodes(module_nodes: list[ast.AST]) -> frozenset[ast.AST]:
     local_nodes: set[ast.AST] = set()
     for scope in module_nodes:
         if isinstance(scope, FUNCTION_NODE_TYPES):
-            body: list[Any] = scope.body if isinstance(scope.body, list) else [scope.body]
+            body: list[Any] = [scope.body] if isinstance(scope, ast.Lambda) else [*scope.body]
             own_nodes = [node for part in (scope.args, *body) for node in list_scope_nodes(part)]
             nodes = [node for part in body for node in ast.walk(part)]
             names = {node.arg for node in own_nodes if isinstance(node, ast.arg)}
-            names |= {node.id for node in own_nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store}
+            names |= {
+                node.id for node in own_nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store
+            }
             names -= {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
             local_nodes.update(node for node in nodes if isinstance(node, ast.Name) and node.id in names)
     return frozenset(local_nodes)
@@ -106,8 +108,16 @@ def scan_source(source: bytes, includes_locals: bool = False) -> tuple[frozenset
     local_nodes = frozenset() if includes_locals else find_local_nodes(nodes)
     for definition in nodes:
         if isinstance(definition, (ast.FunctionDef, ast.ClassDef)):
-            names = {getattr(node, "id", getattr(node, "attr", "")) for node in ast.walk(definition) if node not in local_nodes}
-            names |= {node.name for node in ast.walk(definition) if isinstance(node, ast.alias) and not includes_locals}
+            names = {
+                getattr(node, "id", getattr(node, "attr", ""))
+                for node in ast.walk(definition)
+                if node not in local_nodes
+            }
+            names |= {
+                node.name
+                for node in ast.walk(definition)
+                if isinstance(node, ast.alias) and not includes_locals
+            }
             uses.setdefault(definition.name, set()).update(names)
     return frozenset(modules), uses
 

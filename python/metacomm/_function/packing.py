@@ -67,7 +67,10 @@ def find_attribute_arguments(code: types.CodeType) -> frozenset[str | None]:
         if item.opcode in dis.hasname and item.argval in ATTRIBUTE_FUNCTION_NAMES:
             start_index = index
         elif item.opname.startswith("CALL") and start_index is not None:
-            operands = [other.argval if other.opname == "LOAD_CONST" else None for other in instructions[start_index:index]]
+            operands = [
+                other.argval if other.opname == "LOAD_CONST" else None
+                for other in instructions[start_index:index]
+            ]
             arguments.update(operand for operand in operands if isinstance(operand, str))
             arguments.update([] if isinstance(operands[-1], str) else [None])
             start_index = None
@@ -200,10 +203,14 @@ class FunctionPacker:
         arguments: set[str | None] = set()
         if not ATTRIBUTE_FUNCTION_NAMES.isdisjoint(used_names):
             sources = self.modules.sources.values()
-            used_code = [code for item in sources for code in list_source_code(*item) if code.co_name in used_names]
+            used_code = [
+                code for item in sources for code in list_source_code(*item) if code.co_name in used_names
+            ]
             arguments.update(*map(find_attribute_arguments, self.references.code_objects.union(used_code)))
         for text in self.list_strings() if arguments or "format" in used_names else ():
-            for path in FORMAT_FIELD_PATTERN.findall(text) + [text] * (not arguments.isdisjoint((text, None))):
+            for path in FORMAT_FIELD_PATTERN.findall(text) + [text] * (
+                not arguments.isdisjoint((text, None))
+            ):
                 if all(map(str.isidentifier, names := path.split("."))):
                     used_names.update(names)
 

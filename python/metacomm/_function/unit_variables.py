@@ -8,7 +8,6 @@ from typing import Any, NamedTuple
 from . import loading
 from .digests import DEFINITION_TYPES, DigestPickler, References
 from .modules import source_finder
-from .unpacking import copy_state
 
 
 class UnitVariable(NamedTuple):
@@ -60,14 +59,3 @@ def list_unit_variables(functions: list[types.FunctionType]) -> Iterator[UnitVar
             variable = UnitVariable(module_name, name, value, digest, is_rebound)
             if is_rebound or ((digest or variable.get_call_digest()) and not is_code):
                 yield variable
-
-
-def restore_variable(variable: UnitVariable) -> Any:
-    """Returns its new value. The call's own object stays if it can, since other variables may refer to it."""
-    value = get_call_value(variable.module_name, variable.name)
-    if variable.is_rebound or not (
-        compute_value_digest(value, References()) == variable.digest or copy_state(value, variable.value)
-    ):
-        value = variable.value
-    loading.get_namespace(variable.module_name)[variable.name] = value
-    return value

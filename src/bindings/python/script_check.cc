@@ -24,7 +24,8 @@ bool AreUnitsRepeatable(const std::string& output_directory, const LogState& sta
 // The script has another hash seed than the workers, so the items of a set have another order.
 bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
   return reference.is_text && sample.is_text &&
-         std::ranges::is_permutation(std::views::values(reference.values), std::views::values(sample.values)) &&
+         std::ranges::is_permutation(std::views::values(reference.values),
+                                     std::views::values(sample.values)) &&
          (!reference.words || !sample.words || std::ranges::is_permutation(*reference.words, *sample.words));
 }
 

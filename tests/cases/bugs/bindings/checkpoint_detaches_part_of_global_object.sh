@@ -3,7 +3,6 @@
 # between rows. A unit's checkpoint has a lambda that reads the model. Its worker is killed once.
 # Expected: the totals 20 and 40, as without the kill. The second unit has no checkpoint, and runs later on the same worker.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # `cell.soil is CLAY`, which matters only for an item that the script does not repeat.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 passes CLAY explicitly.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

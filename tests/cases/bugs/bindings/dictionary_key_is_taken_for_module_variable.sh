@@ -3,7 +3,6 @@
 # field "start_time", and calls hasattr on its input. The script is run twice.
 # Expected: the second run returns the saved results.
 # CONTROL=1 uses isinstance in place of hasattr.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

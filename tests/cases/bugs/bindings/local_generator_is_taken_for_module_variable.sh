@@ -2,7 +2,6 @@
 # A module samples its table with a global `rng`. Its model follows the documentation: it seeds a local `rng` from its row.
 # Expected: the values of a serial loop.
 # CONTROL=1 gives the local variable another name.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # The items of Pool.map refer to the generator behind numpy.random, as every frozen distribution of scipy.stats does.
 # Expected: 4 different samples, as in a serial loop, or a refusal.
 # CONTROL=1 reaches the same object through a global variable.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # has another seed, as it does by default.
 # Expected: the results, with the classes in any order.
 # CONTROL=1 sorts them.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'
