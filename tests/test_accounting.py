@@ -5,11 +5,14 @@ import sys
 import pytest
 from table_support import format_numbered_table, run_table
 
-# Row 1 is killed once, after a second. Row 2 takes 100 MB.
+# Row 1 is killed once, after a second. Until then, row 0 keeps the other worker from running a copy.
+# Row 2 takes 100 MB.
 MEMBER = """
 import os, sys, time
 row = int(sys.argv[1])
 memory = bytearray(b"x") * (100_000_000 if row == 2 else 1)
+while row == 0 and not os.path.isdir("/proc/self/root" + sys.argv[2]):
+    time.sleep(0.02)
 time.sleep(1 if row == 1 else 0.2)
 if row == 1 and not os.path.isdir(sys.argv[2]):
     os.mkdir(sys.argv[2])

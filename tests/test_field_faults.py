@@ -110,9 +110,16 @@ def test_slow_transfer_resumes_after_a_reset(workspace, probe):
 def test_results_of_a_long_cut_are_accepted_or_counted_as_duplicates(workspace, probe):
     configuration = write_remote_configuration(workspace, 1, 3, site_autonomy="4s")
     marker = workspace.write_file("hold-399", "")
+    # The only worker at home would stay at unit 399 if it got there before the leases of away expire.
+    home_marker = workspace.write_file("hold-home", "")
+    unit_markers = [workspace.write_file(f"hold-{unit}", "") for unit in range(200, 399)]
     job = workspace.start_job(probe, 400, 40, 10, configuration=configuration)
     job.wait_for_status(lambda status: any(site.get("saved_count", 0) > 30 for site in status["sites"][1:]))
     run_testbed(job, "cut", "away")
+    for unit_marker in unit_markers:
+        unit_marker.unlink()
+    job.wait_for_status(lambda status: status["sites"][1]["state"] == "unreachable")
+    home_marker.unlink()
     wait_until(lambda: sum(count > 1 for count in count_executions(workspace).values()) > 5)
     run_testbed(job, "heal", "away")
 

@@ -1,6 +1,7 @@
 """`--input` and large shared inputs, from the master's host to the members at other sites."""
 
 import hashlib
+import os
 import random
 import re
 
@@ -139,7 +140,8 @@ def test_modified_inputs_are_not_blamed_on_workers_without_a_canary(workspace):
     assert rows[-1]["error"]
 
 
-def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
+@pytest.mark.parametrize("has_hung_disk", [False, True])
+def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace, has_hung_disk):
     member_count = 60
     expected = [write_random_file(workspace, f"rain/{index}", 50_000) for index in range(member_count)]
     gate, trace = workspace.directory / "gate", workspace.write_file("trace", "")
@@ -151,7 +153,7 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
     }
     job = start_table(workspace, format_numbered_table(member_count), "sh", "-c", script, **settings)
 
-    def list_spooled_units(index):
+    def are_inputs_spooled(index):
         directory = job.output_directory / f"gateways/far-{index}/inputs"
         ranges = [re.fullmatch(r"\w+-(\d+)-(\d+)-\d+", path.name) for path in directory.glob("*")]
         units = {unit for match in ranges if match for unit in range(int(match[1]), int(match[2]))}
@@ -160,20 +162,25 @@ def test_cut_site_works_from_its_disks_after_its_gateways_restart(workspace):
         times = [path.stat().st_mtime_ns for path in paths]
         checkpoint = directory / "pending"
         is_current = checkpoint.exists() and checkpoint.stat().st_mtime_ns >= max(times, default=0)
-        return units & set(range(6, member_count)) if is_current else set()
+        return units >= set(range(6, member_count)) and is_current
 
-    def find_spooled_share():
-        """A site gets 80% of its share in advance, in 16 steps, so it has at least 15/16 of that."""
-        units = list_spooled_units(0) & list_spooled_units(1)
-        return units if len(units) >= 0.75 * (member_count - 6) else None
-
-    spooled_units = wait_until(find_spooled_share, description="the spooled inputs")
+    wait_until(lambda: are_inputs_spooled(0) and are_inputs_spooled(1), description="the spooled inputs")
     workspace.run_metacomm("testbed", "cut", "output", "far")
+    # Opening a named pipe blocks, as on a hung disk. Gateway 0 wins the first election.
+    paths = (job.output_directory / "gateways/far-0/inputs").glob("*-*-*-*") if has_hung_disk else []
+    pipe_paths = [path for path in paths if int(path.name.split("-")[2]) > 6]
+    for path in pipe_paths:
+        path.unlink()
+        os.mkfifo(path)
     kill_far_gateways(job)
     for entry in job.find_processes("worker", site="far"):
         job.kill_process("worker", pid=entry["pid"])
     gate.touch()
-    wait_until(lambda: set(map(int, trace.read_text().split())) >= spooled_units, description="those members")
+    wait_until(lambda: len(set(trace.read_text().split())) == member_count, description="every member")
+    for path in pipe_paths:
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+        path.unlink(missing_ok=True)
+        os.close(descriptor)
     workspace.run_metacomm("testbed", "heal", "output", "far")
     job.wait_for_exit()
     assert list_column(job, "stdout") == expected

@@ -174,6 +174,21 @@ TEST(FailureTest, BrokenWorkerOfShortUnitsDoesNotFailItsBatch) {
   EXPECT_TRUE(EndsWithin(model, 13.5, 40'015));
 }
 
+// A crash takes the results that the worker has not sent yet.
+TEST(FailureTest, ShortUnitIsNotRepeatedForEachCrashOfAnother) {
+  for (const uint64_t period : {5, 20, 100}) {
+    std::vector<int> counts(6000);  // Without the executions of a saved unit as a canary.
+    JobModel model(MakeShape({{8}}, 6000, {0.001}), EndWhen(Ending::kCrash, [&](const Execution& execution) {
+                     const uint64_t unit_id = execution.unit_id;
+                     const bool is_bad = unit_id >= 4000 && unit_id % period == period - 1;
+                     counts[unit_id] += !is_bad && !model.log.saved_units.Contains(unit_id);
+                     return is_bad;
+                   }));
+    ASSERT_TRUE(model.RunUntil(1000));
+    EXPECT_LE(std::ranges::max(counts), 2) << period;
+  }
+}
+
 TEST(FailureTest, RestartRepairsAWorkerWithALeak) {
   JobModel model(MakeShape({{2}}, 400, {1}), EndWhen(Ending::kFailure, [](const Execution& execution) {
                    return execution.worker_index == 1 && execution.restart_count == 0 && execution.time > 10;

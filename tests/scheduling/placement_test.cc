@@ -328,6 +328,18 @@ TEST(CopyTest, ResultsBehindALargeOneAreCopiedOnlyAfterTheSilenceTimeout) {
   }
 }
 
+TEST(CopyTest, LinkThatIsBrieflySlowAfterItsFirstResultsCausesFewCopies) {
+  for (const size_t prompt_count : {3, 4, 5, 6, 9}) {
+    JobShape shape = MakeShape({{3}, {3, 1, 250'000, 0.08}}, 450, {0.03, 8, 1600});
+    JobModel model(shape);
+    model.RunUntil(2);
+    std::erase_if(model.executions, [](const Execution& execution) { return execution.site == 0; });
+    shape.units[model.executions.at(prompt_count).unit_id].result_size = 1'000'000;
+    JobModel delayed_model(shape);
+    EXPECT_TRUE(EndsWithin(delayed_model, 10, 456)) << prompt_count;
+  }
+}
+
 TEST(CopyTest, ManyLeasesOnAStalledPathAreLateOnlyAfterTheSilenceTimeout) {
   const SchedulerTimings timings;
   const TimePoint start_time = TimePoint() + 1h;
@@ -359,6 +371,14 @@ TEST(AutonomyTest, SiteComputesThroughTwelveHoursOfATwoDayRun) {
   shape.sites[1].cut_end = 600 + 11.9 * 3600;
   JobModel model(shape, {.timing_scale = 20});
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.999, shape.units.size()));
+}
+
+TEST(AutonomyTest, OnlySiteComputesEveryUnitDuringACut) {
+  JobShape shape = MakeShape({{0}, MakeRemoteSite(2)}, 200, {1});
+  shape.sites[1].cut_start = 10;
+  JobModel model(shape);
+  model.RunUntil(102);
+  EXPECT_THAT(model.execution_counts, testing::Each(1));
 }
 
 TEST(AutonomyTest, SiteKeepsComputingWhileItsBacklogDrains) {

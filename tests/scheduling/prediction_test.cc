@@ -39,11 +39,12 @@ TEST(PredictionTest, SlowSiteGetsTheShortestUnits) {
             0);
 }
 
-TEST(PredictionTest, FirstWaveIsSeldomCopiedBetweenEqualSites) {
+TEST(PredictionTest, FirstWaveIsNotCopiedBetweenEqualSites) {
   int wasteful_count = 0;
   for (uint64_t seed = 0; seed < 10; ++seed) {
     JobModel model(DrawSkewedShape(seed, DrawMembers(0, 10'000, 1, 0.9), MakeThreeSites(64), 192, 60));
     EXPECT_GT(MeasureShare(model), 0.99);
+    EXPECT_LT(model.ComputeWorkRatio(), 1.05) << seed;
     wasteful_count += model.ComputeWorkRatio() > 1.02;
   }
   EXPECT_LE(wasteful_count, 2);

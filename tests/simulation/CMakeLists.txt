@@ -6,6 +6,11 @@ add_test(NAME ensemble_simulator COMMAND ensemble_simulator)
 add_test(NAME ensemble_simulator_delayed_commit COMMAND ensemble_simulator --first-seed 1048710 --seed-count 1)
 # The master reads its log after the files were removed, and before the log has noticed that.
 add_test(NAME ensemble_simulator_removed_log COMMAND ensemble_simulator --first-seed 2006981 --seed-count 1)
+add_test(NAME ensemble_simulator_mild_additions COMMAND ensemble_simulator --mild-additions --seed-count 50)
+# These have missed the re-issue bound, repeated a unit too often, or handled a unit twice.
+foreach(seed 5396 3015465 3053278 3058800 3074435 3094060)
+  add_test(NAME ensemble_simulator_${seed} COMMAND ensemble_simulator --first-seed ${seed} --seed-count 1)
+endforeach()
 # glibc overwrites freed memory, so that a use of it fails at once.
 set_tests_properties(ensemble_simulator PROPERTIES
                      ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.tcache_count=0:glibc.malloc.perturb=165)

@@ -132,6 +132,7 @@ void HolderFaults::LoseDisk(HolderIndex index) {
   if (node.memory.synced_position > 0) lost_tokens_.insert(node.memory.token);
   if (!rolls_back_disk_ && events_.Draw(2) == 0) {
     for (const std::string& name : node.disk.ListDirectory("log")) node.disk.RemoveFile("log/" + name);
+    world_.removal_incarnations[index] = world_.processes.size();
     return;
   }
   hosts_.CrashHost(index);

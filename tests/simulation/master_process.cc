@@ -165,11 +165,15 @@ void MasterProcess::HandleFailure(const std::exception_ptr& failure) {
     exit_state.final_state = core_->ClassifyFailure(error);
     LogMessage(error.what());
     const bool is_stop = dynamic_cast<const RunStopped*>(&error) != nullptr;
+    const bool has_lost_files =
+        world_.has_takeover &&
+        context.incarnation <= world_.removal_incarnations[SimulatedLogCluster::kHolderIndexes.at(log_node_)];
     // A holder refuses a changed program if the launch that accepts it has not been committed.
     const bool is_expected =
         is_stop ? exit_state.final_state == JobState::kCancelled ||
                       (exit_state.final_state != JobState::kError && world_.program_version > 1)
-                : error.code() == ErrorCode::kSystem || record->GetMasterFault() == MasterFault::kDiskError ||
+                : error.code() == ErrorCode::kSystem ||
+                      (error.code() == ErrorCode::kCorruption && has_lost_files) ||
                       (error.code() == ErrorCode::kFenced && world_.has_takeover);
     REQUIRE(is_expected, "the master failed: {}", error.what());
   }

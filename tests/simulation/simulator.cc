@@ -59,7 +59,7 @@ void CheckLog(World& world, size_t log_node) {
   REQUIRE(outcome_count == unit_count, "the log has {} outcomes for {} units", outcome_count, unit_count);
 }
 
-void RunSeed(uint64_t seed) {
+void RunSeed(uint64_t seed, bool adds_units) {
   EventQueue random(~seed);
   const bool is_mild = seed % 4 == 0;
   std::vector<uint32_t> worker_counts(1 + random.Draw(3));
@@ -91,6 +91,8 @@ void RunSeed(uint64_t seed) {
   // A program that adds units takes no limit.
   const bool has_limits = seed % 16 > 12;
   workload.program = static_cast<Workload::Program>(random.Draw(has_limits || is_mild ? 2 : 4));
+  if (adds_units)
+    workload.program = seed % 8 == 0 ? Workload::Program::kResponses : Workload::Program::kRounds;
   workload.initial_count = std::min<uint64_t>(20 * job.GetWorldSize(), workload.unit_count);
 
   World world(seed, job, workload);
@@ -167,11 +169,11 @@ void RunAtScale(ScaleOptions options) {
       100 * ToSeconds(world.master->cpu_time) / seconds, 100 * ToSeconds(gateway_time) / seconds);
 }
 
-int RunSeeds(uint64_t first_seed, uint64_t seed_count) {
+int RunSeeds(uint64_t first_seed, uint64_t seed_count, bool adds_units) {
   uint64_t failed_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     try {
-      RunSeed(seed);
+      RunSeed(adds_units ? 4 * seed : seed, adds_units);
     } catch (const std::exception& error) {
       fmt::print("seed {}: {}\n", seed, error.what());
       std::fflush(stdout);
@@ -189,11 +191,12 @@ int main(int argument_count, char** arguments) {
   using namespace metacomm::simulation;
   CLI::App application("Simulates jobs under seeded faults, or one large job without faults.");
   uint64_t first_seed = 0, seed_count = 400;
-  bool is_verbose = false;
+  bool is_verbose = false, adds_units = false;
   ScaleOptions scale;
   application.add_option("--first-seed", first_seed);
   application.add_option("--seed-count", seed_count);
   application.add_flag("--verbose", is_verbose, "Show the processes' log messages");
+  application.add_flag("--mild-additions", adds_units, "Run programs that add units, under mild faults");
   application.add_option("--workers", scale.worker_counts, "Run one job with this many workers at each site");
   application.add_option("--units", scale.workload.unit_count);
   application.add_option("--unit-seconds", scale.unit_seconds);
@@ -201,7 +204,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--slow-unit-period", scale.workload.slow_unit_period);
   CLI11_PARSE(application, argument_count, arguments);
   if (!is_verbose && std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
-  if (scale.worker_counts.empty()) return RunSeeds(first_seed, seed_count);
+  if (scale.worker_counts.empty()) return RunSeeds(first_seed, seed_count, adds_units);
   scale.workload.seed = first_seed;
   RunAtScale(scale);
 }

@@ -18,12 +18,8 @@ Derived* AddProcess(World& world, Arguments&&... arguments) {
 bool HasOutcomesAfterPowerLoss(const SimulatedFileSystem& disk, const RangeSet& units) {
   SimulatedFileSystem copy = CopyDurableRecords(disk);
   try {
-    const ResultReader reader(copy, "log");
-    // A reader hides the units beyond a limit, even a queued one.
-    return units.Intersect({0, reader.state().GetUnitLimit()})
-        .Subtract(reader.state().saved_units)
-        .Subtract(reader.state().failed_units)
-        .empty();
+    const ResultReader reader(copy, "log", UnitScope::kAll);
+    return units.Subtract(reader.state().saved_units).Subtract(reader.state().failed_units).empty();
   } catch (const Error&) {
     return false;
   }

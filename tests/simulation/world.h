@@ -139,6 +139,8 @@ class World {
   bool is_end_held = false;      // No master exits after the ensemble.
   uint32_t program_version = 1;  // Of the masters that start from now on.
   bool checks_disks = true;      // False once a fault may have destroyed synced data.
+  // By holder: the latest process that had started when its log files were removed.
+  std::map<size_t, Incarnation> removal_incarnations;
   uint32_t workers_per_host = 2;
   std::vector<std::unique_ptr<Process>> processes;
 

@@ -140,15 +140,24 @@ void InputSpool::SetEnsemble(const EnsembleDescription& ensemble) {
 }
 
 void InputSpool::CheckReadTimeout(bool can_replace_inputs, TimePoint now) {
-  if (!can_replace_inputs ||
-      std::ranges::all_of(files_, [](const auto& file) { return file.second.readers.empty(); }))
+  if (std::exchange(can_replace_inputs_, can_replace_inputs) != can_replace_inputs) read_deadline_.reset();
+  if (std::ranges::all_of(files_, [](const auto& file) { return file.second.readers.empty(); }))
     return read_deadline_.reset();
   if (!read_deadline_) read_deadline_ = now + kReadTimeout;
-  if (now < *read_deadline_) return;
+  if (!can_replace_inputs || now < *read_deadline_) return;
   LogMessage(fmt::format("a read in {} has not ended within {}; the master sends those inputs again",
                          directory_, FormatDuration(kReadTimeout)));
   DropFiles([](const FileMap::value_type&) { return true; });
   has_write_failed_ = true;
+}
+
+bool InputSpool::AbandonHungReads(TimePoint now) {
+  if (!read_deadline_ || now < *read_deadline_) return false;
+  read_deadline_.reset();
+  for (auto& [first_unit, file] : files_) {
+    for (const auto& reader : std::exchange(file.readers, {})) reader(std::nullopt);
+  }
+  return true;
 }
 
 void InputSpool::DropFiles(const std::function<bool(const FileMap::value_type&)>& is_dropped) {

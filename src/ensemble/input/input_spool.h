@@ -34,6 +34,9 @@ class InputSpool {
   // Drops the inputs that are only on disk if the disk has finished nothing for kReadTimeout while a read
   // waited, and `can_replace_inputs` was true. Call it a few times a second.
   void CheckReadTimeout(bool can_replace_inputs, TimePoint now);
+  // Fails the waiting reads and returns true, if the disk has finished nothing for kReadTimeout of calls of
+  // CheckReadTimeout without `can_replace_inputs`. The files are kept.
+  bool AbandonHungReads(TimePoint now);
   // Must be called as soon as the store has dropped the inputs that are not valid with `ensemble`. The other
   // inputs of their files are lost too, unless they are resident.
   void SetEnsemble(const EnsembleDescription& ensemble);
@@ -87,6 +90,7 @@ class InputSpool {
   uint64_t available_size_ = 0;  // Of the file system, at the latest checkpoint.
   bool has_write_failed_ = false;
   std::optional<TimePoint> read_deadline_;  // Each finished read or write of a file clears it.
+  bool can_replace_inputs_ = false;         // As of read_deadline_.
   std::list<uint64_t> resident_files_;      // Written and in memory. The last one is evicted first.
 
   RangeSet aged_units_;  // They were in memory alone at the previous checkpoint.

@@ -294,6 +294,22 @@ void GatewayNode::RunElection(TimePoint now) {
   ForEachReachableSibling([&](GatewayId sibling, const OtherGateway&) { SendMirrorSnapshot(sibling); });
 }
 
+// While the master cannot send the inputs again, only a sibling has them. Any sibling with a mirror wins
+// the election against term 0.
+void GatewayNode::ResignIfDiskHangs(TimePoint now) {
+  bool has_successor = false;
+  ForEachReachableSibling([&](GatewayId, const OtherGateway& other) {
+    has_successor = has_successor || (other.state && other.state->term == state_.term);
+  });
+  if (!dispatcher_ || !has_successor || !inputs_.AbandonHungReads(now)) return;
+  LogMessage(fmt::format("gateway {} resigns as the dispatcher, because its disk hangs", id_.index));
+  ShareChanges();
+  dispatcher_.reset();
+  state_.is_dispatcher = false;
+  state_.term = 0;
+  PublishState();
+}
+
 // At the master's site, a new dispatcher returns the units whose inputs it lacks, and gets them again at
 // once. Copying large ones to every gateway would cost more than all the rest of their path.
 LeaseMirror GatewayNode::OmitLargeInputs(LeaseMirror mirror) const {
@@ -444,6 +460,7 @@ void GatewayNode::Tick(TimePoint now) {
     prune_time_ = now;
     site_state_.Prune();
     inputs_.UpdateSpool(has_master(), now);
+    ResignIfDiskHangs(now);
   }
 }
 

@@ -56,6 +56,7 @@ class GatewayNode {
   void ForEachReachableSibling(Function&& function);
   std::optional<GatewayId> FindOtherDispatcher();
   void RunElection(TimePoint now);
+  void ResignIfDiskHangs(TimePoint now);
   LeaseMirror OmitLargeInputs(LeaseMirror mirror) const;
   void SendMirrorSnapshot(GatewayId sibling);
   void ShareChanges();

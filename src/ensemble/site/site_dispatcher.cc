@@ -243,6 +243,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   const RangeSet queued_units = lease.kind == LeaseKind::kCopy
                                     ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
                                     : new_units;
+  repeated_units_.Insert(queued_units.Subtract(new_units));
   state_.SetState(queued_units, lease.kind == LeaseKind::kCopy ? kCopy : kQueued);
   session_.pending_report().queued_units.Insert(units);
   for (const auto& [unit_id, record] : lease.attempts) {
@@ -402,6 +403,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());
+  repeated_units_ = repeated_units_.Intersect(state_.leases().units());
   for (auto& [rank, breaker] : pool_.breakers()) {
     if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
     if (now > breaker.confirmation_deadline)

@@ -117,7 +117,9 @@ class SiteDispatcher {
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;
   TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.
-  TimePoint starvation_time_;    // Since then, units have waited and none was assigned.
+  // Queued again while a worker may have had them. Only their workers' deaths need a search of the pool.
+  RangeSet repeated_units_;
+  TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
 
   DurationIndex durations_;
   Duration latest_unit_time_{};  // Zero before the first success.

@@ -73,9 +73,11 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   if (!units.empty()) session_.pending_report().lost_time += worker->GetRunningTime(now);
   RangeSet reassigned_units = worker->reissued_units;
   // A copy that has started during the worker's silence is its unit's re-issue.
-  for (const auto& [other_id, other] : pool_.workers()) {
-    if (!notice && other.connection && other.assignment_time > worker->assignment_time)
-      reassigned_units.Insert(other.units.Intersect(units));
+  if (!notice && !units.Intersect(repeated_units_).empty()) {
+    for (const auto& [other_id, other] : pool_.workers()) {
+      if (other.connection && other.assignment_time > worker->assignment_time)
+        reassigned_units.Insert(other.units.Intersect(units));
+    }
   }
   reassigned_units = reassigned_units.Intersect(state_.leases()[kStarted]);
   if (!units.empty()) reissue_time_ = now;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <ctime>
 
 namespace metacomm {
 namespace {
@@ -57,6 +58,30 @@ TEST_F(SiteDispatcherTest, WorkerThatHasMissedItsStopIsStoppedAgainAfterItAttach
     dispatcher_.DispatchUnits(now_ + 2s);
     EXPECT_EQ(environment_.stop_count, round);
   }
+}
+
+TEST_F(SiteDispatcherTest, LeasesOfAnEarlierLaunchWaitForTheMaster) {
+  state_.AddInputs(MakeInputBlocks({0, 1}, [](uint64_t, Bytes& output) { output.push_back(0); }));
+  state_.SetState({0, 1}, UnitState::kQueued);
+  dispatcher_.HandleWorkerMessage(1, {.rank = 1}, WorkerAttach{}, now_);
+  dispatcher_.HandleWorkerMessage(1, {.rank = 1}, WorkerProgress{.requested_count = 1}, now_);
+  dispatcher_.DispatchUnits(now_ += 1h);
+  EXPECT_TRUE(state_.leases()[UnitState::kStarted].empty());
+  dispatcher_.HandleMasterMessage(session_, SiteDirective{.unit_time = 1s}, now_);
+  dispatcher_.DispatchUnits(now_);
+  EXPECT_TRUE(state_.leases()[UnitState::kStarted].Contains(0));
+}
+
+TEST_F(SiteDispatcherTest, DeathsOfOneHostTakeLessProcessorTimeThanTheStartOfTheSite) {
+  const std::clock_t start_time = std::clock();
+  for (Rank rank = 1; rank <= 102'400; ++rank)
+    dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerAttach{.units = RangeSet::Of(rank)}, now_);
+  const std::clock_t death_time = std::clock();
+  testing::internal::CaptureStderr();
+  for (Rank rank = 1; rank <= 2560; ++rank) dispatcher_.HandleWorkerDeath({rank, 0}, std::nullopt, now_);
+  testing::internal::GetCapturedStderr();
+  EXPECT_LT(std::clock() - death_time, death_time - start_time);
+  EXPECT_EQ(state_.attempts().size(), 2560);
 }
 
 // A site whose only unit was at rank 1, which has just been killed.

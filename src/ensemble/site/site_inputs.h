@@ -33,6 +33,7 @@ class SiteInputs : public DispatcherEnvironment {
   void Flush(TimePoint now);
   // Call a few times a second, after SiteState::Prune.
   void UpdateSpool(bool has_master, TimePoint now);
+  bool AbandonHungReads(TimePoint now) { return spool_.AbandonHungReads(now); }
 
   void Send(const Peer& peer, TrafficClass traffic_class, const Message& message) override;
   std::vector<LinkReport> GetLinkReports() override { return environment_.GetLinkReports(); }

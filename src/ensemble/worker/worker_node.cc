@@ -14,6 +14,8 @@ namespace {
 // processor time of about 10 units, so it grows to a share of the time since the worker's last long wait.
 constexpr Duration kMinBatchDuration = 100ms, kMaxBatchDuration = 400ms;
 constexpr int kBusyTimePerBatch = 25;
+// A crash takes the open batch with it. A re-issued unit must not be repeated for each unit that crashes.
+constexpr Duration kUrgentBatchDuration = 1ms;
 // A longer unit is requested only when the worker is idle: the round trip inside a site is under 1% of it.
 constexpr Duration kMaxPrefetchedUnitTime = 100ms;
 constexpr size_t kMaxBatchUnitCount = 16384;
@@ -136,12 +138,14 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
               retried_unit_ = assignment.inputs.front().first_unit;
               earlier_attempt_count_ = assignment.earlier_attempt_count;
             }
-            auto position = assignment.is_urgent ? queue_.begin() : queue_.end();
+            auto position = assignment.is_urgent ? std::ranges::find(queue_, false, &QueuedBlock::is_urgent)
+                                                 : queue_.end();
             for (InputBlock& block : assignment.inputs) {
               const uint64_t first_unit = block.first_unit;
               queued_count_ += block.unit_count;
               undelivered_units_.Insert(first_unit, block.GetEndUnit());
-              position = std::next(queue_.insert(position, {std::move(block), first_unit}));
+              position =
+                  std::next(queue_.insert(position, {std::move(block), first_unit, assignment.is_urgent}));
             }
             was_assignment_short_ = queued_count_ - earlier_count < batch_unit_count_;
             if (!CanTakeUnits()) ReturnQueuedUnits();
@@ -209,6 +213,7 @@ void WorkerNode::ReleaseSpooledBatches() {
   }
   QueuedBlock& front = queue_.front();
   const uint64_t unit_id = front.next_unit;
+  is_running_urgent_unit_ = front.is_urgent;
   const ByteView input = front.block.GetInput(unit_id);
   if (running_payload_.data() != front.block.payload.data()) running_payload_ = front.block.payload;
   if (++front.next_unit == front.block.GetEndUnit()) queue_.pop_front();
@@ -264,7 +269,8 @@ uint64_t WorkerNode::EndExecution() {
   open_sizes_.push_back(result.size());
   open_payload_.insert(open_payload_.end(), result.begin(), result.end());
   if (queued_count_ == 0 || open_payload_.size() >= kTargetBatchSize ||
-      open_sizes_.size() >= batch_unit_count_ || now - open_time_ >= 2 * GetBatchDuration()) {
+      open_sizes_.size() >= batch_unit_count_ ||
+      now - open_time_ >= (is_running_urgent_unit_ ? kUrgentBatchDuration : 2 * GetBatchDuration())) {
     CloseBatch();
   }
 }

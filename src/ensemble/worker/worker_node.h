@@ -155,6 +155,7 @@ class WorkerNode {
   struct QueuedBlock {
     InputBlock block;
     uint64_t next_unit;
+    bool is_urgent;
   };
   std::deque<QueuedBlock> queue_;
   uint64_t queued_count_ = 0;
@@ -179,6 +180,7 @@ class WorkerNode {
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
+  bool is_running_urgent_unit_ = false;
   uint32_t batch_unit_count_ = 1;
   bool is_request_pending_ = false;
   bool was_assignment_short_ = false;  // The latest one had fewer units than requested.

@@ -63,6 +63,22 @@ TEST(WorkerNodeTest, BatchesAscendingUnitsAcrossGaps) {
   EXPECT_EQ(gateway.batch_ranges, expected);
 }
 
+TEST(WorkerNodeTest, StartsReissuedUnitsFirstAndInTheOrderOfTheirArrival) {
+  ProcessContext context;
+  context.job.sites.emplace_back().gateways.resize(1);
+  SilentGateway gateway;
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  for (const uint64_t unit_id : {0, 1, 2})
+    node.HandleMessage(0, Assignment{unit_id > 0, {{.first_unit = unit_id, .unit_count = 1}}});
+  for (const uint64_t unit_id : {1, 2, 0}) {
+    EXPECT_EQ(node.StartUnit({}).value().id, unit_id);
+    Bytes result(8);
+    node.FinishUnit(result, {});
+  }
+}
+
 TEST(WorkerNodeTest, RestartWaitsUntilSmallResultsAreSentAndLargeOnesAreSaved) {
   for (const size_t result_size : {8, 100'000}) {
     ProcessContext context;

@@ -7,7 +7,7 @@
 namespace metacomm {
 namespace {
 
-// A site holds this part of its share in advance. The rest absorbs errors in the estimates.
+// A site holds this part of its share in advance. The rest absorbs errors in the estimates of several sites.
 constexpr double kAdvanceShare = 0.8;
 // It gets that in this many steps, so that all sites work through the unit ids side by side. A path's window
 // is also filled in this many.
@@ -31,6 +31,9 @@ constexpr double kLikelyErrorCount = 1.6;
 constexpr double kDueFactor = 2.5;
 // A slower site gets only the shortest units, up to this multiple of its share of their work.
 constexpr double kSlowSiteWorkRatio = 1.7;
+
+// With more running units per ended one, the samples are the few shortest of a first wave.
+constexpr uint64_t kRunningUnitsPerSample = 3;
 
 // In a steady state, a site is preferred to a queue unless a unit takes this many times as long there.
 constexpr double kMaxLatencyRatio = 1.5;
@@ -80,15 +83,19 @@ struct LeasePlanner::Candidate {
   }
 
   // Returns how many units to lease now, and whether the lack justifies a recall from other sites.
-  std::pair<uint64_t, bool> CountMissing(Duration autonomy) const {
+  std::pair<uint64_t, bool> CountMissing(Duration autonomy, bool is_only_site) const {
+    const bool holds_whole_share = is_only_site && site->is_remote;
+    const double advance_share = holds_whole_share ? 1 : kAdvanceShare;
     const uint64_t required_count = std::min(share, needed_count);
     // The site holds enough for `autonomy` even just before a step.
-    const uint64_t advance_count = std::min(static_cast<uint64_t>(kAdvanceShare * static_cast<double>(share)),
+    const uint64_t advance_count = std::min(static_cast<uint64_t>(advance_share * static_cast<double>(share)),
                                             forecast.CountNeededFor(autonomy + autonomy * 2 / kStepCount));
     const uint64_t target_count = std::max(required_count, advance_count);
     const uint64_t deficit = SubtractOrZero(target_count, unstarted_count);
     const uint64_t step_count = 1 + std::min(target_count, site->saved_count + unstarted_count) / kStepCount;
-    if (unstarted_count >= required_count && deficit < step_count) return {0, false};
+    if (unstarted_count >= required_count && deficit < step_count &&
+        (!holds_whole_share || target_count < share))
+      return {0, false};
     return {std::min(deficit, std::max(required_count, step_count)),
             unstarted_count < std::max(required_count, target_count / 2)};
   }
@@ -163,8 +170,11 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
       unit_seconds_.count > 0 ? unit_seconds_.GetMean() : ToSeconds(assumed_unit_time_);
   const MovingAverage& own = site_unit_seconds_[site];
   const double seconds = (own.total + kJobMeanWeight * job_seconds) / (own.count + kJobMeanWeight);
-  uint64_t worker_count = 0;
-  for (const SiteRecord& record : sites_) worker_count += record.load.worker_count;
+  uint64_t worker_count = 0, running_count = 0;
+  for (const SiteRecord& record : sites_) {
+    worker_count += record.load.worker_count;
+    running_count += record.load.running_count;
+  }
   const DurationRegression& regression = predictor_.site_regression();
   // While only short units have ended, a factor below 1 may be chance.
   const double max_seconds = regression.GetMaxResidual() > 0
@@ -178,7 +188,8 @@ UnitCosts LeasePlanner::EstimateCosts(SiteIndex site) const {
           max_seconds,
           &predictor_.index(),
           DescribeDurations(site),
-          predictor_.sample_count() < 2 * worker_count};
+          predictor_.sample_count() < 2 * worker_count,
+          kRunningUnitsPerSample * predictor_.sample_count() >= running_count};
 }
 
 // Returns the sites in the order in which they would save one more unit.
@@ -427,6 +438,8 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   UpdateOutlook(candidates, unleased_units, unstarted_units, finish_seconds);
   for (Candidate& candidate : candidates) candidate.share = candidate.GetShare(finish_seconds);
   if (is_steady_state) ShareAmongIdleWorkers(candidates, unleased_units.size());
+  const auto has_had_workers = [](const SiteRecord& site) { return site.max_worker_count > 0; };
+  const bool is_only_site = std::ranges::count_if(sites_, has_had_workers) == 1;
   const Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     if (candidate.site->IsActive()) ApplyInputLimits(candidate);
@@ -434,8 +447,8 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     // Units that other sites cannot take come first, even if the site must then give back others.
     RangeSet available_units = restricted_units.Intersect(unleased_units).Subtract(candidate.excluded_units);
     if (available_units.empty()) available_units = SelectDueUnits(candidate, unleased_units);
-    const auto [count, is_short] =
-        available_units.empty() ? candidate.CountMissing(autonomy) : std::pair(candidate.share, false);
+    const auto [count, is_short] = available_units.empty() ? candidate.CountMissing(autonomy, is_only_site)
+                                                           : std::pair(candidate.share, false);
     if (count == 0) continue;
     if (available_units.empty()) {
       available_units = unleased_units.Subtract(candidate.excluded_units);

@@ -154,8 +154,8 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   death_count = std::max(death_count, site.load.deaths.count);
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
   if (site.load.worker_count > 0) site.worker_time = now;
-  if (site.saved_count > 2 * uint64_t{site.load.worker_count} &&
-      site.load.backlog_delay < timings_.jitter_allowance)
+  if (site.saved_count > 0 &&
+      (!site.empty_backlog_time || site.load.backlog_delay < timings_.jitter_allowance))
     site.empty_backlog_time = now;
   duplicate_count_ += report.duplicate_count;
   site.success_seconds += ToSeconds(report.execution_time);

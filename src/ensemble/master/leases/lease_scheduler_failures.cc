@@ -54,7 +54,12 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
 
 void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
   if (attempts_.deferred_units().empty()) return;
-  if (unleased_units_.empty()) RequeueUnits(attempts_.TakeUnitsToRunLast());
+  const auto has_queue = [](const SiteRecord& site) {
+    return site.IsActive() && site.load.usable_count > 0 &&
+           site.leases[kQueued].size() > site.load.usable_count;
+  };
+  if (unleased_units_.empty() && std::ranges::none_of(sites_, has_queue))
+    RequeueUnits(attempts_.TakeUnitsToRunLast());
   const bool has_other_work =
       !SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units()).empty();
   const Duration unit_time = FromSeconds(planner_.EstimateCosts(job_.master_site).seconds);

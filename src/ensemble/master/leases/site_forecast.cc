@@ -151,7 +151,9 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t to
   const double backlog_seconds = may_recover ? 0 : ToSeconds(site.load.backlog_delay);
   RangeSet backlog = site.leases[LeaseState::kStarted];
   for (const auto& [id, execution] : site.executions) {
-    const std::optional<double> copy_seconds = target.PredictSeconds(execution.units);
+    std::optional<double> copy_seconds = target.PredictSeconds(execution.units);
+    if (!costs_.are_sites_comparable)
+      copy_seconds = std::max(copy_seconds, costs_.PredictSeconds(execution.units));
     const double excess_seconds = copy_seconds ? kSiteRatio * *copy_seconds - target.seconds : 0;
     double seconds = EstimateRemainingTime(execution, true);
     // An execution far beyond its estimate may be merely long, and then a faster site still ends it sooner.

@@ -15,7 +15,8 @@ struct UnitCosts {
   double max_seconds = 0;  // The longest that a unit without a prediction has taken.
   const DurationIndex* predictions = nullptr;
   DurationDirective durations;
-  bool is_first_wave = false;  // Mostly short units have ended, so long ones are predicted too short.
+  bool is_first_wave = false;        // Mostly short units have ended, so long ones are predicted too short.
+  bool are_sites_comparable = true;  // Otherwise their factors may differ by chance.
 
   std::optional<double> PredictSeconds(const RangeSet& units) const;
 };

@@ -60,7 +60,7 @@ struct SiteRecord {
   double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
   uint64_t saved_count = 0;
   std::optional<TimePoint>
-      empty_backlog_time;  // When it last had no queue of results, although it had sent many.
+      empty_backlog_time;  // When it last had no queue of results, after its first saved one.
 
   UnitTable<LeaseState> leases;
   RangeSet refused_units;     // Their inputs or results do not fit this site's ABI.
