@@ -18,7 +18,7 @@ from ._pickling import ValuePickler
 def pickle_checkpoint(value: Any) -> bytes:
     """Adds the digests of the global variables of the functions in `value`, which has their indices."""
     (pickler := ValuePickler(file := io.BytesIO(), source_finder.sources)).dump(value)
-    if not pickler.functions or not (variables := list(list_unit_variables(pickler.functions))):
+    if not pickler.functions or not (variables := list_unit_variables(pickler.functions)):
         return file.getvalue()
     indices = {id(variable.value): index for index, variable in enumerate(variables)}
 

@@ -21,13 +21,14 @@ from ._function.digests import (
     DEFINITION_TYPES,
     PICKLE_PROTOCOL,
     find_global_generator,
+    find_names,
     is_importable,
     is_script_definition,
 )
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
-from ._function.unit_variables import list_unit_variables
+from ._function.unit_variables import is_module_function, list_unit_variables
 from ._function.unpacking import get_global_generator
 from ._values import BYTES
 from .errors import RemoteTraceback
@@ -62,7 +63,21 @@ class CopyingPickler(ValuePickler):
 
     copies_variables = True
 
+    def __init__(self, file: io.BytesIO, changed_names: set[str]) -> None:
+        super().__init__(file, source_finder.sources)
+        self.changed_names = changed_names
+
+    def uses_changed_variable(self, helper: types.FunctionType) -> bool:
+        helpers: list[Any] = [helper]
+        for function in helpers:
+            if not self.changed_names.isdisjoint(names := find_names(function.__code__)[0]):
+                return True
+            helpers += set(filter(is_module_function, map(function.__globals__.get, names))) - set(helpers)
+        return False
+
     def reducer_override(self, value: Any) -> Any:
+        if is_module_function(value) and self.uses_changed_variable(value):
+            return self.reduce_function(value, is_by_value=True)
         base = ValuePickler if isinstance(value, type) else DefinitionPickler
         return base.reducer_override(self, value)
 
@@ -149,8 +164,8 @@ def pickle_value(value: Any) -> bytes:
     """On a worker. load_pickle is the inverse."""
     (pickler := ValuePickler(file := io.BytesIO(), source_finder.sources)).dump(value)
     variables = list_unit_variables(pickler.functions) if pickler.functions else ()
-    if any(variable.digest != variable.get_call_digest() for variable in variables):
-        CopyingPickler(file := io.BytesIO(), source_finder.sources).dump(value)
+    if names := {variable.name for variable in variables if variable.digest != variable.get_call_digest()}:
+        CopyingPickler(file := io.BytesIO(), names).dump(value)
     return file.getvalue()
 
 

@@ -166,3 +166,42 @@ def test_exception_with_its_own_constructor_keeps_its_slots(run_script):
         assert type(error) is GaugeError and str(error) == str(GaugeError("a.csv"))
         assert (error.errno, error.filename, error.site) == (errno.ENOENT, "a.csv", "north")
     """)
+
+
+def test_returned_function_leaves_the_flag_and_handle_of_its_helper_on_the_worker(workspace, run_script):
+    source = """
+import ctypes
+process_id, library = None, ctypes.CDLL("libc.so.6")
+
+def get_process_id():
+    global process_id
+    return (process_id := process_id or library.getpid())
+
+def make_function(item):
+    get_process_id()
+    return lambda: get_process_id()
+"""
+    workspace.write_file("basin.py", source)
+    run_script(
+        "import basin\nassert metacomm.Pool(workers=1).map(basin.make_function, [1])[0]() == os.getpid()"
+    )
+
+
+def test_generic_function_and_attribute_of_a_cached_one_reach_the_workers(run_script):
+    run_script("""
+        import functools
+
+        @functools.cache
+        def scale_flow(flow):
+            return flow * scale_flow.factor
+
+        @functools.singledispatch
+        def simulate(flows):
+            return sum(map(simulate, flows))
+
+        with metacomm.Pool(workers=1) as pool:
+            for factor, offset in (2, 0), (3, 0), (3, 1):
+                scale_flow.factor = factor
+                simulate.register(int, lambda flow, offset=offset: scale_flow(flow) + offset)
+                assert pool.submit(simulate, [1, 2]).result() == 3 * factor + 2 * offset
+    """)

@@ -459,3 +459,30 @@ def test_default_of_a_named_tuple_is_the_modules_object(workspace, run_script):
     source = "import typing\nSOIL = [1]\nclass Cell(typing.NamedTuple):\n    soil: list = SOIL\n"
     workspace.write_file("basin.py", source + "def simulate(x):\n    return Cell().soil is SOIL\n")
     assert run_script("from basin import simulate\noutput = 'output'" + RUN).stdout == "[True, True]\n"
+
+
+def test_default_of_a_property_survives_the_assignment_of_its_alias(workspace, run_script):
+    source = """
+DEFAULTS = settings = {"limit": 100}
+
+class Reach:
+    @property
+    def limit(self, defaults=DEFAULTS):
+        return defaults["limit"]
+
+def simulate(x):
+    return settings["limit"] + Reach().limit
+"""
+    workspace.write_file("basin.py", source)
+    script = "import basin\nbasin.settings = {'limit': 5}\nsimulate, output = basin.simulate, 'output'" + RUN
+    assert run_script(script).stdout == "[105, 105]\n"
+
+
+def test_import_on_a_worker_leaves_the_calls_directory(workspace, run_script):
+    workspace.write_file(
+        "basin.py", "import os\nos.chdir('/')\ndef simulate(x):\n    return os.getcwd() == '/'\n"
+    )
+    script = (
+        "directory, output = os.getcwd(), 'output'\nfrom basin import simulate\nos.chdir(directory)" + RUN
+    )
+    assert run_script(script).stdout == "[False, False]\n"

@@ -20,8 +20,10 @@ sends them by name.
 
 ## Fix
 
-Open.
+The search for changed variables follows the named functions of the user's modules, and those that reach one go by
+value. A variable that such a function changes itself, as a cache or a flag, does not count.
 
 ## Cost
 
-Unknown.
+A checkpoint whose lambda reaches a changed variable in this way is not continued. Methods of named classes still use
+the receiver's variables.

@@ -6,7 +6,7 @@ Test: `test_run_with_legacy_digests_resumes_on_an_empty_disk` in `tests/python/t
 ## Symptom
 
 A Python run that an earlier release began loses the disk of its origin. The repeated script gets RefusedError, "differs
-from revision 1", although it is unchanged.
+from revision 1", although it is unchanged (K53).
 
 ## Cause
 

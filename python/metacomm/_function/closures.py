@@ -102,6 +102,13 @@ def find_cell_usage(source: bytes, code: types.CodeType, name: str, callee_names
     return Usage(is_parameter or is_exposed, private_keys)
 
 
+@functools.cache
+def is_changed_by(source: bytes, function_name: str, name: str) -> bool:
+    """Whether that function of `source` changes the variable `name`."""
+    functions = [node for node in list_nodes(source) if isinstance(node, FUNCTION_NODE_TYPES)]
+    return bool(find_changed_keys((node for node in functions if get_name(node) == function_name), name))
+
+
 def find_private_attributes(modules: ModuleSet, instance: Any, method_names: Iterable[str]) -> frozenset[str]:
     """Returns the attributes of `instance` that its methods `method_names` change, and no setter does."""
     classes = tuple(

@@ -93,6 +93,13 @@ def find_source_function(
     return function if is_constructor or path == modules.sources[function.__module__][0] else None
 
 
+def is_indirect_method(owner: Any, name: str) -> bool:
+    """Whether it is a property, or the constructor of a named tuple."""
+    return isinstance(vars(owner)[name], property) or (
+        name == "__new__" and hasattr(owner, "_field_defaults")
+    )
+
+
 def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
     """Yields the used variables of modules and classes, and their functions' defaults and attributes."""
     used_names = references.used_names
@@ -118,14 +125,10 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
-        elif (
-            name == "__new__" and is_named and hasattr(owner, "_field_defaults") and not references.is_legacy
-        ):
-            constructor, key = inspect.unwrap(value), DEFAULTS_NAMES[0]  # Of a named tuple.
-            worker_function = WorkerObject(unwrap_function, owner, name)
-            yield Variable(
-                f"{description}.{key}", worker_function, id(constructor), key, constructor.__defaults__
-            )
+        elif is_named and is_indirect_method(owner, name) and not references.is_legacy:
+            if defaults := getattr(method := unwrap_function(owner, name), key := DEFAULTS_NAMES[0], None):
+                worker_function = WorkerObject(unwrap_function, owner, name)
+                yield Variable(f"{description}.{key}", worker_function, id(method), key, defaults)
         is_function = isinstance(value, FUNCTION_TYPES) or is_own_instance(modules, value)
         if is_definition and is_function and not references.is_legacy:
             settings = list_decorator_settings(modules, references, owner, name)

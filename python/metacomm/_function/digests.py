@@ -21,6 +21,7 @@ from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
 
 PICKLE_PROTOCOL = 5
 CACHED_FUNCTION_TYPE: Any = type(functools.cache(print))
+GENERIC_FUNCTION_CODE = functools.singledispatch(print).__code__  # type: ignore[attr-defined]
 DEFINITION_TYPES = (type, types.FunctionType, CACHED_FUNCTION_TYPE)
 RANDOM_GENERATOR_TYPES = {("numpy", "Generator"), ("numpy", "RandomState"), ("random", "Random")}
 IGNORED_CLASS_ATTRIBUTES = {
@@ -60,6 +61,16 @@ def is_script_definition(definition: Any) -> bool:
 
 def is_script_function(value: Any) -> bool:
     return isinstance(value, types.FunctionType) and value.__globals__ is get_namespace()
+
+
+def is_generic_function(function: Any) -> bool:
+    """Whether functools.singledispatch has made it."""
+    return getattr(function, "__code__", None) is GENERIC_FUNCTION_CODE
+
+
+def get_added_attributes(cached_function: Any) -> dict[str, Any]:
+    items = vars(cached_function).items()
+    return {name: value for name, value in items if name != "cache_parameters" and not name.endswith("__")}
 
 
 def get_member_attributes(definition: type) -> dict[str, dict[str, Any]]:
@@ -199,6 +210,12 @@ class DigestPickler(cloudpickle.CloudPickler):
             wrapped = getattr(value, "__dict__", {}).get("__wrapped__")
             if type(value) is CACHED_FUNCTION_TYPE:
                 self.add_script_definition(value)
+                if (
+                    (added_attributes := get_added_attributes(value))
+                    and not self.references.is_legacy
+                    and not is_importable(value)
+                ):
+                    return wrapped, added_attributes
             is_transparent = type(value) is CACHED_FUNCTION_TYPE or get_package_name(value) == "numba"
             return (
                 (wrapped, repr(getattr(value, "targetoptions", None))) if wrapped and is_transparent else None
@@ -218,6 +235,8 @@ class DigestPickler(cloudpickle.CloudPickler):
             if not self.references.is_legacy:
                 attributes += [item for item in get_member_attributes(value).items() if item[1]]
             return value.__name__, value.__bases__, attributes
+        if is_generic_function(value):
+            return list(vars(value)["registry"].items())
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
         if "globals" in variables:

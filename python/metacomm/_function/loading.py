@@ -16,6 +16,8 @@ worker_namespace: dict[str, Any] | None = None
 # On a worker: the digests of the current call, and the global variables before its first unit, by module.
 call_digests: dict[str, str] = {}
 call_variables: dict[str, dict[str, Any]] = {}
+# On a worker: the ids of those that are or contain handles.
+call_handle_ids: set[int] = set()
 
 
 def get_namespace(module_name: str = "__main__") -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import sys
 import types
 from collections.abc import Container
@@ -16,11 +17,13 @@ from .digests import (
     PICKLE_PROTOCOL,
     DigestPickler,
     References,
+    get_added_attributes,
     get_member_attributes,
+    is_generic_function,
     is_importable,
     is_script_function,
 )
-from .unpacking import make_cached_function
+from .unpacking import make_cached_function, register_implementations
 
 # Of the classes that have got a tracking id, by their name and digest.
 class_counts: collections.Counter[str] = collections.Counter()
@@ -58,7 +61,11 @@ class DefinitionPickler(cloudpickle.CloudPickler):
         if isinstance(value, types.FunctionType):
             return self.reduce_function(value)
         if type(value) is CACHED_FUNCTION_TYPE and not is_importable(value):
-            return make_cached_function, (value.__wrapped__, value.cache_parameters())
+            return (
+                make_cached_function,
+                (value.__wrapped__, value.cache_parameters()),
+                get_added_attributes(value) or None,
+            )
         return NotImplemented
 
     def reduce_class(self, definition: Any) -> Any:
@@ -82,10 +89,19 @@ class DefinitionPickler(cloudpickle.CloudPickler):
         member_attributes.update(get_member_attributes(definition))
         return reduction
 
-    def reduce_function(self, function: types.FunctionType) -> Any:
+    def reduce_function(self, function: Any, is_by_value: bool = False) -> Any:
+        if is_generic_function(function) and not is_importable(function):
+            return (
+                functools.singledispatch,
+                (function.__wrapped__,),
+                dict(function.registry),
+                None,
+                None,
+                register_implementations,
+            )
         # A function that the script has put into a module is not in that module's source.
         is_of_script = is_script_function(function)
-        reduce = self._dynamic_function_reduce if is_of_script else super().reducer_override
+        reduce = self._dynamic_function_reduce if is_of_script or is_by_value else super().reducer_override
         if (reduction := reduce(function)) is NotImplemented:
             return reduction
         make_function, (code, namespace, *others, cells), state, _, _, set_state = reduction

@@ -9,7 +9,7 @@ import os
 import pickle
 import sys
 import types
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from . import loading
@@ -65,6 +65,11 @@ def make_cached_function(function: Callable[..., Any], parameters: dict[str, Any
     return functools.lru_cache(**parameters)(function)
 
 
+def register_implementations(generic_function: Any, registry: dict[type, Any]) -> None:
+    for argument_type, implementation in registry.items():
+        generic_function.register(argument_type, implementation)
+
+
 @functools.cache
 def import_script(path: str, source: bytes) -> types.ModuleType:
     module = sys.modules[SCRIPT_MODULE_NAME] = types.ModuleType(SCRIPT_MODULE_NAME)
@@ -86,7 +91,8 @@ def get_global_namespace(function: types.FunctionType) -> Any:
 
 
 def unwrap_function(owner: Any, name: str) -> Any:
-    return inspect.unwrap(vars(owner)[name])
+    """For a property, it returns the getter."""
+    return inspect.unwrap(getattr(value := vars(owner)[name], "fget", value))
 
 
 def list_wrappers(function: Any) -> list[Any]:
@@ -184,6 +190,23 @@ def restore_process_state(state: ProcessState) -> None:
             os.environ[name] = value
 
 
+@contextlib.contextmanager
+def keep_working_directory() -> Iterator[None]:
+    """The call's directory already has the effect of each os.chdir in the script's own imports."""
+    directory, change_directory, is_importing = os.getcwd(), os.chdir, True
+
+    def skip_missing_directory(path: Any) -> None:
+        if not is_importing or os.path.isdir(path):
+            change_directory(path)
+
+    os.chdir = skip_missing_directory
+    try:
+        yield
+    finally:
+        os.chdir, is_importing = change_directory, False
+        os.chdir(directory)
+
+
 @functools.lru_cache(maxsize=1)
 def reset_modules(state_digest: str, file_change_count: int) -> None:
     """Acts if an argument has changed, since modules keep an earlier call's variables and caches."""
@@ -214,7 +237,8 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
             return getattr(import_script(*package.script), name)
 
     # A call that an earlier release has stored lacks one or both of the last parts.
-    function, assignments, *script_parts = FunctionUnpickler(package.pickled_function).load()
+    with keep_working_directory():
+        function, assignments, *script_parts = FunctionUnpickler(package.pickled_function).load()
     script_definitions, script_variables = [*script_parts, {}, {}][:2]
     vars(sys.modules["__main__"]).update(script_definitions)  # Pickles refer to them by name.
     get_namespace().update(script_variables)
@@ -238,6 +262,7 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
         )
     # A module that seeds them at import would give every worker the same numbers.
     reseed_global_generators()
+    loading.call_handle_ids = {object_id for side, object_id in matches if side == "worker"}
     loading.call_digests = package.digests or {}
     module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
     loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}

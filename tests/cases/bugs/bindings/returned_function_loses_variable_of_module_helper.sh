@@ -2,7 +2,6 @@
 # A module's unit sets a global variable, and returns a lambda that reads it through a named function of that module.
 # Expected: the returned function gives 30, as in a serial call; or a refusal.
 # CONTROL=1 reads the variable in the lambda itself.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'
