@@ -141,3 +141,24 @@ def test_killed_program_is_not_taken_for_a_result(workspace, run_script):
             print(pool.map(simulate, [0]))
     """
     assert run_script(script).stdout == "[0]\n"
+
+
+def test_edit_of_one_of_many_cached_files_reaches_the_next_call(workspace, run_script):
+    for index in range(300):
+        workspace.write_file(f"gauges/{index:03}", "1")
+    script = """
+        import functools, pathlib
+
+        @functools.cache
+        def read_gauges():
+            return sum(int(path.read_text()) for path in pathlib.Path("gauges").iterdir())
+
+        def simulate(x):
+            return x * read_gauges()
+
+        with metacomm.Pool(workers=1) as pool:
+            print(pool.map(simulate, [1]))
+            pathlib.Path("gauges/299").write_text("2")
+            print(pool.map(simulate, [2]))
+    """
+    assert run_script(script).stdout == "[300]\n[602]\n"

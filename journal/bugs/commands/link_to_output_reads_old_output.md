@@ -20,8 +20,9 @@ this one the new ones after it.
 
 ## Fix
 
-Open.
+The link stays a link, and the old output to which it leads is staged, as with `cp -a`. It counts as missing unless the
+member writes it.
 
 ## Cost
 
-Unknown.
+A model that appends to such an output finds the old lines, as in its own directory.

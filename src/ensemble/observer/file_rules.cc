@@ -198,7 +198,7 @@ bool FileRules::HasOwnLink(const std::string& path) {
 
 void FileRules::ReadFile(const std::string& path, Kind kind) {
   const std::optional<std::string> resolved_path = ResolveSharedPath(path, true, kind != Kind::kListing);
-  if (!resolved_path) return RecordCacheRead(path);
+  if (!resolved_path) return RecordExemptRead(path);
   if (const auto output = outputs_.find(*resolved_path); output != outputs_.end())
     return RecordReadBack(output->first, output->second);
   const FileState file = environment_.ReadState(*resolved_path);
@@ -213,8 +213,16 @@ void FileRules::ReadFile(const std::string& path, Kind kind) {
   listings_[path] = {path, file, reported_listings_[path].digest};
 }
 
-// Download tools keep data sets there, but most of the files change without any effect on results.
-void FileRules::RecordCacheRead(const std::string& path) {
+// Packages and download tools keep models and data sets there, but most changes have no effect on results.
+void FileRules::RecordExemptRead(const std::string& path) {
+  if (unit_id_ && IsBelowAny(path, directories_.systems)) {
+    FileState file = environment_.ReadState(path);
+    if (file.type == Type::kOther) file = environment_.ReadState(environment_.ResolvePath(path, true));
+    // A package gives its files the same times on every host.
+    if (file.type == Type::kRegular)
+      listings_[path] = {path, file, file.size << 32 ^ static_cast<uint64_t>(file.modification_time / 1s)};
+    return;
+  }
   if (!IsBelowAny(path, directories_.caches) || IsBelowAny(path, directories_.exempt) ||
       IsBelowAny(path, directories_.privates))
     return;

@@ -88,6 +88,7 @@ struct RuleDirectories {
   std::string temporary;              // The parent of the directories that mkdtemp creates.
   // Their files can conflict, but are no inputs or side effects: most are semaphores and memory segments.
   std::vector<std::string> shared_memory;
+  std::vector<std::string> systems;  // They are also exempt, but an upgrade of their files calls for a check.
 };
 
 // Takes the file operations of one rank and its descendants, each before the kernel performs it. Paths are
@@ -231,7 +232,7 @@ class FileRules {
   // Returns when `file` came to be as it is, or to be missing.
   Duration ReadChangeTime(const FileState& file);
   void FinishListing(const std::string& name, const Listing& listing);
-  void RecordCacheRead(const std::string& path);
+  void RecordExemptRead(const std::string& path);
   std::optional<WriterMark> FindCoveringMark(const FileState& file);
   void RecordForeignRead(const FileState& file);
   // Returns nullopt if the job has written the file.

@@ -6,9 +6,10 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kMaxLoggedKeyCount = 100'000;
+constexpr size_t kMaxLoggedKeyCount = 500'000, kMaxDeferredFileCount = 200'000,
+                 kMaxCommonInputCount = 100'000;
 constexpr size_t kMaxProcessFileCount = 20'000;
-// About 30,000 files. A batch must fit into one grant of credit; later ones have the other shared files.
+// About 30,000 files. A batch must fit into one grant of credit; later ones have the other files.
 constexpr size_t kMaxObservationSize = size_t{3} << 20;
 constexpr size_t kMaxAwaitedBatchCount = 16;
 // This few data files are reported with every result. The master then knows which round of a Pool has used
@@ -28,9 +29,11 @@ bool IsData(const ObservedFile& file) {
 void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
   for (const ObservedFile& file : files) {
     const uint64_t key = ComputeKey(file);
-    if ((process_files_.size() < kMaxProcessFileCount || !file.is_input()) &&
-        process_files_.emplace(key, file).second)
+    if (process_files_.size() >= kMaxProcessFileCount && file.kind <= ObservedFile::Kind::kListing) {
+      batch_files_.try_emplace(key, BatchFile{file});
+    } else if (process_files_.emplace(key, file).second) {
       unlogged_keys_.insert(key);
+    }
   }
 }
 
@@ -49,7 +52,7 @@ void InputReporter::UpdateCommonInputs() {
   if (++attempt_count_ > 2 && paths.size() == repeated_paths_.size()) return;
   repeated_paths_ = paths;
   paths.insert(process_paths_.begin(), process_paths_.end());
-  if (paths.size() > kMaxLoggedKeyCount) return;
+  if (paths.size() > kMaxCommonInputCount) return;
   const ObservedFile list{ObservedFile::Kind::kCommonInputs, std::string(AsText(Serialize(paths))),
                           attempt_count_ > 1 ? 1U : 0U, 0, start_time_.value_or(0s)};
   process_files_.erase(common_inputs_key_);
@@ -79,12 +82,23 @@ Bytes InputReporter::TakeObservation(uint64_t generation) {
   for (const uint64_t key : unlogged_keys_) batch_files_[key] = {process_files_.at(key), true};
   std::vector<ObservedFile> files;
   size_t size = 0;
-  for (auto& [key, entry] : std::exchange(batch_files_, {})) {
-    if (!entry.is_repeated && logged_keys_.contains(key)) continue;
+  const auto take_file = [&](uint64_t key, const BatchFile& entry) {
+    if (!entry.is_repeated && logged_keys_.contains(key)) return true;
     size += entry.file.path.size() + sizeof(uint64_t) * 4;
-    if (size > kMaxObservationSize) break;
-    files.push_back(std::move(entry.file));
+    if (size > kMaxObservationSize) return false;
+    files.push_back(entry.file);
     latest_keys_.push_back(key);
+    return true;
+  };
+  for (const bool is_listing : {false, true}) {
+    std::erase_if(batch_files_, [&](const auto& entry) {
+      return (entry.second.file.kind == ObservedFile::Kind::kListing) == is_listing &&
+             take_file(entry.first, entry.second);
+    });
+  }
+  if (batch_files_.size() > kMaxDeferredFileCount) {
+    batch_files_.clear();
+    AddProcessFiles({{ObservedFile::Kind::kUnobserved, "they use too many files"}});
   }
   if (files.empty()) return {};
   // In this order, the lists of different workers compress against each other.

@@ -51,6 +51,19 @@ TEST_F(InputReporterTest, CommonInputsAreReportedForTheFirstTwoAttemptsAndWhenOn
   EXPECT_THAT(CloseBatch({}), ElementsAre(format_list({})));
 }
 
+TEST_F(InputReporterTest, FilesThatExceedABatchFollowInLaterOnes) {
+  std::vector<ObservedFile> files(40'000);
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index] = {Kind::kData, std::string(100, 'x') + std::to_string(index), 1};
+  const size_t first_count = CloseBatch(files).size();
+  EXPECT_LT(first_count, files.size());
+  EXPECT_EQ(CloseBatch({}).size(), files.size() - first_count);
+  reporter_.AddProcessFiles(files);
+  const size_t process_count = CloseBatch({}).size();
+  reporter_.HandleSavedBatches(RangeSet::Of(2));
+  EXPECT_EQ(CloseBatch({}).size(), files.size() - process_count);
+}
+
 TEST_F(InputReporterTest, FilesOfAFailedAttemptAreNotReported) {
   reporter_.SetAttemptFiles({{Kind::kData, "malformed", 1}});
   EXPECT_THAT(CloseBatch({}), IsEmpty());

@@ -57,7 +57,8 @@ RuleDirectories ListRuleDirectories(const std::string& working_directory,
   for (const fs::directory_entry& entry : fs::directory_iterator("/run", error)) {
     if (entry.path() != "/run/media") directories.exempt.push_back(entry.path() / "");
   }
-  std::ranges::copy(ListSystemDirectories(), std::back_inserter(directories.exempt));
+  directories.systems = ListSystemDirectories();
+  std::ranges::copy(directories.systems, std::back_inserter(directories.exempt));
   AddDirectory(GetEnvironmentVariable("XDG_CACHE_HOME"), directories.caches);
   AddDirectory(GetEnvironmentVariable("HOME") + "/.cache", directories.caches);
   directories.shared_memory = {"/dev/shm/"};

@@ -55,7 +55,7 @@ class AttemptObservation {
   bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
-  RetainedInputs retained_inputs_;
+  RetainedInputs retained_inputs_{ensemble_.forget_files != nullptr};
   std::optional<WatchedInputs> watched_inputs_;
 };
 

@@ -14,12 +14,15 @@ namespace {
 using Kind = ObservedFile::Kind;
 
 constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
+// Beyond those of one unit. Forgetting them makes Python import the script's modules again.
+constexpr size_t kMaxForgettableInputCount = 2048;
 // A client that has waited for this worker's results finds it idle. Busy workers check less often.
 constexpr Duration kMinIdleTime = 100us, kBusyCheckInterval = 10ms;
 
 }  // namespace
 
 void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
+  max_report_size_ = std::max(max_report_size_, files.size());
   std::optional<std::set<std::string>> open_files;
   const auto is_open = [&](const std::string& path) {
     if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
@@ -33,11 +36,11 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
       if (input->second.digest == file.digest) input->second.stamp = file.stamp;
     } else {
       if (is_open(file.path)) open_paths_.insert(file.path);
-      if (inputs_.size() < kMaxInputCount || open_paths_.contains(file.path))
+      if (can_forget_ || inputs_.size() < kMaxInputCount || open_paths_.contains(file.path))
         inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number};
     }
   }
-  if (open_files && inputs_.size() > kMaxInputCount)
+  if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
     std::erase_if(open_paths_,
                   [&](const std::string& path) { return !is_open(path) && inputs_.erase(path) > 0; });
   if (!inputs_.empty()) report_time_ = GetMonotonicTime();
@@ -56,13 +59,15 @@ void RetainedInputs::ReopenEditedFiles() const {
 bool RetainedInputs::ForgetChangedFiles() {
   if (inputs_.empty()) return false;
   const TimePoint now = GetMonotonicTime();
-  if (now - report_time_ < kMinIdleTime && now - check_time_ < kBusyCheckInterval) return false;
+  const Duration interval = kBusyCheckInterval * static_cast<int>(1 + inputs_.size() / kMaxInputCount);
+  if (now - report_time_ < kMinIdleTime && now - check_time_ < interval) return false;
   check_time_ = now;
-  const bool has_changed = std::ranges::any_of(inputs_, [](const auto& input) {
-    const uint64_t stamp = ReadFileState(input.first, true).stamp;
-    return stamp != 0 && stamp != input.second.stamp;
-  });
-  if (has_changed) *this = {};
+  const bool has_changed = inputs_.size() > kMaxForgettableInputCount + max_report_size_ ||
+                           std::ranges::any_of(inputs_, [](const auto& input) {
+                             const uint64_t stamp = ReadFileState(input.first, true).stamp;
+                             return stamp != 0 && stamp != input.second.stamp;
+                           });
+  if (has_changed) *this = RetainedInputs(can_forget_);
   return has_changed;
 }
 

@@ -9,12 +9,16 @@ namespace metacomm {
 
 class RetainedInputs {
  public:
+  // With `can_forget`, the caller uses ForgetChangedFiles, and drops what the process has cached.
+  explicit RetainedInputs(bool can_forget) : can_forget_(can_forget) {}
+
   // Takes the files of a report, with absolute paths.
   void AddFiles(const std::vector<ObservedFile>& files);
   // Counts as read each file that the process has kept open or mapped, and that was edited in place. The
   // observer then reports its new digest.
   void ReopenEditedFiles() const;
-  // Returns whether any file has changed, and then forgets them all. Call it before a unit.
+  // Returns whether any file has changed, or there are too many to check, and then forgets them all. Call it
+  // before a unit.
   bool ForgetChangedFiles();
   bool empty() const { return inputs_.empty(); }
 
@@ -25,6 +29,8 @@ class RetainedInputs {
 
   std::map<std::string, Input> inputs_;  // By path.
   std::set<std::string> open_paths_;
+  bool can_forget_;
+  size_t max_report_size_ = 0;
   TimePoint report_time_, check_time_;
 };
 

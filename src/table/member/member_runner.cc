@@ -301,7 +301,9 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
   const auto report_file = [&](const std::string& target, const ObservedFile& file) {
     const std::string destination = scratch.ResolveTarget(target);
     if (scratch.own_files().contains(destination) || !scratch.files().contains(destination) ||
-        (is_observed && !use.WasRead(destination)))
+        (is_observed &&
+         (!use.WasRead(destination) || (report_.private_overwrites.contains(scratch_prefix_ + destination) &&
+                                        scratch.IsOutput(scratch_prefix_ + destination)))))
       return false;
     const bool is_input = !is_observed || use.WasRead(target);
     report_.files.push_back(

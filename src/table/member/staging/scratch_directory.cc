@@ -14,6 +14,18 @@ constexpr Duration kMaxTimeResolution = 2s;
 
 Duration GetUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
 
+// Returns where the link at `target` leads for each of `targets` that is at or below it.
+std::map<std::string, std::string> ListDestinations(const std::string& target, const InputLink& link,
+                                                    const std::set<std::string>& targets) {
+  std::map<std::string, std::string> destinations;
+  for (auto file = targets.lower_bound(target); file != targets.end() && file->starts_with(target); ++file) {
+    const std::string suffix = file->substr(target.size());
+    if (suffix.empty() || suffix.starts_with('/'))
+      destinations[*file] = fs::path(link.destination + suffix).lexically_normal();
+  }
+  return destinations;
+}
+
 }  // namespace
 
 void ScratchDirectory::ReserveOutput(const std::string& target) {
@@ -39,7 +51,7 @@ bool ScratchDirectory::IsOutput(const fs::path& path) const {
 }
 
 void ScratchDirectory::RecordOutputMatch(const std::string& target) {
-  if (!MatchesOutputGlob(target)) return;
+  if (!MatchesOutputGlob(target) && !IsReserved(target)) return;
   const std::string path = path_ + '/' + target;
   if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
@@ -87,26 +99,20 @@ bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
   });
 }
 
-// Another option may add a file below the link, and an old output is not staged.
-bool ScratchDirectory::HidesFile(const std::string& target, const InputLink& link,
-                                 const std::set<std::string>& targets) const {
-  for (auto file = targets.lower_bound(target); file != targets.end() && file->starts_with(target); ++file) {
-    const std::string suffix = file->substr(target.size());
-    if (!suffix.empty() && !suffix.starts_with('/')) continue;
-    const std::string destination = fs::path(link.destination + suffix).lexically_normal();
-    if (!files_.contains(destination) && (!targets.contains(destination) || IsReserved(destination)))
-      return true;
-  }
-  return false;
-}
-
 void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets) {
   for (const auto& [target, link] : links) {
     const bool is_needed =
         link.is_internal || own_files_.contains(link.destination) || outputs_.contains(link.destination);
-    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target) ||
-        HidesFile(target, link, targets))
+    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target))
       continue;
+    const auto destinations = ListDestinations(target, link, targets);
+    // Another option may add a file below the link.
+    if (!std::ranges::all_of(destinations, [&](const auto& entry) {
+          return files_.contains(entry.second) || targets.contains(entry.second) || IsReserved(entry.second);
+        }))
+      continue;
+    std::ranges::copy_if(destinations, std::inserter(linked_outputs_, linked_outputs_.end()),
+                         [&](const auto& entry) { return IsReserved(entry.second); });
     const fs::path directory = fs::path(target).parent_path();
     if (!directory.empty()) AddDirectory(directory);
     fs::create_symlink(
@@ -123,6 +129,14 @@ bool ScratchDirectory::ClaimTarget(const std::string& target) {
   return true;
 }
 
+std::optional<std::string> ScratchDirectory::ClaimInputTarget(const std::string& target) {
+  if (IsReserved(target)) return std::nullopt;
+  if (ClaimTarget(target)) return target;
+  const auto output = linked_outputs_.find(target);
+  return output != linked_outputs_.end() && ClaimTarget(output->second) ? std::optional(output->second)
+                                                                        : std::nullopt;
+}
+
 void ScratchDirectory::AddContents(const std::string& target, ByteView contents, bool is_executable) {
   if (!ClaimTarget(target)) return;
   WriteNewFile(path_ + '/' + target, contents, is_executable);
@@ -130,42 +144,46 @@ void ScratchDirectory::AddContents(const std::string& target, ByteView contents,
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
-  if (IsReserved(target) || files_.contains(target)) return;
-  AddContents(target, contents, is_executable);
-  RecordOutputMatch(target);
+  const std::optional<std::string> claimed_target = ClaimInputTarget(target);
+  if (!claimed_target) return;
+  WriteNewFile(path_ + '/' + *claimed_target, contents, is_executable);
+  own_files_.insert(*claimed_target);
+  RecordOutputMatch(*claimed_target);
 }
 
 bool ScratchDirectory::AddCopy(const std::string& target, const std::string& source_path) {
-  if (IsReserved(target) || !ClaimTarget(target)) return false;
-  const InputFile file{.target = target,
+  const std::optional<std::string> claimed_target = ClaimInputTarget(target);
+  if (!claimed_target) return false;
+  const InputFile file{.target = *claimed_target,
                        .is_executable = access(source_path.c_str(), X_OK) == 0,
                        .metadata = ReadFileMetadata(source_path)};
-  CopyToNewFile(OpenForReading(source_path), path_ + '/' + target, file.is_executable);
-  ApplyMetadata(file);
+  CopyToNewFile(OpenForReading(source_path), path_ + '/' + file.target, file.is_executable);
+  ApplyMetadata(file, file.target);
   return true;
 }
 
 void ScratchDirectory::AddInputFile(const InputFile& file, bool may_share) {
-  if (IsReserved(file.target) || !ClaimTarget(file.target)) return;
-  if (may_share && !MatchesOutputGlob(file.target)) return ShareInputFile(file);
-  const std::string path = path_ + '/' + file.target;
+  const std::optional<std::string> target = ClaimInputTarget(file.target);
+  if (!target) return;
+  if (may_share && !MatchesOutputGlob(file.target) && target == file.target) return ShareInputFile(file);
+  const std::string path = path_ + '/' + *target;
   if (file.is_inline()) {
     WriteNewFile(path, file.contents, file.is_executable);
   } else {
     CopyToNewFile(OpenForReading(cache_ != nullptr ? cache_->StoreFile(file) : file.source_path), path,
                   file.is_executable);
   }
-  ApplyMetadata(file);
+  ApplyMetadata(file, *target);
 }
 
-void ScratchDirectory::ApplyMetadata(const InputFile& file) {
-  const std::string path = path_ + '/' + file.target;
+void ScratchDirectory::ApplyMetadata(const InputFile& file, const std::string& target) {
+  const std::string path = path_ + '/' + target;
   // Some file systems have no modes.
   std::error_code error;
   fs::permissions(path, static_cast<fs::perms>(GetStagedMode(file)), error);
   SetModificationTime(path, file.metadata.modification_time);
   newest_time_ = std::max(newest_time_, file.metadata.modification_time);
-  RecordOutputMatch(file.target);
+  RecordOutputMatch(target);
 }
 
 void ScratchDirectory::ShareInputFile(const InputFile& file) {

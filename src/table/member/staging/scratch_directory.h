@@ -18,7 +18,7 @@ class ScratchDirectory {
   ScratchDirectory(std::string path, const FileCache* cache) : path_(std::move(path)), cache_(cache) {}
 
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
-  // glob, what they add is subject to ListUnchangedOutputs.
+  // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
@@ -75,16 +75,18 @@ class ScratchDirectory {
   bool IsReserved(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileOrOutputAt(const std::string& target) const;
-  bool HidesFile(const std::string& target, const InputLink& link,
-                 const std::set<std::string>& targets) const;
+  // Returns where to add the file for `target`, or nullopt if it is an old output or ClaimTarget fails.
+  std::optional<std::string> ClaimInputTarget(const std::string& target);
   void ShareInputFile(const InputFile& file);
-  void ApplyMetadata(const InputFile& file);
+  void ApplyMetadata(const InputFile& file, const std::string& target);
   void RecordOutputMatch(const std::string& target);
 
   std::string path_;
   Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   const FileCache* cache_;
   std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
+  // The outputs to which targets lead. A member may read the old version through a link, or the new one.
+  std::map<std::string, std::string> linked_outputs_;
   std::vector<std::string> output_globs_;
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.

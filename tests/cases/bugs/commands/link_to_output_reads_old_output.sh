@@ -3,7 +3,6 @@
 # inflow.txt. The model has run once in its directory, which is the shared input.
 # Expected: the values of a `cp -a` copy, or a refusal.
 # CONTROL=1 removes the old runoff.txt.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model
