@@ -199,6 +199,13 @@ const MemberTable* RunResults::GetMembers() const {
   return call_members_ && !call_members_->column_names().empty() ? &*call_members_ : nullptr;
 }
 
+void RunResults::CheckOutputPath(const std::string& output_path) const {
+  if (!table_job_) return;
+  const auto table_path = std::filesystem::path(table_job_->working_directory) / table_job_->table_path;
+  if (std::error_code is_missing; std::filesystem::equivalent(table_path, output_path, is_missing))
+    throw Error(ErrorCode::kInvalidArgument, "--output: " + output_path + " is the table of this run");
+}
+
 const TableJob& RunResults::RequireTableJob(std::string_view command) const {
   if (table_job_) return *table_job_;
   throw Error(ErrorCode::kInvalidArgument,

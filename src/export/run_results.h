@@ -31,6 +31,8 @@ class RunResults {
   const MemberTable* GetMembers() const;
   // Throws kInvalidArgument, naming `command`, unless this is a table run.
   const TableJob& RequireTableJob(std::string_view command) const;
+  // Throws kInvalidArgument if writing to `output_path` would replace the run's table.
+  void CheckOutputPath(const std::string& output_path) const;
 
   // The layout of the master's result type or, in a table or Python run, of one of the results. Every other
   // layout has variables of the same names and shapes; in such a run, their scalar types and annotations may

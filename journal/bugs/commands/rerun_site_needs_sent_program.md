@@ -19,8 +19,8 @@ table_options.cc stores only sent_program in site_programs.
 
 ## Fix
 
-Open.
+`rerun --site` takes the program of such a site from the stored configuration.
 
 ## Cost
 
-Unknown.
+None.

@@ -17,8 +17,8 @@ cli/results/summarize.cc lacks the check of RunExport.
 
 ## Fix
 
-Open.
+Both commands call `RunResults::CheckOutputPath`.
 
 ## Cost
 
-Unknown.
+None.

@@ -36,14 +36,7 @@ int RunExport(ExportOptions options) {
       throw Error(ErrorCode::kInvalidArgument, "--time-step must be positive");
   }
   RunResults results(options.output_directory);
-  std::error_code is_missing;
-  if (const TableJob* job = results.table_job();
-      job != nullptr &&
-      std::filesystem::equivalent(std::filesystem::path(job->working_directory) / job->table_path,
-                                  options.output_path, is_missing)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                "--output: " + options.output_path + " is the table of this run");
-  }
+  results.CheckOutputPath(options.output_path);
   const ExportContents contents{SelectUnits(results, options.filter),
                                 SelectVariables(results, options.field_names)};
   const Completeness completeness = AssessSelection(results, options.filter);

@@ -1,10 +1,12 @@
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include "base/system/thread_variables.h"
 #include "cli/command.h"
 #include "datatype/packed_value.h"
 #include "export/run_results.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/placement.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/stored_inputs.h"
@@ -51,6 +53,16 @@ std::optional<SiteDescription> FindSite(RunResults& results, const RerunOptions&
   return site < job.sites.size() ? std::optional(job.sites[site]) : std::nullopt;
 }
 
+// The copy of a sent program is at its site. Only the owner of the run can read its configuration.
+void UseSourcesOfSentPrograms(const Path& job_directory, MemberDefinition& definition) {
+  if (access((job_directory / kConfigFile).c_str(), R_OK) != 0) return;
+  for (const SiteConfig& site : LoadStoredConfig(job_directory).sites) {
+    if (!site.sends_program) continue;
+    definition.site_programs.erase(site.name);
+    if (!site.program.empty()) definition.site_programs[site.name] = site.program;
+  }
+}
+
 int RerunMember(const RerunOptions& options) {
   RunResults results(options.output_directory);
   const TableJob& job = results.RequireTableJob("rerun");
@@ -83,6 +95,8 @@ int RerunMember(const RerunOptions& options) {
   if (options.site_name.empty()) {
     current_job.definition.site_programs.clear();
     current_job.definition.output_abis.clear();
+  } else {
+    UseSourcesOfSentPrograms(Path(options.output_directory) / kJobDirectory, current_job.definition);
   }
   MemberRunner runner(current_job.definition,
                       {.site_name = site ? site->name : options.site_name,

@@ -26,6 +26,7 @@ int RunSummarize(SummarizeOptions options) {
   if (statistics.temporary_directory.empty())
     statistics.temporary_directory = GetParentDirectory(options.output_path);
   RunResults results(options.output_directory);
+  results.CheckOutputPath(options.output_path);
   const LogState& state = results.state();
   const RangeSet units = SelectUnits(results, options.filter).Intersect(state.saved_units);
   if (units.empty()) {

@@ -3,7 +3,6 @@
 # visible on this host.
 # Expected: `metacomm rerun out 0 --site lab` runs that program.
 # CONTROL=1 leaves the site's files visible.
-# Expected failure: open
 source "$(dirname "$0")/../launchers/send_program_common.sh"
 
 write_ssh_sites 'hosts = ["127.0.0.1"]' 'program = ["./model"]'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The user names the run's table as the --output of `metacomm summarize`.
 # Expected: a refusal, as from `export`, which CONTROL=1 uses.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_table 4
