@@ -1,5 +1,6 @@
 """The ensemble API in C, C++ and Fortran, across three sites."""
 
+import signal
 import time
 
 import psutil
@@ -98,12 +99,13 @@ def test_result_that_the_master_cannot_hold_is_saved_and_refused(workspace, comp
 
 
 @pytest.mark.parametrize("mode", ["main", "unit", "temporary"])
-def test_result_after_a_handled_sigterm_is_not_saved(workspace, compile_program, mode):
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGUSR1])
+def test_result_after_a_handled_sigterm_is_not_saved(workspace, compile_program, mode, signal_number):
     pids = workspace.write_file("pids", "")
     job = workspace.start_job(
         compile_program("programs/signal_handler_probe.c"), mode, options=["--workers", 1]
     )
-    psutil.Process(int(wait_until(pids.read_text))).terminate()
+    psutil.Process(int(wait_until(pids.read_text))).send_signal(signal_number)
     job.wait_for_exit()
     assert [row["value"] for row in job.export_rows()] == ["0"] * 3
 

@@ -20,8 +20,8 @@ d1245275 made ENOSPC a kHostFault.
 
 ## Fix
 
-Open.
+A unit with a checkpoint is recalled once its site has had no usable worker for as long as the unit has run.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,9 @@ CheckpointSession::SaveCheckpoint (checkpoint_session.cc) lacks HasProgramHandle
 
 ## Fix
 
-Open.
+No checkpoint is stored after the program's handler has run, as no result is. The status has a warning.
 
 ## Cost
 
-Unknown.
+Such a unit continues from its last periodic checkpoint. A program that saves only when its handler asks must use
+mc_is_checkpoint_due instead.

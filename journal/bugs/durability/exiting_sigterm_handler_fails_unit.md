@@ -20,8 +20,9 @@ tells ExitNotice::IsCrash of the signal.
 
 ## Fix
 
-Open.
+Before it calls the program's handler, the worker marks its end as requested in the process record. The attempt is then
+a preemption.
 
 ## Cost
 
-Unknown.
+None.

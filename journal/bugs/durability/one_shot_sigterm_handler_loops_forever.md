@@ -19,8 +19,8 @@ d1245275: InstallDrainHandler (drain_signal.cc) drops SA_RESETHAND, and RequestD
 
 ## Fix
 
-Open.
+The chained action keeps all of the program's flags. After the handler has run, the default action ends the process.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,9 @@ d1245275 covers only SIGTERM: Tracer::RecordSignal (rank thread) and InstallWarn
 
 ## Fix
 
-Open.
+The worker chains the program's handlers for SIGINT, SIGHUP, SIGUSR1, SIGUSR2 and SIGXCPU as that for SIGTERM, also
+those that a unit installs. A signal that the program or its child sends changes nothing.
 
 ## Cost
 
-Unknown.
+A handler that only prints progress also costs the running attempt.

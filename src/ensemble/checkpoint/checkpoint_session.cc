@@ -314,6 +314,14 @@ void CheckpointSession::SaveCheckpoint(SharedBytes contents, bool is_current_sta
   schedule_.RecordSave(GetHostState(), now);
   has_upload_slot_ = false;
   const TimePoint due_time = std::exchange(slot_request_time_, std::nullopt).value_or(now);
+  if (HasProgramHandledTermination()) {
+    // Neither this state nor the attempt's result can be used.
+    return loop_.RunInline([this] {
+      callbacks_.report(
+          {.kind = CheckpointReport::kLimited,
+           .warning = "some checkpoints were not stored, because the program's signal handler had run"});
+    });
+  }
   if (is_disturbed) return;
   const CheckpointHeader header{
       .key = GetKey(),

@@ -39,6 +39,7 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       session_(context, term, state, pool_, environment, timings_, std::move(send_to_master)),
       result_path_(timings_),
       worker_presence_time_(now),
+      usable_worker_time_(now),
       // The first term starts from the disk, whose leases may have been saved since. The master knows which.
       resume_time_(term == 1 ? now + timings.restart_time : now) {
   timings_.Validate();
@@ -265,7 +266,7 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   // Checkpoints stay at the site, so a unit moves only once it has waited for workers for as long as it has
   // run.
   directive.recalled_units.Intersect(state_.leases()[kRetry]).ForEach([&](uint64_t unit_id) {
-    if (state_.GetAttempts(unit_id).checkpoint_progress > now - worker_presence_time_)
+    if (state_.GetAttempts(unit_id).checkpoint_progress > now - usable_worker_time_)
       directive.recalled_units.Erase(unit_id);
   });
   // A site keeps its units while its only workers restart.
@@ -441,6 +442,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   pool_.CountWorkers(load_);
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;
+  if (load_.usable_count > 0) usable_worker_time_ = now;
   // Far from the end, the master needs only the overdue executions of a large site.
   const bool reports_all = load_.worker_count <= kMaxDetailedWorkerCount ||
                            !directive_.durations.is_measured ||

@@ -111,7 +111,7 @@ class SiteDispatcher {
   uint64_t outage_backlog_size_ = 0;  // What remains of the results that an outage has left.
   TimePoint check_time_, accounting_time_;
   TimePoint first_session_time_;
-  TimePoint worker_presence_time_;
+  TimePoint worker_presence_time_, usable_worker_time_;
   TimePoint resume_time_;    // No unit starts before it.
   double window_scale_ = 1;  // Of the latest Lease.
   bool is_check_due_ = true;

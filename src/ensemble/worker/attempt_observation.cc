@@ -15,7 +15,6 @@ void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
   if (observer_.inactive_reason().empty()) return;
   process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
   if (ensemble_.isolates_units) return;
-  ChainUnitHandlers();
   // A script or a master's callback may rewrite the files that units read.
   if (!watched_inputs_ && !ensemble_.forget_files && !ensemble_.plan_next_round && !ensemble_.handle_result)
     watched_inputs_.emplace(observer_.working_directory());

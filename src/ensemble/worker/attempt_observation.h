@@ -34,7 +34,7 @@ class AttemptObservation {
     if (watched_inputs_) TakeWatchedFiles();
     if (observer_.WasRankTerminated()) RecordObservedTermination();
     if (HasProgramHandledTermination())
-      outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got SIGTERM"};
+      outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got a signal from outside"};
   }
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();

@@ -3,129 +3,148 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cerrno>
 #include <csignal>
 
 #include "base/error.h"
+#include "wire/process_record.h"
 
 namespace metacomm {
 namespace {
 
+constexpr std::array kChainedSignals = {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGXCPU};
+
 int drain_event_descriptor = -1;
 pid_t worker_process_id = 0;
-std::atomic<bool> was_terminated = false, was_terminated_from_outside = false, was_handler_replaced = false;
+std::atomic<bool> was_terminated = false, was_terminated_from_outside = false, was_handled_by_program = false;
 std::atomic<uint32_t> warning_count = 0;
-struct sigaction program_action;  // What the program had installed for SIGTERM.
-std::atomic<bool> chains_unit_handlers = false, is_unit_action = false;
+std::array<struct sigaction, NSIG> program_actions;  // By signal: what the program has installed.
+std::atomic<bool> is_unit_action = false;            // Of SIGTERM.
 
-bool HasProgramHandler() { return program_action.sa_handler != SIG_DFL; }
+void CountWarning(int /*signal_number*/) { ++warning_count; }
+
+bool IsProgramHandler(const struct sigaction& action) {
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN && action.sa_handler != CountWarning;
+}
+
+// A unit's own processes are in the worker's process group, which a script's `kill 0` signals.
+bool IsFromUnit(const siginfo_t& information) {
+  const int code = information.si_code;
+  if (code != SI_USER && code != SI_QUEUE && code != SI_TKILL) return code != SI_KERNEL;
+  const pid_t sender_id = information.si_pid;
+  // A wrapper script may lead the group. Its signals are from outside.
+  const pid_t group_id = information.si_signo == SIGTERM ? worker_process_id : getpgrp();
+  return sender_id == worker_process_id ||
+         (sender_id > 0 && sender_id != getppid() && sender_id != group_id && getpgid(sender_id) == group_id);
+}
 
 void RequestDrain(int signal_number, siginfo_t* information, void* context) {
   const int error_number = errno;
+  const struct sigaction action = program_actions[signal_number];
+  const bool has_handler = IsProgramHandler(action);
   if (getpid() == worker_process_id) {
-    // A unit's own processes are in the worker's process group, which a script's `kill 0` signals.
-    const pid_t sender_id = information->si_pid;
-    const bool is_from_unit =
-        sender_id == worker_process_id || (sender_id > 0 && getpgid(sender_id) == worker_process_id);
-    if (!is_from_unit && (sender_id != getppid() || HasProgramHandler())) was_terminated_from_outside = true;
-    if (!is_from_unit || !is_unit_action || !HasProgramHandler()) {
-      // The unit may remove its handler before it returns.
-      if (HasProgramHandler()) was_handler_replaced = true;
+    const bool is_from_unit = IsFromUnit(*information);
+    if (!is_from_unit && (information->si_pid != getppid() || has_handler))
+      was_terminated_from_outside = true;
+    // The handler may exit with any status.
+    ProcessRecord& record = ProcessRecord::Attach();
+    if (!is_from_unit && has_handler && record.GetExitReason() == ExitReason::kNone)
+      record.SetExitReason(ExitReason::kRestart);
+    if (!is_from_unit || (signal_number == SIGTERM && (!is_unit_action || !has_handler))) {
+      if (has_handler) was_handled_by_program = true;
       was_terminated = true;
       ++warning_count;
       eventfd_write(drain_event_descriptor, 1);
     }
-  } else if (!HasProgramHandler()) {
+  } else if (!has_handler) {
     // A child that the program has forked inherits the handler.
     std::signal(signal_number, SIG_DFL);
     std::raise(signal_number);
   }
   errno = error_number;
-  if (!HasProgramHandler()) return;
-  if ((program_action.sa_flags & SA_SIGINFO) != 0)
-    return program_action.sa_sigaction(signal_number, information, context);
-  program_action.sa_handler(signal_number);
+  if (!has_handler) return;
+  if ((action.sa_flags & SA_SIGINFO) != 0) return action.sa_sigaction(signal_number, information, context);
+  action.sa_handler(signal_number);
 }
 
-// Returns the action that drains the worker, and then takes `action`.
-struct sigaction ChainAction(struct sigaction action) {
-  program_action = action;
-  action.sa_sigaction = RequestDrain;
-  action.sa_flags =
-      SA_SIGINFO | (HasProgramHandler() ? action.sa_flags & (SA_RESTART | SA_ONSTACK) : SA_RESTART);
+// Installs `action`, behind RequestDrain if it is the program's handler or the default action of SIGTERM.
+void ChainAction(int signal_number, struct sigaction action) {
+  // A handler restores the default action in order to end the process.
+  const bool drains_by_default =
+      signal_number == SIGTERM && action.sa_handler == SIG_DFL && !was_handled_by_program;
+  if (action.sa_sigaction != RequestDrain && (drains_by_default || IsProgramHandler(action))) {
+    program_actions[signal_number] = action;
+    action.sa_sigaction = RequestDrain;
+    action.sa_flags = SA_SIGINFO | (drains_by_default ? SA_RESTART : action.sa_flags);
+  }
+  __sigaction(signal_number, &action, nullptr);
+}
+
+struct sigaction GetAction(int signal_number) {
+  struct sigaction action{};
+  __sigaction(signal_number, nullptr, &action);
   return action;
 }
-
-void CountWarning(int /*signal_number*/) { ++warning_count; }
 
 }  // namespace
 
 // Unlike SIG_IGN, a handler is not inherited by the programs that a unit starts.
 void InstallWarningHandlers() {
   for (const int number : {SIGUSR1, SIGUSR2}) {
-    struct sigaction action{};
-    sigaction(number, nullptr, &action);
-    if (action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN) continue;
+    struct sigaction action = GetAction(number);
+    if (IsProgramHandler(action)) continue;
     action.sa_handler = CountWarning;
     action.sa_flags = SA_RESTART;
-    sigaction(number, &action, nullptr);
+    __sigaction(number, &action, nullptr);
   }
 }
 
 [[gnu::hot]] uint32_t GetWarningCount() { return warning_count; }
 
 int InstallDrainHandler() {
-  struct sigaction action{};
-  sigaction(SIGTERM, nullptr, &action);
-  if (action.sa_handler == SIG_IGN) return -1;
   drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
   worker_process_id = getpid();
-  action = ChainAction(action);
-  sigaction(SIGTERM, &action, nullptr);
+  for (const int number : kChainedSignals) ChainAction(number, GetAction(number));
   return drain_event_descriptor;
 }
 
-void ChainUnitHandlers() { chains_unit_handlers = drain_event_descriptor >= 0; }
+bool IsChainedSignal(int signal_number) {
+  return std::ranges::count(kChainedSignals, signal_number) > 0 && getpid() == worker_process_id;
+}
 
-bool ExchangeUnitAction(const struct sigaction* action, struct sigaction* previous) {
-  if (!chains_unit_handlers || getpid() != worker_process_id) return false;
-  struct sigaction current{};
-  __sigaction(SIGTERM, nullptr, &current);
-  if (current.sa_sigaction == RequestDrain) current = program_action;
+void ExchangeUnitAction(int signal_number, const struct sigaction* action, struct sigaction* previous) {
+  struct sigaction current = GetAction(signal_number);
+  if (current.sa_sigaction == RequestDrain) current = program_actions[signal_number];
   if (action != nullptr) {
-    is_unit_action = true;
-    const struct sigaction chained = action->sa_handler == SIG_IGN || action->sa_sigaction == RequestDrain
-                                         ? *action
-                                         : ChainAction(*action);
-    __sigaction(SIGTERM, &chained, nullptr);
+    if (signal_number == SIGTERM) is_unit_action = true;
+    ChainAction(signal_number, *action);
   }
   if (previous != nullptr) *previous = current;
-  return true;
 }
 
 void RestoreDrainHandler() {
-  struct sigaction action{};
-  // A handler with SA_SIGINFO, such as a crash reporter's, calls the one that it has replaced.
-  if (chains_unit_handlers && __sigaction(SIGTERM, nullptr, &action) == 0 &&
-      (action.sa_flags & SA_SIGINFO) == 0)
-    ExchangeUnitAction(&action, nullptr);
+  for (const int number : kChainedSignals) {
+    const struct sigaction action = GetAction(number);
+    // A handler with SA_SIGINFO, such as a crash reporter's, calls the one that it has replaced.
+    if ((action.sa_flags & SA_SIGINFO) == 0 && (number == SIGTERM || IsProgramHandler(action)))
+      ExchangeUnitAction(number, &action, nullptr);
+  }
 }
 
 void RecordObservedTermination() {
-  struct sigaction action{};
-  sigaction(SIGTERM, nullptr, &action);
-  if (drain_event_descriptor < 0 || (was_terminated && action.sa_sigaction == RequestDrain)) return;
-  was_handler_replaced = was_terminated_from_outside = was_terminated = true;
+  const struct sigaction action = GetAction(SIGTERM);
+  if (action.sa_handler == SIG_IGN || (was_terminated && action.sa_sigaction == RequestDrain)) return;
+  was_handled_by_program = was_terminated_from_outside = was_terminated = true;
   eventfd_write(drain_event_descriptor, 1);
 }
 
 bool WasTerminated() { return was_terminated; }
 
-[[gnu::hot]] bool HasProgramHandledTermination() {
-  return was_terminated && (HasProgramHandler() || was_handler_replaced);
-}
+[[gnu::hot]] bool HasProgramHandledTermination() { return was_handled_by_program; }
 
 [[gnu::hot]] bool WasTerminatedFromOutside() { return was_terminated_from_outside; }
 

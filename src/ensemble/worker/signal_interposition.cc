@@ -1,4 +1,4 @@
-// Takes the program's calls that set a signal's action, so that a unit's SIGTERM handler is chained to the
+// Takes the program's calls that set a signal's action, so that a unit's handler is chained to the
 // worker's and does not replace it. ThreadSanitizer needs its own sigaction.
 #ifndef __SANITIZE_THREAD__
 #include "ensemble/worker/drain_signal.h"
@@ -19,14 +19,15 @@ extern "C" {
 
 [[gnu::weak, gnu::visibility("default")]] int sigaction(int signal_number, const struct sigaction* action,
                                                         struct sigaction* previous) noexcept {
-  if (signal_number == SIGTERM && metacomm::ExchangeUnitAction(action, previous)) return 0;
-  return __sigaction(signal_number, action, previous);
+  if (!metacomm::IsChainedSignal(signal_number)) return __sigaction(signal_number, action, previous);
+  metacomm::ExchangeUnitAction(signal_number, action, previous);
+  return 0;
 }
 
 [[gnu::weak, gnu::visibility("default")]] sighandler_t signal(int signal_number,
                                                               sighandler_t handler) noexcept {
-  return signal_number == SIGTERM ? SetHandler(SIGTERM, handler, SA_RESTART)
-                                  : ssignal(signal_number, handler);
+  return metacomm::IsChainedSignal(signal_number) ? SetHandler(signal_number, handler, SA_RESTART)
+                                                  : ssignal(signal_number, handler);
 }
 
 // This is `signal` in strict ISO C.

@@ -2,7 +2,6 @@
 # Units save checkpoints. The scratch disk of site b then fills up and stays full, so that its workers are quarantined.
 # Expected: site a computes the units of site b, and the job ends with status 0.
 # CONTROL=1 saves no checkpoints.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # docs/checkpoints.md, and reports a failure if the flag is set. Its worker gets one SIGTERM.
 # Expected: nothing that was computed after the handler is used, so every result has 4 days of 25 steps.
 # CONTROL=1 saves no checkpoints.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # allocation, in up to six attempts. With max_attempts = 1, one signal is enough.
 # Expected: those attempts do not count, the next one saves the unit, and the status is 0.
 # CONTROL=1 sends SIGKILL.
-# Expected failure: race
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # process. Its only worker gets one SIGTERM.
 # Expected: the handler runs once, the worker is restarted, and the job completes.
 # CONTROL=1 resets the disposition inside the handler instead.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

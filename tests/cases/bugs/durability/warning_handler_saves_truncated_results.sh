@@ -3,7 +3,6 @@
 # worker gets SIGUSR1, as from Slurm's --signal=USR1@300. SIGNAL=INT or SIGNAL=HUP selects another signal.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 sends SIGTERM.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'
