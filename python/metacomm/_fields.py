@@ -3,6 +3,7 @@
 Labels become field names or coordinates, a mask becomes a missing value, and a time an integer with units.
 """
 
+import dataclasses
 import datetime
 import json
 import math
@@ -26,6 +27,7 @@ TIME_UNITS = {"D": "days", "h": "hours", "m": "minutes", "s": "seconds"} | {
     f"{symbol}s": f"{prefix}seconds" for symbol, prefix in (("m", "milli"), ("u", "micro"), ("n", "nano"))
 }
 TIME_TYPES = (datetime.date, datetime.timedelta)
+TEXT_TYPES = (str, pathlib.PurePath)
 # NetCDF's default fill value for floats.
 FLOAT_MISSING_VALUE = 9.9692099683868690e36
 
@@ -34,8 +36,6 @@ def convert_time(value: Any) -> Any:
     """Returns a date, a time or a duration as a NumPy scalar. A time with a zone becomes UTC."""
     import numpy
 
-    if value != value:
-        return numpy.datetime64("NaT", "us")
     if getattr(value, "nanosecond", 0) or getattr(value, "nanoseconds", 0):
         raise TypeError(f"{value!r} is not a whole number of microseconds; use its method to_numpy")
     if isinstance(value, datetime.timedelta):
@@ -45,10 +45,23 @@ def convert_time(value: Any) -> Any:
     return numpy.datetime64(value.replace(tzinfo=None) - (value.utcoffset() or datetime.timedelta()), "us")
 
 
+def convert_times(values: list[Any]) -> Any:
+    """pandas.NaT takes the dtype of the other `values`. Without any, the array's dtype has no unit."""
+    import numpy
+
+    known_times = [convert_time(value) for value in values if value == value]
+    times = numpy.full(len(values), "NaT", convert_to_array(known_times).dtype if known_times else "M8")
+    times[[value == value for value in values]] = known_times
+    return times
+
+
 def annotate_times(times: Any) -> AnnotatedArray:
     import numpy
 
     unit, multiple = numpy.datetime_data(times.dtype)
+    if unit == "generic" and numpy.isnat(times).all():
+        # Without units, it is valid in a field of dates, of times and of durations.
+        return dataclasses.replace(annotate_times(times.astype(f"{times.dtype.kind}8[us]")), units="")
     if unit not in TIME_UNITS or multiple != 1:
         unit = "D" if unit in "YMW" and times.dtype.kind == "M" else "us"
         times = times.astype(f"{times.dtype.kind}8[{unit}]", casting="safe")
@@ -90,6 +103,12 @@ def annotate_array(value: Any) -> AnnotatedArray:
     if isinstance(value, numpy.ma.MaskedArray):
         return annotate_masked_array(value)
     values = numpy.asarray(value, getattr(value.dtype, "numpy_dtype", None))
+    if values.dtype.kind in "OUT":
+        items = values.ravel().tolist()
+        if all(isinstance(item, TEXT_TYPES) for item in items):
+            return AnnotatedArray(numpy.array(list(map(str, items)), object).reshape(values.shape))
+        if all(isinstance(item, TIME_TYPES) for item in items):
+            values = convert_times(items).reshape(values.shape)
     return annotate_times(values) if values.dtype.kind in "Mm" else AnnotatedArray(values)
 
 
@@ -147,7 +166,7 @@ def is_text_sequence(value: Any) -> bool:
         is_unlabelled = get_type_name(value) == "pandas.Series" and not list_coordinates(value)[0]
         if not (is_unlabelled or is_plain_array(value)) or value.ndim != 1:
             return False
-    return len(value) > 0 and all(isinstance(item, (str, pathlib.PurePath)) for item in value)
+    return len(value) > 0 and all(isinstance(item, TEXT_TYPES) for item in value)
 
 
 def annotate_field(name: str, prefix: str, value: Any) -> dict[str, Any]:
@@ -159,7 +178,7 @@ def annotate_field(name: str, prefix: str, value: Any) -> dict[str, Any]:
     if value is None:
         return {name: math.nan}
     if type(value) is list and value and all(isinstance(item, TIME_TYPES) for item in value):
-        value = convert_to_array(list(map(convert_time, value)))
+        value = convert_times(value)
     if is_text_sequence(value):
         return {name: list(map(str, value))}
     if isinstance(value, pathlib.PurePath):
@@ -167,7 +186,7 @@ def annotate_field(name: str, prefix: str, value: Any) -> dict[str, Any]:
     if get_type_name(value) in ("pandas.Series", "xarray.DataArray"):
         return annotate_labelled_array(name, prefix + name, value)
     if isinstance(value, TIME_TYPES):
-        value = convert_time(value)
+        value = convert_times([value])[0]
     if hasattr(value, "dtype") and (
         value.dtype.kind in "Mm" or not (is_plain_array(value) or value.shape == ())
     ):

@@ -112,7 +112,7 @@ def get_scalar_schema(dtype: Any) -> str:
     return C_NAMES[dtype.name]
 
 
-def make_array_schema(element: str, shape: tuple[int, ...]) -> Schema:
+def make_array_schema(element: Schema, shape: tuple[int, ...]) -> Schema:
     return ("array", element, shape) if shape else element
 
 
@@ -198,11 +198,12 @@ def infer_field_schema(value: Any) -> Schema | None:
         return TEXT
     if isinstance(value, AnnotatedArray):
         array = value.values
-        schema = (
-            ("array", "char", (*array.shape, array.itemsize))
-            if array.dtype.kind == "S"
-            else make_array_schema(get_scalar_schema(array.dtype), array.shape)
-        )
+        if array.dtype.kind == "S":
+            schema: Schema = "array", "char", (*array.shape, array.itemsize)
+        elif array.dtype.kind == "O" and all(type(item) is str for item in array.flat):
+            schema = make_array_schema(TEXT, array.shape)
+        else:
+            schema = make_array_schema(get_scalar_schema(array.dtype), array.shape)
         annotations = {
             "units": value.units,
             "missing": list(value.missing_value),
@@ -336,6 +337,8 @@ def encode_float(value: float) -> bytes:
 def make_wrapper_encoder(schema: Schema) -> Encoder:
     if schema[0] == "annotated" and schema[1][:2] == ("array", "char"):
         return lambda value: value.values.tobytes()
+    if schema[0] == "annotated" and (schema[1] == TEXT or schema[1][1] == TEXT):
+        return lambda value: b"".join(map(make_encoder(TEXT), value.values.flat))
     encode = make_encoder(schema[1])
     if schema[0] == "adapted" and schema[2] == ("masked array",):
         return lambda value: encode(split_masked_array(value))

@@ -156,14 +156,14 @@ void RunResults::RestoreShapes() {
 }
 
 void RunResults::UniteLayouts() {
-  const auto get_dimensions = [](const ResultVariable& variable) {
-    return variable.GetAttribute(kDimensionsAttribute);
+  const auto get_structure = [](const ResultVariable& variable) {
+    return std::pair(variable.GetAttribute(kDimensionsAttribute),
+                     variable.attributes.contains(kTimeTypeAttribute) && variable.units.empty());
   };
   const auto is_like_first = [&](const auto& entry) {
     const ResultLayout& first = layouts_.begin()->second;
     return HaveSameSignature(*entry.second.type(), *first.type()) &&
-           std::ranges::equal(entry.second.variables(), first.variables(), {}, get_dimensions,
-                              get_dimensions);
+           std::ranges::equal(entry.second.variables(), first.variables(), {}, get_structure, get_structure);
   };
   if (std::ranges::all_of(layouts_, is_like_first)) return;
   // The type of a result that was discarded must not shape the export.

@@ -41,10 +41,11 @@ TypePtr InheritAnnotations(const TypePtr& type, const Type& source) {
       if (source.GetFieldName(source_index) != (is_record ? type->GetFieldName(index) : field.name)) continue;
       const Field& other = source.fields()[source_index];
       field.type = InheritAnnotations(field.type, *other.type);
+      const bool is_untyped_time = field.units.empty() && field.attributes.contains(kTimeTypeAttribute);
       if (field.units.empty()) field.units = other.units;
       const bool is_plain = field.attributes.size() == field.attributes.count(kCommandLineAttribute) ||
                             field.attributes.contains(kPlainValueAttribute);
-      if (is_plain) field.attributes = other.attributes;
+      if (is_plain || is_untyped_time) field.attributes = other.attributes;
     }
   }
   return Type::MakeRecord(std::move(fields));

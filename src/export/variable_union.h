@@ -12,7 +12,7 @@ namespace metacomm {
 std::vector<ResultVariable> UniteVariables(std::span<const ResultLayout> layouts);
 
 // Returns `type`, in which each field without annotations has those of its namesake in `source`. The two have
-// the same structure.
+// the same structure. A time without units, which is NaT, counts as such a field.
 TypePtr InheritAnnotations(const TypePtr& type, const Type& source);
 
 }  // namespace metacomm

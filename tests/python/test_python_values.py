@@ -225,3 +225,58 @@ def test_shared_inputs_keep_renamed_indexes_and_fixed_time_zones(run_script):
         with metacomm.Pool(workers=1, shared=shared) as pool:
             assert pool.map(describe_inputs, [0, 180]) == [describe_inputs(day, **shared) for day in (0, 180)]
     """)
+
+
+def test_missing_time_has_the_type_of_the_other_units(run_script):
+    run_script("""
+        import datetime, pandas, subprocess, xarray
+
+        hour, day = datetime.timedelta(hours=1), datetime.date(2020, 1, 2)
+
+        def simulate(has_flood):
+            return {
+                "delay": hour if has_flood else pandas.NaT,
+                "day": day if has_flood else numpy.datetime64("NaT"),
+                "delays": [pandas.NaT, hour if has_flood else pandas.NaT],
+            }
+
+        for flags in [0, 1], [1, 0]:
+            results = metacomm.map(simulate, {"has_flood": flags}, output=f"output{flags[0]}", workers=1)
+            delays = [hour if flag else None for flag in flags]
+            days = [day if flag else None for flag in flags]
+            assert (results["delay"][:].tolist(), results["day"][:].tolist()) == (delays, days)
+            assert results["delays"][:].tolist() == [[None, delay] for delay in delays]
+            path = f"results{flags[0]}.nc"
+            subprocess.run(["metacomm", "export", f"output{flags[0]}", "--output", path], check=True)
+            exported = xarray.open_dataset(path, decode_timedelta=True)
+            assert exported["delay"].values.astype("m8[us]").tolist() == delays
+            for dataset in exported, results.to_xarray():
+                assert dataset["day"].values.astype("M8[D]").tolist() == days
+        results = metacomm.map(simulate, {"has_flood": [0]}, output="dry", workers=1)
+        assert results.to_pandas()["delay"].isna().all() and results.to_xarray()["delay"].isnull().all()
+    """)
+
+
+def test_labelled_arrays_hold_texts_and_dates(run_script):
+    run_script("""
+        import pandas, xarray
+
+        days = pandas.date_range("2020-01-01", periods=2, name="time")
+
+        def simulate(length):
+            states = ["dry", "w" * length]
+            columns = {"state": states, "category": pandas.Categorical(states), "day": days.date}
+            return {
+                "gauge": pandas.DataFrame(columns, days),
+                "cover": xarray.DataArray([states, ["a", "b"]], dims=("y", "x")).T,
+            }
+
+        results = metacomm.map(simulate, {"length": [1, 5]}, output="output", workers=1)
+        expected = [["dry", "w"], ["dry", "wwwww"]]
+        assert results["gauge.state"][:].tolist() == results["gauge.category"][:].tolist() == expected
+        assert results["gauge.state"].coordinates["time"][1].tolist() == days.tolist()
+        assert results["gauge.day"][0].tolist() == days.date.tolist()
+        dataset = results.to_xarray()
+        assert dataset["gauge_state"].sel(time="2020-01-02").values.tolist() == ["w", "wwwww"]
+        assert dataset["cover"].isel(y=0).values.tolist() == expected
+    """)

@@ -18,8 +18,8 @@ python/metacomm/_fields.py: is_text_sequence accepts only an unlabelled Series, 
 
 ## Fix
 
-Open.
+A Series or DataArray of texts is stored as an array of strings with its coordinates, and one of date objects as times.
 
 ## Cost
 
-Unknown.
+None.

@@ -18,8 +18,9 @@ python/metacomm/_fields.py convert_time makes every NaT a datetime64[us], and Ha
 
 ## Fix
 
-Open.
+A NaT without a resolution is stored as a time without units, which is valid in any field of times. Readers give it the
+units and dtype of the other results. In a list, it takes the dtype of the other items.
 
 ## Cost
 
-Unknown.
+None.

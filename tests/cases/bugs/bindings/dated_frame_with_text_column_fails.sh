@@ -2,7 +2,6 @@
 # A function returns a DataFrame with a column of numbers, a column of text, and dates as its index.
 # Expected: a field for each column.
 # CONTROL=1 uses the default index.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

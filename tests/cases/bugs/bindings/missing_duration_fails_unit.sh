@@ -2,7 +2,6 @@
 # A function returns the time until the flood arrives. Without a flood, pandas gives NaT for that duration.
 # Expected: a timedelta64 field with 1 hour and NaT.
 # CONTROL=1 has a flood in both rows.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'
