@@ -20,8 +20,8 @@ directory here (also a link to /dev/null).
 
 ## Fix
 
-Open.
+Such a link is staged as it is, on the hosts that have its destination.
 
 ## Cost
 
-Unknown.
+None.

@@ -17,6 +17,8 @@ It reads both. In the other order, the values must also be implausible as raw nu
 still read. A truncated first record of integers equals a valid raw file, so no reader can refuse it without `format` or
 `shape`.
 
+Two values passed that test by chance, so it needs 64 (observation/raw_floats_with_tiny_value_are_refused).
+
 ## Cost
 
 None.

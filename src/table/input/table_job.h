@@ -24,7 +24,7 @@ struct FileMetadata {
 // A symbolic link among the staged files. What it leads to is also listed as files at or below its target,
 // which are staged if the link is not.
 struct InputLink {
-  std::string destination;   // Relative to the scratch directory.
+  std::string destination;   // Absolute, or relative to the scratch directory.
   bool is_internal = false;  // The destination is in the same source directory.
   METACOMM_FIELDS(destination, is_internal)
 };

@@ -82,10 +82,12 @@ TEST(ArrayReaderTest, TruncatedFileIsNeverRawNumbers) {
     for (const char* keys : {",type=float", ",type=double"}) {
       EXPECT_THAT(ReadToText(keys, file.substr(0, size), "ppc32"), HasSubstr("ends within a Fortran record"))
           << size;
-      EXPECT_THAT(ReadToText(keys, file.substr(0, size)), HasSubstr("ends within a Fortran record")) << size;
     }
   }
   EXPECT_THAT(ReadToText(",type=int32", file.substr(0, 32)), HasSubstr("ends within a Fortran record"));
+  std::string swapped_file = "\0\0\4\0"s;
+  while (swapped_file.size() < 512) swapped_file += kOne + kTwo;
+  EXPECT_THAT(ReadToText(",type=float", swapped_file), HasSubstr("ends within a Fortran record"));
   EXPECT_EQ(ReadToText(",type=float", kTwo, "ppc32"), "1: 2");
   EXPECT_THAT(ReadToText(".nc,type=float", "\x89HDF"), HasSubstr("lacks the header of a .nc file"));
   EXPECT_EQ(ReadToText(",type=int32", "\4\0\0\0\4\0\0\0\4\0\0\0\4\0\0\0"s), "4: 4 4 4 4");

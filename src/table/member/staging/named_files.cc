@@ -70,6 +70,9 @@ std::optional<InputLink> DescribeLink(const fs::path& path, const fs::path& targ
         return InputLink{NormalizePath(root_target / relative_path), true};
     }
   }
+  // There is nothing to copy, but a worker's host may have the destination.
+  if (text.is_absolute() && !fs::is_regular_file(path, error) && !fs::is_directory(path, error))
+    return InputLink{text};
   const fs::path staged_destination = NormalizePath(target.parent_path() / text);
   return IsBelow(staged_destination) ? std::optional(InputLink{staged_destination}) : std::nullopt;
 }

@@ -101,13 +101,19 @@ bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
 
 void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets) {
   for (const auto& [target, link] : links) {
-    const bool is_needed =
-        link.is_internal || own_files_.contains(link.destination) || outputs_.contains(link.destination);
+    const fs::path destination = link.destination;
+    const auto file_below = own_files_.lower_bound(link.destination + '/');
+    const bool is_own_directory =
+        file_below != own_files_.end() && file_below->starts_with(link.destination + '/');
+    std::error_code error;
+    const bool is_needed = link.is_internal || own_files_.contains(link.destination) ||
+                           outputs_.contains(link.destination) || is_own_directory ||
+                           (destination.is_absolute() && fs::exists(destination, error));
     if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target))
       continue;
     const auto destinations = ListDestinations(target, link, targets);
     // Another option may add a file below the link.
-    if (!std::ranges::all_of(destinations, [&](const auto& entry) {
+    if ((link.is_internal || !is_own_directory) && !std::ranges::all_of(destinations, [&](const auto& entry) {
           return files_.contains(entry.second) || targets.contains(entry.second) || IsReserved(entry.second);
         }))
       continue;
@@ -115,9 +121,10 @@ void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::str
                          [&](const auto& entry) { return IsReserved(entry.second); });
     const fs::path directory = fs::path(target).parent_path();
     if (!directory.empty()) AddDirectory(directory);
-    fs::create_symlink(
-        (fs::path("/") / link.destination).lexically_normal().lexically_relative("/" / directory),
-        path_ + '/' + target);
+    fs::create_symlink(destination.is_absolute()
+                           ? destination
+                           : ("/" / destination).lexically_normal().lexically_relative("/" / directory),
+                       path_ + '/' + target);
     links_.insert(target);
   }
 }

@@ -51,6 +51,18 @@ bool HasTinyValue(std::string_view data, ScalarFormat format) {
   return false;
 }
 
+// Whether the first 64 nonzero floats exist and have ordinary magnitudes. Fewer may have those by chance.
+bool HasOrdinaryValues(std::string_view data, ScalarFormat format) {
+  int remaining_count = 64;
+  for (; remaining_count > 0 && data.size() >= format.size; data.remove_prefix(format.size)) {
+    const double magnitude = std::abs(ReadDouble(format, AsBytes(data).data()).value_or(0));
+    if (magnitude == 0) continue;
+    if (std::isnan(magnitude) || magnitude < 1e-20 || magnitude > 1e31) return false;
+    --remaining_count;
+  }
+  return remaining_count == 0;
+}
+
 // The first marker has no twin, so the evidence is that the floats are plausible only without it.
 bool EndsWithinFirstRecord(std::string_view contents, uint8_t marker_size, ScalarFormat format) {
   const uint64_t size =
@@ -70,7 +82,8 @@ bool IsTruncatedFortranFile(std::string_view contents, ScalarFormat raw_format) 
     if (EndsWithinLaterRecord(contents, {Encoding::kUnsigned, marker_size, ByteOrder::kLittle}) ||
         EndsWithinLaterRecord(contents, {Encoding::kUnsigned, marker_size, ByteOrder::kBig}) ||
         EndsWithinFirstRecord(contents, marker_size, raw_format) ||
-        (EndsWithinFirstRecord(contents, marker_size, swapped_format) && HasTinyValue(contents, raw_format)))
+        (EndsWithinFirstRecord(contents, marker_size, swapped_format) && HasTinyValue(contents, raw_format) &&
+         HasOrdinaryValues(contents.substr(marker_size), swapped_format)))
       return true;
   }
   return false;

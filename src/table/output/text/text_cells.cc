@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "table/input/number_text.h"
 #include "table/input/parser/summary_rows.h"
@@ -145,19 +146,16 @@ void CheckLaterHeaders(const OutputDeclaration& declaration, const TableLayout& 
     has_rows |= !IsComment(reader);
     if (!has_rows || !IsComment(reader)) continue;
     const std::optional<TableLayout> other = DetectLayout(reader.line(), names, header.delimiter, 1);
-    const auto is_repeated = [&](const std::string& name) {
-      return name == names[column_index] || std::ranges::count(other->column_names, name) > 0;
-    };
-    if (!other || !other->has_expected_name || other->column_names.size() != names.size() ||
-        other->column_names[column_index] == names[column_index] ||
-        ClassifyLabel(other->column_names[column_index]) != LabelKind::kWord ||
-        !std::ranges::all_of(names, is_repeated))
+    if (!other || !other->has_expected_name || other->column_names.size() != names.size()) continue;
+    std::vector<std::string> other_names = other->column_names;
+    const std::string name = std::exchange(other_names[column_index], names[column_index]);
+    if (name == names[column_index] || ClassifyLabel(name) != LabelKind::kWord ||
+        (other_names != names && !std::ranges::is_permutation(other->column_names, names)))
       continue;
     throw InvalidOutput(fmt::format(
         "has another header on line {}, with {} in place of {}; omit that block with footer=LINES, or select "
         "the column by number",
-        declaration.header_size + reader.line_number(), QuoteText(other->column_names[column_index]),
-        QuoteText(names[column_index])));
+        declaration.header_size + reader.line_number(), QuoteText(name), QuoteText(names[column_index])));
   }
 }
 

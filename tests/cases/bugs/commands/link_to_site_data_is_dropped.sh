@@ -3,7 +3,6 @@
 # The model starts from that file if it exists.
 # Expected: the values of a `cp -a` copy at the site, or a refusal.
 # CONTROL=1 also gives the master's host the file.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site
