@@ -79,6 +79,10 @@ def test_correct_builds_are_checked_and_agree(workspace, compile_program, row_co
     lab = LabJob(workspace, compile_program, row_count)
     job = lab.start()
     lab.check_results(job)
+    status = job.get_status()
+    # With 6 rows, the other sites may compute all.
+    if row_count > 6 or status["sites"][1]["saved_count"] > 0:
+        assert "units of site legacy are not observed" in str(status["warnings"])
     assert "was not checked" not in job.read_output()
 
 

@@ -296,7 +296,6 @@ def test_range_of_a_sample_is_named_so(workspace, browser):
     wait_for_text(browser, "#ensemble-legend", "range of the sample")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the counts are scaled in proportion")
 def test_site_counts_after_a_limit_are_exact(workspace):
     for row_count, worker_counts in ((10, (1, 0)), (20, (0, 1))):
         workspace.write_file("members.csv", "value\n" + "1\n" * row_count)
@@ -307,5 +306,8 @@ def test_site_counts_after_a_limit_are_exact(workspace):
         )
     workspace.run_metacomm("limit", job.output_directory, 10)
     status = json.loads(workspace.run_metacomm("status", job.output_directory, "--json").stdout)
-    if (counts := [site["saved_count"] for site in status["sites"]]) != [10, 0]:
-        pytest.fail(f"the sites have {counts} results; expected [10, 0]")
+    assert [site["saved_count"] for site in status["sites"]] == [10, 0]
+    job = workspace.run_job(
+        "echo", "{value}", options=options, configuration=workspace.write_configuration(sites)
+    )
+    assert [site["saved_count"] for site in job.get_status()["sites"]] == [10, 0]

@@ -80,6 +80,8 @@ struct EnsembleDefinition {
   // Optional; for the master. Returns the digest that an ObservedFile of the kind kStaged must have at a
   // site.
   std::function<std::optional<uint64_t>(const std::string& name, bool is_master_site)> find_staged_digest;
+  std::set<std::string>
+      staged_code;  // For the master: the names of those files that may be programs or libraries.
   std::vector<std::string> member_arguments;  // For the master of a table. See CommandArguments.
   // An unobserved client may rewrite data files before it adds units, and compares them when it is repeated.
   bool allows_file_changes_between_rounds = false;

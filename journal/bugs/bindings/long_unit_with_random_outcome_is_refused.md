@@ -20,8 +20,8 @@ src/ensemble/context/reproduction.cc NeedsRepetition with LimitRepetitions (8248
 
 ## Fix
 
-Open.
+See ../python/unseeded_integer_of_long_unit_is_refused.md.
 
 ## Cost
 
-Unknown.
+Likewise.

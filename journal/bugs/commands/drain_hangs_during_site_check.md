@@ -20,8 +20,9 @@ is never saved.
 
 ## Fix
 
-Open.
+`backlog_count` leaves out the results that the master holds for a check. They were never acknowledged, so the resume
+checks them or computes them again.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,9 @@ context_checker.cc counts its 'cannot execute' as a failure of the unit.
 
 ## Fix
 
-Open.
+After its attempts at one host have failed, the relay gives the task to another host, up to three. Later tasks avoid
+those hosts.
 
 ## Cost
 
-Unknown.
+A unit that fails whenever it is repeated is tried three times as often at a site of several hosts.

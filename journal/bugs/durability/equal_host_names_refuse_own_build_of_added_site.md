@@ -20,8 +20,10 @@ site's own, correct build, made after the job began, ends the whole run with sta
 
 ## Fix
 
-Open.
+An equal host name counts as a sign of a shared file only for data files. A program or library is shared only if the
+sites have reported equal stamps in its directory.
 
 ## Cost
 
-Unknown.
+An edit of a program is missed if only one site of a host has run it before, only another one runs it afterwards, and
+they have read no other file of its directory.

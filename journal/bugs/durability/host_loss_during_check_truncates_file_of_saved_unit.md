@@ -20,8 +20,10 @@ ContextChecker::FailAttempt then clears has_run_again, so the held batch is appe
 
 ## Fix
 
-Open.
+The relay marks that answer as a loss, after which the held batch is discarded and the unit runs again. A peer's failed
+execution may also have damaged the files. So the unit's own context then repeats it, and the held result is saved only
+if that fails too.
 
 ## Cost
 
-Unknown.
+One more execution after a peer's failure, or four for a unit that refuses to replace its output.

@@ -19,10 +19,10 @@ stamps for another file of its directory.
 
 ## Fix
 
-Open: without either sign, an edit cannot be told from two sites that each have their own file at that path.
-
-To avoid it: give all sites one copy of the data with `--shared-input`.
+A batch that has read another version of a file than the reference's site makes its context pending again, and a checked
+worker repeats its first unit. So the edit need not be told from a site's own file. A Python Pool, whose files may
+change between rounds, has no such check.
 
 ## Cost
 
-Unknown.
+One execution for each such file, up to 8.

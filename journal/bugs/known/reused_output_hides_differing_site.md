@@ -18,10 +18,11 @@ Each execution of the checked unit reads the output of its first execution, so t
 
 ## Fix
 
-Open: metacomm cannot remove a user's output to make the unit compute it again.
-
-To avoid it: let the member always replace its output; a resume already skips saved members.
+The answer of a table's worker lists the files that the execution has read. If the sites differ only in data, and the
+peer's repetition has skipped a differing file that all of its site's units have read, the comparison is void, and the
+site fails. Sites with other builds are still taken to agree.
 
 ## Cost
 
-Unknown.
+A job whose members reuse their outputs is refused if its sites have harmless differences in such a file.
+`result_tolerance = inf` accepts it.

@@ -19,10 +19,11 @@ the check, and gives only a warning.
 
 ## Fix
 
-Open: without the site's workers no verdict is possible, and an allocation that ends early must not fail a correct job.
-
-To avoid it: if the summary names an unchecked site, run `metacomm retry --site` for it, and resume.
+At the end of a round, the master asks the site's relay every second whether the context has a worker. After 5 s without
+one, a checked worker reproduces one of the context's saved results instead. This also ends the wait of eight unit times
+for a lost host (W12, N16). Units with side effects remain open: see
+site_with_side_effects_lost_before_check_is_accepted.md.
 
 ## Cost
 
-Unknown.
+One execution at a checked site.

@@ -17,11 +17,10 @@ The check of a site compares a binary file by its checksum, and a difference giv
 
 ## Fix
 
-Open: a checksum cannot tell other data from rounding or an embedded time stamp, so failing the site would refuse
-correct runs.
-
-To avoid it: save the important numbers as arrays or columns too.
+If the sites have the same programs, libraries and operating system, and their units have read one data file with
+different contents, bytes that differ and repeat for 2 s fail the site. Other builds remain open: see
+other_build_that_changes_binary_file_is_accepted.md.
 
 ## Cost
 
-Unknown.
+At least four repetitions before a refusal. Such a site is also refused if the file only embeds a host's name or a date.

@@ -18,10 +18,10 @@ In ensemble/context/reproduction.cc, an element that varies by over 1e-3 between
 
 ## Fix
 
-Open: such an element cannot be told from an unlabelled run time, which may differ by any factor between sites.
-
-To avoid it: seed the model from `{seed}` or the unit id.
+If the sites have the same programs, libraries and operating system, and their units have read one data file with
+different contents, a varying field fails if it differs by over 30 times its variation, and by over a factor of 5. The
+run time of one program seldom does.
 
 ## Cost
 
-Unknown.
+At least four repetitions before a refusal.

@@ -17,10 +17,9 @@ The words of a text can fail a site only if the text is short and has no numbers
 
 ## Fix
 
-Open: words beside numbers also differ between correct sites, as paths and messages do.
-
-To avoid it: save the outcome as a number, or as an output of its own.
+If the sites have the same programs, libraries and operating system, and their units have read one data file with
+different contents, the words of a short text that is no log are compared, also beside numbers.
 
 ## Cost
 
-Unknown.
+At least four repetitions before a refusal.

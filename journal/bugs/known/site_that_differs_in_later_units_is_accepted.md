@@ -17,10 +17,14 @@ The check of a site repeats one saved unit, which the difference does not affect
 
 ## Fix
 
-Open: only repeating every unit would find every such difference, and sites may have different files on purpose.
+If units at two sites have read one data file with different contents, a checked worker also repeats the site's first
+unit that has read it, and one more unit whenever the number of the site's results has doubled. Such sites are not
+refused outright, since a configuration file or a file in another byte order differs on purpose.
 
-To avoid it: give all sites one copy of the data with `--shared-input`.
+Only repeating every unit would find every difference. One that affects few units, or comes from a build and misses the
+first unit, can still pass (K19).
 
 ## Cost
 
-Unknown.
+For a site with other data, up to 8 executions and one for each doubling: 28 for a million results. Each is another
+chance to refuse an unstable or unseeded model.

@@ -19,8 +19,9 @@ holds it and calls BeginPeerAttempt, without asking the site's ContextRelay for 
 
 ## Fix
 
-Open.
+If the log shows that a held unit was being repeated, the new master asks each context's relay whether it still has a
+task. It neither repeats nor releases a held unit until none has.
 
 ## Cost
 
-Unknown.
+After such a restart, the check waits for the running task, and up to 15 s for a site that is not connected.

@@ -68,7 +68,7 @@ Fingerprint DescribeEnvironment(const std::string& host) {
   std::ostringstream entries;
   entries << std::ifstream("/proc/self/environ").rdbuf();
   Fingerprint environment = DescribeVariables(entries.str(), host);
-  environment["the operating system"] = ComputeFileDigest("/etc/os-release");
+  environment[kOperatingSystemComponent] = ComputeFileDigest("/etc/os-release");
   return environment;
 }
 

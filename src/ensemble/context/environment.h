@@ -4,7 +4,9 @@
 
 namespace metacomm {
 
-// Maps the names of the variables with which this process was started, and "the operating system", to
+constexpr const char* kOperatingSystemComponent = "the operating system";
+
+// Maps the names of the variables with which this process was started, and kOperatingSystemComponent, to
 // digests. It omits the variables that metacomm, a batch system, ssh or a login session set, and those whose
 // value is `host` or a path with the batch job's id.
 Fingerprint DescribeEnvironment(const std::string& host);

@@ -91,6 +91,16 @@ TEST(ValueSampleTest, LargeFieldIsSampledInEveryColumn) {
               std::sqrt(1.0 / kWidth), 0.01);
 }
 
+TEST(ValueSampleTest, EveryElementOfALargeFieldCounts) {
+  std::vector<double> depths(250'000, 0.5);
+  const ValueSample reference = SampleFields({{"depth", depths}});
+  ASSERT_FALSE(reference.at("depth").values.contains(1001));
+  depths[2002] = NAN;
+  EXPECT_EQ(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0);
+  depths[1001] = 3;
+  EXPECT_NEAR(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0.01, 0.001);
+}
+
 TEST(ValueSampleTest, TextHasTheNumbersThatAreWholeWords) {
   EXPECT_EQ(MeasureTextDifference("node017 /tmp/12 2027-01-08 13:41:33 peak=1.50\n",
                                   "node244 /tmp/98 2027-01-09 09:02:11 peak=+0.15D+01\n"),
@@ -121,6 +131,7 @@ TEST(ValueSampleTest, BuildsHostsAndTimesAreNoDifference) {
       {"hello from home", "hello from legacy"},
       {"version 5.2", "version 5.1 beta"},
       {"Sat Jan  9 06:09:31 UTC 2027", "Mon Feb 15 11:00:02 CST 2027"},
+      {"EPA SWMM completed in 0.00 seconds.", "EPA SWMM completed in 1.00 seconds."},
       {"elapsed 4 s", "elapsed 11 s"},
       {"Total computation time: 0.35 mins", "Total computation time: 1.20 mins"},
       {"stage,cpu_seconds\n1.5,4", "stage,cpu_seconds\n1.5,9"}};
@@ -227,6 +238,21 @@ TEST(ReproductionTest, ThresholdExplainsOnlyTheResultOnItsOtherSide) {
 TEST(ReproductionTest, RandomOutcomeThatRepeatsByChanceIsIgnored) {
   const auto execute = [](int index, double) { return Fields{{"has_failed", {index < 20 ? 1.0 : 0.0}}}; };
   EXPECT_EQ(Reproduce({{"has_failed", {0}}}, execute).difference, 0);
+}
+
+TEST(ReproductionTest, TimeStampInABinaryFileIsNoEffectOfOtherData) {
+  const auto make_sample = [](uint64_t checksum) {
+    ValueSample sample;
+    sample["peak.nc"].checksum = checksum;
+    return sample;
+  };
+  for (const bool has_time_stamp : {false, true}) {
+    Reproduction reproduction(make_sample(1), 1e-3);
+    reproduction.AttributeDifferencesToData();
+    for (Duration time{}; reproduction.stage() != ReproductionStage::kEnded; time += 10ms)
+      reproduction.AddExecution(make_sample(2 + (has_time_stamp ? time / 1s : 0)), 10ms);
+    EXPECT_EQ(reproduction.outcome().difference, has_time_stamp ? 0 : 1);
+  }
 }
 
 TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {

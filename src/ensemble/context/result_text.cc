@@ -12,6 +12,7 @@ namespace {
 
 // Space-separated parts of labels. The last part that is no unit or particle decides.
 constexpr std::string_view kTimeParts = "time times clock s sec secs second seconds ms mins minutes";
+constexpr std::string_view kTimeUnits = "s sec secs second seconds ms min mins minutes";
 constexpr std::string_view kParticles = "in is was of on at by with id name used total";
 constexpr std::string_view kMetadataParts =
     "elapsed walltime wallclock cpu cputime runtime took timing timestamp version build revision compiler "
@@ -127,8 +128,12 @@ void VisitText(std::string_view text, const std::function<void(double, bool)>& v
       };
       const std::string_view label = get_label(word.data());
       const bool has_label = std::ranges::any_of(label, IsLetter);
+      // As in "completed in 1.00 seconds".
+      const bool is_run_time = number && has_label && index + 1 < words.size() &&
+                               ContainsWord(kTimeUnits, GetPlainWord(words[index + 1].text)) &&
+                               IsMetadataLabel(std::string(label) + " s", true);
       const bool is_metadata =
-          (is_row && IsMetadataLabel(header[index].text, number.has_value())) ||
+          is_run_time || (is_row && IsMetadataLabel(header[index].text, number.has_value())) ||
           (has_label ? IsMetadataLabel(label, number.has_value()) : follows_metadata && !is_row);
       if (!number) {
         const bool is_name = is_metadata || has_date || IsMetadataLabel(get_label(word.end()), false);

@@ -19,6 +19,7 @@ namespace {
 
 // Rounding alone makes a few cells at the edge of a flood dry in one build and wet in another.
 constexpr double kIgnoredUnpairedShare = 0.1;
+constexpr size_t kSketchBucketCount = 4096;
 constexpr size_t kMaxListedFieldCount = 5;
 // A longer text without numbers is a log.
 constexpr size_t kMaxWordCount = 256, kMaxWordSize = 64;
@@ -70,13 +71,26 @@ bool IsSampled(uint64_t index, uint32_t halving_count) {
   return halving_count <= static_cast<uint32_t>(std::countl_zero(index * 0x9e3779b97f4a7c15));
 }
 
-template <typename Function>
-void AddElement(ElementSample& sample, uint64_t index, Function&& read_value) {
+void AddToSketch(std::vector<SketchBucket>& sketch, uint64_t index, double value) {
+  // The finalizer of SplitMix64.
+  uint64_t hash = (index ^ index >> 30) * 0xbf58476d1ce4e5b9;
+  hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
+  SketchBucket& bucket = sketch[(hash >> 32) % kSketchBucketCount];
+  const bool is_integer = IsInteger(value);
+  (is_integer ? bucket.integer_sum : bucket.fraction_sum) += hash >> 63 != 0 ? -value : value;
+  ++(is_integer ? bucket.integer_count : bucket.fraction_count);
+}
+
+void AddElement(ElementSample& sample, uint64_t index, double value) {
+  if (!std::isfinite(value)) return;
+  if (!sample.sketch.empty()) AddToSketch(sample.sketch, index, value);
   if (!IsSampled(index, sample.halving_count)) return;
-  const std::optional<double> value = read_value();
-  if (!value || !std::isfinite(*value)) return;
-  sample.values.emplace_hint(sample.values.end(), index, *value);
+  sample.values.emplace_hint(sample.values.end(), index, value);
   if (sample.values.size() <= kMaxSampledElementCount) return;
+  if (sample.sketch.empty()) {
+    sample.sketch.resize(kSketchBucketCount);
+    for (const auto& entry : sample.values) AddToSketch(sample.sketch, entry.first, entry.second);
+  }
   ++sample.halving_count;
   std::erase_if(sample.values,
                 [&](const auto& entry) { return !IsSampled(entry.first, sample.halving_count); });
@@ -94,10 +108,10 @@ class FieldSampler {
     }
     for (size_t offset = 0; offset < run.bytes.size(); offset += format.size) {
       const ByteView bytes = run.bytes.subspan(offset, format.size);
-      AddElement(sample, element_count_++, [&] {
-        return std::ranges::equal(bytes, run.missing_value) ? std::nullopt
-                                                            : ReadNearestDouble(format, bytes.data());
-      });
+      AddElement(sample, element_count_++,
+                 std::ranges::equal(bytes, run.missing_value)
+                     ? NAN
+                     : ReadNearestDouble(format, bytes.data()).value_or(NAN));
     }
   }
 
@@ -106,19 +120,22 @@ class FieldSampler {
  private:
   void AddText(std::string_view text) {
     text = text.substr(0, text.find('\0'));
-    if (!std::exchange(sample.is_text, true)) sample.words.emplace();
+    if (!std::exchange(sample.is_text, true)) sample.all_words = sample.words.emplace();
     sample.checksum = ComputeChecksum(AsBytes(text), sample.checksum);
     const auto add_number = [&](double value, bool is_metadata) {
-      if (is_metadata && !sample.all_numbers) sample.all_numbers = {sample.values, sample.halving_count};
-      if (sample.all_numbers) AddElement(*sample.all_numbers, number_count_, [&] { return value; });
+      if (is_metadata && !sample.all_numbers)
+        sample.all_numbers = {sample.values, sample.halving_count, sample.sketch};
+      if (sample.all_numbers) AddElement(*sample.all_numbers, number_count_, value);
       ++number_count_;
       if (is_metadata) return;
       sample.words.reset();
-      AddElement(sample, element_count_++, [&] { return value; });
+      AddElement(sample, element_count_++, value);
     };
     VisitText(text, add_number, [&](std::string_view word) {
-      if (sample.words && sample.words->size() == kMaxWordCount) sample.words.reset();
-      if (sample.words) sample.words->emplace_back(word.substr(0, kMaxWordSize));
+      for (auto* words : {&sample.words, &sample.all_words}) {
+        if (*words && (*words)->size() == kMaxWordCount) words->reset();
+        if (*words) (*words)->emplace_back(word.substr(0, kMaxWordSize));
+      }
     });
   }
 
@@ -140,14 +157,32 @@ class RelativeDifference {
   double reference_norm_ = 0, difference_norm_ = 0;
 };
 
-bool HaveDifferentWords(const FieldSample& reference, const FieldSample& sample) {
-  if (!reference.words || !sample.words) return false;
-  const std::vector<std::string>&left = *reference.words, &right = *sample.words;
+bool HaveDifferentWords(const std::optional<std::vector<std::string>>& reference,
+                        const std::optional<std::vector<std::string>>& words) {
+  if (!reference || !words) return false;
+  const std::vector<std::string>&left = *reference, &right = *words;
   // A name may have several words.
   if (left.size() != right.size()) return std::ranges::count(left, "") + std::ranges::count(right, "") == 0;
   return !std::ranges::equal(left, right, [](const std::string& first, const std::string& second) {
     return first == second || first.empty() || second.empty();
   });
+}
+
+// A bucket is left out if one of its elements is missing in only one of the samples.
+double MeasureSketchDifference(const ElementSample& reference, const ElementSample& sample) {
+  if (reference.sketch.size() != sample.sketch.size()) return 0;
+  RelativeDifference all_numbers, fractions;
+  for (size_t index = 0; index < sample.sketch.size(); ++index) {
+    const SketchBucket &left = reference.sketch[index], &right = sample.sketch[index];
+    const double left_sum = left.integer_sum + left.fraction_sum,
+                 right_sum = right.integer_sum + right.fraction_sum;
+    if (left.integer_count + left.fraction_count != right.integer_count + right.fraction_count ||
+        !std::isfinite(left_sum - right_sum))
+      continue;
+    all_numbers.AddPair(left_sum, right_sum);
+    if (left.integer_sum == right.integer_sum) fractions.AddPair(left.fraction_sum, right.fraction_sum);
+  }
+  return std::max(all_numbers.Compute(), fractions.Compute());
 }
 
 double MeasureElementDifference(const ElementSample& reference, const ElementSample& sample) {
@@ -167,7 +202,7 @@ double MeasureElementDifference(const ElementSample& reference, const ElementSam
     if (!IsInteger(value) || !IsInteger(other->second)) fractions.AddPair(value, other->second);
   }
   const double unpaired_share = 1 - pair_count / std::max(element_count, 1.0);
-  return std::max({all_numbers.Compute(), fractions.Compute(),
+  return std::max({all_numbers.Compute(), fractions.Compute(), MeasureSketchDifference(reference, sample),
                    unpaired_share > kIgnoredUnpairedShare ? unpaired_share : 0});
 }
 
@@ -194,9 +229,11 @@ const FieldSample& GetField(const ValueSample& sample, const std::string& path) 
 void MaskName(ValueSample& sample, std::string_view name) {
   const std::string parts = fmt::to_string(fmt::join(SplitLabel(name), " "));
   for (auto& [path, field] : sample) {
-    if (field.words)
-      std::ranges::replace_if(
-          *field.words, [&](const std::string& word) { return HasLabelPart(word, parts); }, "");
+    for (auto* words : {&field.words, &field.all_words}) {
+      if (*words)
+        std::ranges::replace_if(
+            **words, [&](const std::string& word) { return HasLabelPart(word, parts); }, "");
+    }
   }
 }
 
@@ -221,7 +258,7 @@ ValueSample SampleValues(const Type& type, ByteView packed) {
     const bool is_standard_output = path == kStandardOutputField;
     if (is_table_result && sampler.sample.is_text && (is_standard_output || is_log_file(path))) {
       if (has_numeric_field || (has_numeric_text && !is_standard_output)) sampler.sample.values.clear();
-      if (samplers.size() > 1) sampler.sample.words.reset();
+      if (samplers.size() > 1) sampler.sample.words = sampler.sample.all_words = std::nullopt;
     }
     // Beside numbers, a file without any holds messages.
     if (is_table_result && (has_numeric_field || has_numeric_text)) sampler.sample.words.reset();
@@ -246,10 +283,16 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
     }
   }
   for (const auto& [path, field] : reference) {
-    if (HaveDifferentWords(field, GetField(sample, path))) differences[path] = 1;
+    if (HaveDifferentWords(field.words, GetField(sample, path).words)) differences[path] = 1;
   }
   if (tolerance) std::erase_if(differences, [&](const auto& entry) { return entry.second <= *tolerance; });
   return differences;
+}
+
+bool HaveDifferentContents(const FieldSample& reference, const FieldSample& sample) {
+  return reference.IsBinary() || sample.IsBinary()
+             ? reference.checksum != sample.checksum
+             : HaveDifferentWords(reference.all_words, sample.all_words);
 }
 
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample) {

@@ -13,11 +13,21 @@ constexpr std::string_view kExecutableDigestField = "executable_sha256";
 // Larger fields keep a pseudo-random subset of their elements.
 constexpr size_t kMaxSampledElementCount = 16384;
 
+// The sums, with pseudo-random signs, of a share of a field's elements. The L2 norms of a field and of a
+// difference are close to those of their sums (a count sketch).
+struct SketchBucket {
+  double integer_sum = 0, fraction_sum = 0;
+  uint32_t integer_count = 0, fraction_count = 0;
+  METACOMM_FIELDS(integer_sum, fraction_sum, integer_count, fraction_count)
+  bool operator==(const SketchBucket&) const = default;
+};
+
 struct ElementSample {
   // By element index, without missing and non-finite values.
   std::map<uint64_t, double> values;
-  uint32_t halving_count = 0;  // The subset has one of 2^halving_count elements.
-  METACOMM_FIELDS(values, halving_count)
+  uint32_t halving_count = 0;        // The subset has one of 2^halving_count elements.
+  std::vector<SketchBucket> sketch;  // Of all elements, unless `values` has them.
+  METACOMM_FIELDS(values, halving_count, sketch)
 };
 
 // The elements of a text are its numbers, apart from metadata.
@@ -27,7 +37,10 @@ struct FieldSample : ElementSample {
   bool is_text = false;
   // Of a short text without numbers. An empty word, which stands for a name, matches any other.
   std::optional<std::vector<std::string>> words;
-  METACOMM_FIELDS(values, halving_count, all_numbers, checksum, is_text, words)
+  std::optional<std::vector<std::string>> all_words;  // Likewise, of any short text that is no log.
+  METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words, all_words)
+
+  bool IsBinary() const { return !is_text && checksum != 0; }
 };
 // By field path without indices, such as "reaches.length". A value that is no record has the path "result".
 using ValueSample = std::map<std::string, FieldSample>;
@@ -49,6 +62,8 @@ void MaskName(ValueSample& sample, std::string_view name);
 // With a `tolerance`, it omits the fields that are within it.
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
                                                  std::optional<double> tolerance = std::nullopt);
+// Whether two binary fields have other bytes, or two texts other `all_words`.
+bool HaveDifferentContents(const FieldSample& reference, const FieldSample& sample);
 // Returns the files that differ, and the texts that differ only outside their numbers.
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample);
 // Returns "depth by 9.1%, flow by 0.2%" for the largest of `differences`.

@@ -189,7 +189,7 @@ void ExperimentGuard::ResolveSavedResults() {
 }
 
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
-  contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(),
+  contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(), files_.site_files(),
                     std::bind_front(&ExperimentGuard::RunWhenDurable, this));
   node_ = &node;
   environment_ = &environment;

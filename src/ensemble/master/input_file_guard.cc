@@ -31,10 +31,19 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
       initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
   const LogState& state = log.state();
   logged_inputs_->Refresh(state, acceptance_id_ != 0 ? 1 : 0);
-  logged_inputs_->ForEachRecord(std::bind_front(&InputFileMonitor::ApplyRecord, &monitor_));
+  logged_inputs_->ForEachRecord([&](const LoggedObservation& record) {
+    monitor_.ApplyRecord(record);
+    IndexRecord(record);
+  });
+  site_files_.SetRevision(state.generations.GetRevision());
   monitor_.SetRevision(state.generations.GetRevision());
   if (const std::string& reason = Observer::GetInstance().inactive_reason(); !reason.empty())
     initial_files_.push_back({ObservedFile::Kind::kUnobserved, reason});
+}
+
+void InputFileGuard::IndexRecord(const LoggedObservation& record) {
+  // Two sites would otherwise differ by the rounds in which they have read a file.
+  if (!ensemble_.allows_file_changes_between_rounds) site_files_.ApplyRecord(record);
 }
 
 const Fingerprint& InputFileGuard::GetStoredFingerprint(const std::string& site) const {
@@ -176,6 +185,7 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   Comparison comparison = monitor_.AddRecord(record, context);
   if (comparison.differences.size() > kMaxListedDifferenceCount)
     comparison.differences.resize(kMaxListedDifferenceCount);
+  if (comparison.is_applied) IndexRecord(record);
   // The first record tells this log from one of release 0.2.0.
   if (comparison.is_applied &&
       (!record.files.empty() || record.forgets_site || state.observation_position == 0))

@@ -7,6 +7,7 @@
 #include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/identity/argument_files.h"
+#include "ensemble/master/contexts/site_file_index.h"
 #include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
@@ -48,6 +49,7 @@ class InputFileGuard {
   }
 
   const InputFileMonitor& monitor() const { return monitor_; }
+  const SiteFileIndex& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed, and of the files that those may have read.
   std::vector<std::string> ListWarnings() const;
 
@@ -64,6 +66,7 @@ class InputFileGuard {
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
   // Whether an earlier release has computed all saved results.
   bool IsLegacyLog() const;
+  void IndexRecord(const LoggedObservation& record);
   void RecordModifiedFile(const std::string& argument);
 
   const ProcessContext& context_;
@@ -73,6 +76,7 @@ class InputFileGuard {
   const uint64_t acceptance_id_;
   std::optional<LoggedInputs> logged_inputs_;  // Until the first new record.
   InputFileMonitor monitor_;
+  SiteFileIndex site_files_{ensemble_.staged_code};
   std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;

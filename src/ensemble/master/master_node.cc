@@ -274,6 +274,18 @@ TimePoint MasterNode::Flush(TimePoint now) {
   return scheduler_.ScheduleUnits(now);
 }
 
+uint64_t MasterNode::CountHeldUnits(SiteIndex site) const {
+  RangeSet units;
+  const auto add_units = [&](const std::vector<HeldBatch>& batches) {
+    for (const HeldBatch& held : batches) {
+      if (held.batch.site == site) units.Insert(held.batch.units);
+    }
+  };
+  add_units(compared_batches_);
+  for (const auto& [context_id, batches] : held_batches_) add_units(batches);
+  return units.size();
+}
+
 uint64_t MasterNode::CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const {
   const uint64_t count = units.size() - units.Intersect(log_.state().withdrawn_units).size();
   return count - std::min(count, uncommitted_count);

@@ -76,6 +76,8 @@ class MasterNode : private LeaseScheduler::Environment {
   LeaseScheduler& scheduler() { return scheduler_; }
   const LeaseScheduler& scheduler() const { return scheduler_; }
   // Durable outcomes of needed units.
+  // Returns the number of the site's results that await a context check.
+  uint64_t CountHeldUnits(SiteIndex site) const;
   uint64_t GetSavedCount() const { return CountNeeded(log_.state().saved_units, uncommitted_saved_count_); }
   uint64_t GetFailedCount() const {
     return CountNeeded(log_.state().failed_units, uncommitted_failed_count_);

@@ -7,6 +7,7 @@
 
 #include "base/files/file_system.h"
 #include "base/files/status_file.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "result_log/state/completeness.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
@@ -119,7 +120,9 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   counters_.master_reissue_count = previous_reissue_count_ + scheduler.reissue_count();
   status.sites.clear();
   for (size_t index = 0; index < scheduler.sites().size(); ++index) {
-    const SiteStatus& site = status.sites.emplace_back(BuildSiteStatus(index, scheduler, now));
+    SiteStatus& site = status.sites.emplace_back(BuildSiteStatus(index, scheduler, now));
+    // These have arrived. A paused job does not check them, so `cancel --drain` must not wait for them.
+    site.backlog_count -= std::min(site.backlog_count, node.CountHeldUnits(index));
     status.rate += site.rate;
     status.running_count += site.running_count;
     for (const auto& [key, counters] : scheduler.sites()[index].counters) {
@@ -177,6 +180,18 @@ void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogSt
   }
 }
 
+const std::map<SiteIndex, uint64_t>& MasterStatus::CountHiddenResults(const LogState& state,
+                                                                      Duration timeout) {
+  RangeSet units = state.saved_units.Intersect({state.GetUnitLimit(), INT64_MAX});
+  if (context_.job.sites.size() > 1 && !hidden_scan_.valid() && units != hidden_units_) {
+    hidden_units_ = std::move(units);
+    hidden_scan_ = std::async(std::launch::async, CountSiteResults, context_.data_directory, hidden_units_);
+  }
+  if (hidden_scan_.valid() && hidden_scan_.wait_for(timeout) == std::future_status::ready)
+    hidden_counts_ = hidden_scan_.get();
+  return hidden_counts_;
+}
+
 void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) {
   std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
   if (!uncounted_results_) {
@@ -187,6 +202,10 @@ void MasterStatus::SetSiteSavedCounts(const LogState& state, JobStatus& status) 
       (*uncounted_results_)[index] = std::max(status.sites[index].saved_count, counts[index]) - counts[index];
   }
   std::ranges::transform(counts, *uncounted_results_, counts.begin(), std::plus());
+  const std::vector<uint64_t> hidden_counts =
+      ListSiteSavedCounts(CountHiddenResults(state, HasEnded(status.state) ? 1s : 0s), counts.size());
+  for (size_t index = 0; index < counts.size(); ++index)
+    counts[index] -= std::min(counts[index], hidden_counts[index]);
   ApportionSavedCount(counts, status);
 }
 

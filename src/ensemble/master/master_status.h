@@ -1,6 +1,8 @@
 // The file through which the master reports to the commands (docs/status.md).
 #pragma once
 
+#include <future>
+
 #include "ensemble/master/master_node.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
@@ -39,6 +41,9 @@ class MasterStatus {
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
   void SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state, JobStatus& status) const;
+  // Returns the latest count, by site, of the saved results beyond the limit. Another thread reads the log
+  // for it.
+  const std::map<SiteIndex, uint64_t>& CountHiddenResults(const LogState& state, Duration timeout);
   void SetSiteSavedCounts(const LogState& state, JobStatus& status);
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
@@ -53,6 +58,9 @@ class MasterStatus {
   // By site: the results that a log of format version 1 has not counted.
   std::optional<std::vector<uint64_t>> uncounted_results_;
   TimePoint next_format_time_, next_sync_time_;
+  RangeSet hidden_units_;
+  std::future<std::map<SiteIndex, uint64_t>> hidden_scan_;
+  std::map<SiteIndex, uint64_t> hidden_counts_;
 };
 
 }  // namespace metacomm

@@ -131,7 +131,8 @@ const InputFileMonitor::Entry* InputFileMonitor::FindSharedEntry(const LoggedObs
     const bool has_same_path =
         file.path.starts_with('/') ||
         (!site.working_directory.empty() && site.working_directory == context.working_directory);
-    if ((has_same_path && site.hosts.contains(record.host)) ||
+    // Two clusters may have equal host names, and usually have their own builds.
+    if ((has_same_path && file.kind == Kind::kData && site.hosts.contains(record.host)) ||
         shared_directory_keys_.contains(ComputeDirectoryKey(name, record.site, file.path)))
       return entry;
   }

@@ -21,15 +21,26 @@ struct ContextTask {
   ReproductionStage stage = ReproductionStage::kFirst;
   double scale_factor = 1;    // For the floating-point inputs at kScaled.
   bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
+  bool is_probe = false;      // It only asks for the ContextActivity.
   SharedBytes tail;           // The packed input.
-  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive)
+  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
+};
+
+struct ContextActivity {
+  bool has_worker = false;  // On a host that is not excluded.
+  bool has_task = false;
+  METACOMM_FIELDS(has_worker, has_task)
 };
 
 struct ContextResult {
   uint64_t task_id = 0;
   uint32_t context_id = 0;
   std::optional<ValueSample> sample;  // As in Reproduction::AddExecution.
-  METACOMM_FIELDS(task_id, context_id, sample)
+  // The ComputePathKey of the files that the execution has read, if it was observed in a process of its own.
+  std::optional<std::set<uint64_t>> input_keys;
+  std::optional<ContextActivity> activity;  // Only in the answer to a probe.
+  bool is_lost = false;                     // The worker of an exclusive task is gone.
+  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost)
 };
 
 }  // namespace metacomm

@@ -7,6 +7,8 @@ namespace {
 
 // One exit for a fresh process, and three failed attempts.
 constexpr int kMaxExitCount = 4;
+// A host may lack the model.
+constexpr int kMaxHostCount = 3;
 
 }  // namespace
 
@@ -22,6 +24,13 @@ void ContextRelay::AssignTask(Context& context, uint64_t connection) {
 
 void ContextRelay::HandleTask(const ContextTask& task) {
   Context& context = contexts_[task.context_id];
+  if (task.is_probe) {
+    const bool has_worker = std::ranges::any_of(context.connections, [&](uint64_t connection) {
+      return GetActivity(connection) != WorkerActivity::kExcluded;
+    });
+    return send_to_master_(
+        {.context_id = task.context_id, .activity = {{has_worker, context.task.has_value()}}});
+  }
   if (task.stage == ReproductionStage::kEnded) {
     if (std::exchange(context.task, std::nullopt) &&
         context.connections.contains(context.assigned_connection))
@@ -32,15 +41,30 @@ void ContextRelay::HandleTask(const ContextTask& task) {
   // The answer may have crossed the repetition.
   if (task.is_exclusive && std::exchange(context.exclusive_task_id, task.id) == task.id) {
     if (is_repeated && !context.connections.contains(context.assigned_connection))
-      send_to_master_({std::exchange(context.task, std::nullopt)->id, task.context_id});
+      send_to_master_({.task_id = std::exchange(context.task, std::nullopt)->id,
+                       .context_id = task.context_id,
+                       .is_lost = true});
     return;
   }
   context.task = task;
   if (!is_repeated) context.exit_count = 0;
-  std::vector<uint64_t> connections(context.connections.begin(), context.connections.end());
   // A worker that has not answered may hang.
-  std::ranges::rotate(connections, std::ranges::lower_bound(
-                                       connections, context.assigned_connection + (is_repeated ? 1 : 0)));
+  SelectWorker(context, context.assigned_connection + (is_repeated ? 1 : 0));
+}
+
+bool ContextRelay::HasUntriedHost(const Context& context) const {
+  return std::ranges::any_of(context.connections, [&](uint64_t connection) {
+    return !context.failed_hosts.contains(hosts_.at(connection)) &&
+           GetActivity(connection) != WorkerActivity::kExcluded;
+  });
+}
+
+void ContextRelay::SelectWorker(Context& context, uint64_t first_connection) {
+  if (!HasUntriedHost(context)) context.failed_hosts.clear();
+  std::vector<uint64_t> connections(context.connections.begin(), context.connections.end());
+  std::erase_if(connections,
+                [&](uint64_t connection) { return context.failed_hosts.contains(hosts_.at(connection)); });
+  std::ranges::rotate(connections, std::ranges::lower_bound(connections, first_connection));
   const auto next =
       std::ranges::min_element(connections, {}, std::bind_front(&ContextRelay::GetActivity, this));
   if (next == connections.end() || GetActivity(*next) == WorkerActivity::kExcluded) return;
@@ -56,7 +80,8 @@ bool ContextRelay::HandleWorkerMessage(uint64_t connection, const std::string& h
     const bool is_assigned = context.connections.contains(context.assigned_connection) &&
                              GetActivity(context.assigned_connection) != WorkerActivity::kExcluded;
     context.connections.insert(connection);
-    if (context.task && !is_assigned && GetActivity(connection) != WorkerActivity::kExcluded)
+    if (context.task && !is_assigned && !context.failed_hosts.contains(host) &&
+        GetActivity(connection) != WorkerActivity::kExcluded)
       AssignTask(context, connection);
     return true;
   }
@@ -71,11 +96,18 @@ bool ContextRelay::HandleWorkerMessage(uint64_t connection, const std::string& h
 void ContextRelay::RemoveWorker(uint64_t connection) {
   const auto id = context_ids_.extract(connection);
   if (!id) return;
-  hosts_.erase(connection);
+  const auto host = hosts_.extract(connection);
   Context& context = contexts_[id.mapped()];
   context.connections.erase(connection);
-  if (context.task && context.assigned_connection == connection && ++context.exit_count == kMaxExitCount)
-    send_to_master_({std::exchange(context.task, std::nullopt)->id, id.mapped()});
+  if (context.task && context.assigned_connection == connection &&
+      ++context.exit_count % kMaxExitCount == 0) {
+    context.failed_hosts.insert(host.mapped());
+    if (context.exit_count < kMaxHostCount * kMaxExitCount && HasUntriedHost(context)) {
+      SelectWorker(context, connection);
+    } else {
+      send_to_master_({std::exchange(context.task, std::nullopt)->id, id.mapped()});
+    }
+  }
   if (!context.task && context.connections.empty()) contexts_.erase(id.mapped());
 }
 

@@ -24,12 +24,16 @@ class ContextRelay {
   struct Context {
     std::set<uint64_t> connections;
     std::optional<ContextTask> task;
-    uint64_t assigned_connection = 0;  // The latest that got a task.
-    uint64_t exclusive_task_id = 0;    // The latest.
-    int exit_count = 0;                // Of the workers that had `task`.
+    uint64_t assigned_connection = 0;    // The latest that got a task.
+    uint64_t exclusive_task_id = 0;      // The latest.
+    int exit_count = 0;                  // Of the workers that had `task`.
+    std::set<std::string> failed_hosts;  // Of earlier tasks too. They get one only if no other host is left.
   };
 
   WorkerActivity GetActivity(uint64_t connection) const;
+  bool HasUntriedHost(const Context& context) const;
+  // Assigns the task to the least active worker. Among equal ones, it starts at `first_connection`.
+  void SelectWorker(Context& context, uint64_t first_connection);
   void AssignTask(Context& context, uint64_t connection);
 
   GatewayEnvironment& environment_;

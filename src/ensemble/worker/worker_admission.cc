@@ -42,11 +42,19 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
   return true;
 }
 
-void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample) {
+void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample,
+                                 const std::optional<AttemptReport>& report) {
   if (!task_ || task_->id != task_id) return;
   task_.reset();
   if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
-  environment_.Send(task_gateway_index_, ContextResult{task_id, context_id_, std::move(sample)});
+  ContextResult result{task_id, context_id_, std::move(sample)};
+  if (report) {
+    result.input_keys.emplace();
+    for (const ObservedFile& file : report->files) {
+      if (file.is_input()) result.input_keys->insert(ComputePathKey(file.path));
+    }
+  }
+  environment_.Send(task_gateway_index_, result);
 }
 
 void WorkerAdmission::PrefetchVerdict(uint64_t ensemble_hash) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ensemble/observer/observed_files.h"
 #include "ensemble/worker/worker_node.h"
 
 namespace metacomm {
@@ -32,7 +33,8 @@ class WorkerAdmission {
 
   uint32_t context_id() const { return context_id_; }
   const std::optional<ContextTask>& task() const { return task_; }
-  void AnswerTask(uint64_t task_id, std::optional<ValueSample> sample);
+  void AnswerTask(uint64_t task_id, std::optional<ValueSample> sample,
+                  const std::optional<AttemptReport>& report = std::nullopt);
 
  private:
   WorkerEnvironment& environment_;

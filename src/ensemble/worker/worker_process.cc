@@ -325,6 +325,8 @@ class WorkerProcess : private WorkerEnvironment {
     ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
+    std::optional<AttemptReport> report;
+    if (ensemble_.isolates_units && observation_.report() != nullptr) report = *observation_.report();
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
       sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);
@@ -337,7 +339,7 @@ class WorkerProcess : private WorkerEnvironment {
     is_computing_ = false;
     node_.SetBusy(false);
     if (!sample) return node_.BeginDrain();
-    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample)); });
+    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), report); });
   }
 
   // After a unit that sleeps or computes, each page of code on this path misses the TLB and the caches. The

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/files/file_age.h"
+#include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
 #include "launcher/supervisor/supervisor.h"
@@ -25,6 +26,9 @@ void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
     status.failed_count = state.failed_units.size();
     status.saved_bytes = state.saved_size;
     std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());
+    if (counts.size() > 1 && state.GetUnitLimit() != INT64_MAX &&
+        std::reduce(counts.begin(), counts.end()) > status.saved_count)
+      counts = ListSiteSavedCounts(CountSiteResults(output_directory, state.saved_units), counts.size());
     // A log of format version 1 has not counted them all.
     if (std::reduce(counts.begin(), counts.end()) < status.saved_count) {
       for (size_t index = 0; index < counts.size(); ++index)

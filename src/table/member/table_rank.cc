@@ -84,6 +84,7 @@ int RunTableMaster(const ProcessContext& context) {
   // Appended rows may replace `job` meanwhile.
   ensemble.handle_job_commit = std::bind_front(FinishTableUpdate, job->definition, context.output_directory);
   ensemble.find_staged_digest = MakeStagedDigestFinder(*job);
+  ensemble.staged_code = ListStagedCode(*job);
   ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.make_shared_input = [&](Bytes& output) {

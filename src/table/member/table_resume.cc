@@ -208,6 +208,19 @@ ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input) {
           time < std::chrono::system_clock::now().time_since_epoch() ? time : 0s};
 }
 
+std::set<std::string> ListStagedCode(const TableJob& job) {
+  const MemberDefinition& definition = job.definition;
+  std::set<std::string> names;
+  for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
+    for (const InputFile& file : *files) {
+      if ((file.metadata.mode & S_IXUSR) != 0 || file.metadata.mode == 0 || file.target.ends_with(".so") ||
+          file.target.find(".so.") != std::string::npos)
+        names.insert(DescribeStagedFile(file, files == &definition.shared_inputs).path);
+    }
+  }
+  return names;
+}
+
 std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
   std::map<std::string, uint64_t> digests;

@@ -15,6 +15,8 @@ Fingerprint DescribeTableCode(const TableJob& job);
 
 // Returns what a member that has read a shared input, or a file that the command names, reports for it.
 ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input);
+// Returns EnsembleDefinition::staged_code.
+std::set<std::string> ListStagedCode(const TableJob& job);
 // Returns EnsembleDefinition::find_staged_digest.
 std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job);
 

@@ -24,6 +24,8 @@ constexpr const char* kUnobservedFiles = "any file that its units read unobserve
 
 using enum ContextVerdict;
 
+bool IsVariable(const std::string& difference) { return difference.starts_with('$'); }
+
 std::string DescribeContext(const ContextRecord& record, const std::string& predicate,
                             std::span<const std::string> differences) {
   const size_t count = std::min(differences.size(), kMaxListedDifferenceCount);
@@ -37,13 +39,25 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                               uint32_t master_environment_id)
+                               const SiteFileIndex& site_files, uint32_t master_environment_id)
     : job_(job),
       log_(log),
       environment_(environment),
+      site_files_(site_files),
       master_environment_id_(master_environment_id),
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
-      checked_revision_(log.state().generations.GetRevision()) {}
+      checked_revision_(log.state().generations.GetRevision()) {
+  const bool was_repeating_unit =
+      std::ranges::any_of(history().contexts() | std::views::values, [](const auto& context) {
+        return context.record.verdict == kPending && context.record.has_repeated_unit;
+      });
+  if (!was_repeating_unit || log.epoch() == log.state().launch_epoch) return;
+  for (const auto& [id, context] : history().contexts()) inherited_context_ids_.insert(id);
+}
+
+bool ContextChecker::IsUnobserved(const ContextRecord& record) const {
+  return environment_.GetSiteView(FindSite(record).value_or(job_.master_site)).is_unobserved;
+}
 
 std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) const {
   const auto site = std::ranges::find(job_.sites, record.site, &SiteDescription::name);
@@ -129,7 +143,8 @@ void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change)
 void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change) {
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& record = context.record;
-    const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
+    const bool is_revocable =
+        record.IsTrusted() || HasAgreedBefore(id) || (change.is_replacement && record.verdict == kPending);
     if (record.site == job_.sites.at(site).name && is_revocable && record.epoch < end_epoch)
       RevokeContext(context, change);
   }
@@ -142,6 +157,7 @@ void ContextChecker::RevokeContext(const ContextHistory::Context& context, const
   record.has_changed_files = true;
   record.has_replaced_file |= change.is_replacement;
   path_changes_[record.id] = change;
+  samples_[record.id].has_agreed = false;
   if (auto check = checks_.extract(record.id)) EndAttempt(record.id, check.mapped());
   ReleaseHeldUnit(record.id);
   record.epoch = log_.epoch();
@@ -196,11 +212,8 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
   std::ranges::set_symmetric_difference(trusted.environment, record.environment,
                                         std::inserter(unequal_variables, unequal_variables.end()));
   std::ranges::copy(unequal_variables | std::views::keys, std::back_inserter(differences));
-  const auto is_unobserved = [&](const ContextRecord& other) {
-    return environment_.GetSiteView(FindSite(other).value_or(job_.master_site)).is_unobserved;
-  };
-  if (differences.empty() && ((!shares_files && is_unobserved(record)) ||
-                              (is_unobserved(trusted) && trusted.epoch < log_.state().launch_epoch)))
+  if (differences.empty() && ((!shares_files && IsUnobserved(record)) ||
+                              (IsUnobserved(trusted) && trusted.epoch < log_.state().launch_epoch)))
     differences.emplace_back(kUnobservedFiles);
   return differences;
 }
@@ -216,6 +229,9 @@ std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory
     if (!other.record.IsTrusted()) continue;
     auto differences = ListDifferences(other.record, context.record);
     if (!fewest || differences.size() < fewest->size()) fewest = std::move(differences);
+  }
+  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(context.record)) {
+    if (fewest) fewest->insert(std::ranges::find_if(*fewest, IsVariable), difference.path);
   }
   // A trial of `preflight` is resumed only if the results differ. The files of a context that has failed are
   // unknown while its batches are held.
@@ -277,10 +293,9 @@ void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, c
   const bool is_new = std::exchange(record.message, message) != message ||
                       record.verdict != history().FindContext(record.id)->record.verdict;
   const bool has_other_files =
-      !record.has_changed_files &&
-      !std::ranges::all_of(check.differences, [](const std::string& name) { return name.starts_with('$'); });
-  if (!record.has_replaced_file &&
-      !(has_other_files && check.HasTriedEnoughUnits() && !check.has_peer_failed && !check.uses_held_unit)) {
+      !record.has_changed_files && !std::ranges::all_of(check.differences, IsVariable);
+  if (!record.has_replaced_file && !(has_other_files && check.HasTriedEnoughUnits() &&
+                                     !check.has_peer_failed && !check.uses_held_unit && !check.is_reversed)) {
     if (is_new) log_.AppendContext(record);
     return;
   }
@@ -288,31 +303,59 @@ void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, c
   RecordFailure(std::move(record));
 }
 
+void ContextChecker::RecordAgreement(ContextRecord record) {
+  record.has_changed_files = record.has_replaced_file = record.is_being_checked = record.has_repeated_unit =
+      false;
+  record.verdict = kAgreed;
+  log_.AppendContext(record);
+  held_context_ids_.erase(record.id);
+  samples_[record.id].has_agreed = false;
+  samples_[record.id].queued_units = {};
+  if (const auto path_change = path_changes_.extract(record.id);
+      path_change && !path_change.mapped().is_listing) {
+    environment_.RevokeAdmissions();
+    file_check_generations_[record.id] = log_.state().generations.GetGeneration();
+  }
+}
+
 void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const Reproduction::Outcome& outcome = check.reproduction->outcome();
-  const std::string change = fmt::format("changes {} in unit {}", outcome.description, check.task->unit_id);
+  const uint64_t unit_id = check.task->unit_id;
+  const std::string change = fmt::format("changes {} in unit {}", outcome.description, unit_id);
   record.difference = outcome.difference;
-  if (outcome.difference == 0) {
-    record.has_changed_files = record.has_replaced_file = record.is_being_checked = false;
-    record.verdict = kAgreed;
-    record.message = outcome.description.empty()
-                         ? ""
-                         : DescribeContext(record,
-                                           change + (outcome.is_inconclusive ? ", which may be harmless"
-                                                                             : ", which may be rounding"),
-                                           check.differences);
-    log_.AppendContext(record);
-    held_context_ids_.erase(record.id);
-    if (const auto path_change = path_changes_.extract(record.id);
-        path_change && !path_change.mapped().is_listing) {
-      environment_.RevokeAdmissions();
-      file_check_generations_[record.id] = log_.state().generations.GetGeneration();
-    }
-    return;
+  if (outcome.difference > 0) {
+    const char* predicate = check.is_reversed
+                                ? "has saved a result that a checked worker does not reproduce: that worker "
+                                : "does not reproduce a saved result: it ";
+    record.message = DescribeContext(record, predicate + change, check.differences);
+    return RecordFailure(std::move(record));
   }
-  record.message =
-      DescribeContext(record, "does not reproduce a saved result: it " + change, check.differences);
-  RecordFailure(std::move(record));
+  if (const std::optional<std::string> path = FindSkippedFile(record, check)) {
+    record.difference = INFINITY;
+    record.message = DescribeContext(
+        record,
+        fmt::format(
+            "cannot be checked, because unit {} reuses its output when it is repeated, and does not read {}",
+            unit_id, *path),
+        check.differences);
+    return RecordFailure(std::move(record));
+  }
+  if (!outcome.description.empty()) {
+    record.message = DescribeContext(
+        record, change + (outcome.is_inconclusive ? ", which may be harmless" : ", which may be rounding"),
+        check.differences);
+  } else if (!HasAgreedBefore(record.id)) {
+    record.message.clear();
+  }
+  QueueReadersOfOtherData(record);
+  Samples& samples = samples_[record.id];
+  samples.queued_units.Erase(unit_id);
+  samples.queued_units.Erase(check.failed_units);
+  if (samples.queued_units.empty() || check.uses_held_unit || record.AwaitsVerdict() ||
+      record.has_changed_files)
+    return RecordAgreement(std::move(record));
+  samples.has_agreed = true;
+  log_.AppendContext(record);
 }
 
 void ContextChecker::RecordFailure(ContextRecord record) {
@@ -332,17 +375,23 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   const auto path_change = path_changes_.extract(record.id);
   const bool is_accepted =
       log_.state().steering.acceptance_id != 0 && (!path_change || path_change.mapped().is_acceptable);
-  const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
+  // The log does not list the results that it has saved while it was trusted.
+  const bool has_unlisted_results =
+      std::exchange(samples_[record.id].has_agreed, false) && history().FindContext(record.id)->units.empty();
+  const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers || has_unlisted_results;
   // After an accepted resume, the next master begins a revision.
   is_ending_ = is_refused || record.is_resume;
-  if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(*history().FindContext(record.id)));
+  if (is_ending_)
+    environment_.EndMaster(!is_refused,
+                           DescribeRemedy(*history().FindContext(record.id), has_unlisted_results));
 }
 
 bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   ContextRecord record = context.record;
   const std::optional<SiteIndex> site = FindSite(record);
   // Otherwise it does not matter yet what the context computes.
-  const bool has_results = !context.units.empty() || held_context_ids_.contains(record.id);
+  const bool has_results =
+      !context.units.empty() || held_context_ids_.contains(record.id) || HasAgreedBefore(record.id);
   const bool is_relevant =
       has_results || (record.master_environment_id == master_environment_id_ &&
                       (record.is_resume || site == job_.master_site || IsPreflightResume()));
@@ -357,6 +406,13 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   }
   const bool needs_unsaved_unit = NeedsUnsavedUnit(record);
   const auto give_up = [&](const std::string& reason) {
+    if (HasAgreedBefore(record.id)) {
+      // Otherwise its next batch will be held.
+      if (!needs_unsaved_unit || progress_.has_round_ended || !check.failed_units.empty() ||
+          FindPeer(record) == nullptr)
+        RecordAgreement(record);
+      return false;
+    }
     if (std::exchange(record.is_being_checked, false)) log_.AppendContext(record);
     if (needs_unsaved_unit && (record.has_changed_files || (record.is_resume && progress_.has_round_ended)))
       record.verdict = kUnchecked;
@@ -370,7 +426,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
       RecordOutcome(record, check);
       ReleaseHeldUnit(record.id);
       checks_.erase(record.id);
-      return false;
+      return HasAgreedBefore(record.id);
     }
     FailAttempt(record.id, check);
   }
@@ -382,10 +438,16 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     const std::string reason = BeginAttempt(context, check);
     if (!check.task) return reason.empty() || give_up(reason);
   }
-  if (ContinueAttempt(check, record.has_replaced_file || IsPreflightResume())) return true;
-  if (check.uses_held_unit || !check.reproduction) {
+  if (ContinueAttempt(context, check)) return true;
+  if (check.uses_held_unit || check.task->context_id != record.id) {
     running_context_ids_.erase(check.task->context_id);
     EndAttempt(record.id, check);
+    return true;
+  }
+  if (CanReverseCheck(context, check)) {
+    EndAttempt(record.id, check);
+    check.is_reversed = true;
+    check.peer_input.reset();
     return true;
   }
   // Its batches stay held, and no saved result is in doubt unless it has some.
@@ -428,12 +490,14 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
     checks_.clear();
     held_units_.clear();
+    samples_.clear();
     input_request_.reset();
     reference_.reset();
     requested_units_ = {};
     is_loading_reference_ = false;
   }
   SelectReferenceContext(has_round_ended);
+  ProbeInheritedTasks();
   UpdateHeldUnits();
   // A replay has yet to reach the round of the reference.
   if (const RangeSet units = SelectReferenceUnits(log_.state());
@@ -441,6 +505,10 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     return false;
   bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {
+    // The reference's site may have been the second to read a file.
+    if (context.record.verdict == kAgreed && samples_[id].result_count > 0 &&
+        QueueReadersOfOtherData(context.record))
+      BeginSampleCheck(context.record);
     if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context);
     if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
     ContextRecord record = context.record;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/contexts/reference_units.h"
+#include "ensemble/master/contexts/site_file_index.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "ensemble/protocol/messages.h"
@@ -45,7 +46,7 @@ class ContextChecker {
   };
 
   ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                 uint32_t master_environment_id);
+                 const SiteFileIndex& site_files, uint32_t master_environment_id);
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
@@ -78,12 +79,16 @@ class ContextChecker {
     std::vector<std::string> differences;  // From the trusted contexts.
     RangeSet failed_units;                 // They have failed in the context or in its peer.
     std::optional<Reference> peer_input;
-    // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer.
+    std::optional<std::set<uint64_t>> peer_input_keys;  // As in ContextResult.
+    // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer, or follows its
+    // failure.
     std::optional<ContextTask> task;
     std::optional<Reproduction> reproduction;
     bool uses_held_unit = false;
+    bool is_reversed = false;  // A peer reproduces a result that the context's site has saved.
     bool has_peer_failed = false;
-    std::optional<SessionId> session;  // To which the task was sent.
+    std::optional<TimePoint> absence_time;  // Since which the task's context has had no worker.
+    std::optional<SessionId> session;       // To which the task was sent.
     TimePoint stage_start_time, resend_time;
     Duration resend_interval{};
     std::optional<TimePoint> deadline;  // Until which a held unit or the end of a round waits for this stage.
@@ -96,6 +101,13 @@ class ContextChecker {
     bool has_run_again = false;
     BatchDecision decision = BatchDecision::kHold;
   };
+  // Of a context whose site may have other data than the reference's.
+  struct Samples {
+    RangeSet queued_units;  // To be compared.
+    RangeSet reader_units;  // Those of its DataDifferences that have been queued.
+    uint64_t result_count = 0, next_sample_count = 0;
+    bool has_agreed = false;  // It is pending only for further units, and agrees if none can be compared.
+  };
   struct Progress {
     RangeSet open_units;  // The current round, whose inputs the program can make.
     bool has_round_ended = false;
@@ -105,6 +117,7 @@ class ContextChecker {
   const ContextHistory& history() const { return log_.state().contexts; }
   bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
+  bool IsUnobserved(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
   void RevokeContext(const ContextHistory::Context& context, const PathChange& change);
@@ -121,13 +134,18 @@ class ContextChecker {
   bool IsAwaitingWorker();
   // Returns why no attempt can begin now, or an empty string if one has begun or is about to.
   std::string BeginAttempt(const ContextHistory::Context& context, Check& check);
-  std::string BeginPeerAttempt(const ContextRecord& record, Check& check, uint64_t unit_id);
-  void BeginReproduction(uint32_t context_id, Check& check, ValueSample reference);
-  void FailAttempt(uint32_t context_id, Check& check);
+  std::string BeginPeerAttempt(const ContextRecord& record, Check& check, const RangeSet& units);
+  void BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference);
+  void FailAttempt(uint32_t context_id, Check& check, bool can_replace_output = false);
   void EndAttempt(uint32_t context_id, Check& check);
   // These return whether a verdict is still expected.
   bool AdvanceCheck(const ContextHistory::Context& context);
-  bool ContinueAttempt(Check& check, bool is_required);
+  bool ContinueAttempt(const ContextHistory::Context& context, Check& check);
+  bool CanReverseCheck(const ContextHistory::Context& context, const Check& check) const;
+  void SendProbe(SiteIndex site, uint32_t context_id);
+  void HandleActivity(uint32_t context_id, const ContextActivity& activity);
+  void CancelTask(uint32_t context_id);
+  void RecordAgreement(ContextRecord record);
   void RecordOutcome(ContextRecord record, const Check& check);
   void RecordFailure(ContextRecord record);
   void RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason);
@@ -141,10 +159,29 @@ class ContextChecker {
   void RecordRepetition(uint32_t context_id, bool has_run_again);
   void ReleaseHeldUnit(uint32_t context_id);
   void UpdateHeldUnits();
+  void ProbeInheritedTasks();
+
+  // context_checker_samples.cc
+  const ContextRecord* FindReferenceContext() const;
+  std::span<const SiteFileIndex::DataDifference> ListDataDifferences(const ContextRecord& record) const;
+  // Whether its site has other data than the reference's, but the same code, so that rounding explains
+  // nothing.
+  bool DiffersOnlyInData(const ContextRecord& record) const;
+  bool HasAgreedBefore(uint32_t context_id) const;
+  // Returns whether one of them is new.
+  bool QueueReadersOfOtherData(const ContextRecord& record);
+  void BeginSampleCheck(ContextRecord record);
+  // Begins a check if the batch has read other data, or has doubled the context's results. Returns whether
+  // the batch must be saved, so that a failure of that check leaves a disputed result.
+  bool SampleBatch(const ContextRecord& record, const ResultBatch& batch);
+  std::string BeginSampleAttempt(const ContextRecord& record, Check& check);
+  // Returns a differing file that the peer's execution has not read, although every unit has.
+  std::optional<std::string> FindSkippedFile(const ContextRecord& record, const Check& check) const;
 
   const JobDescription& job_;
   ResultLog& log_;
   Environment& environment_;
+  const SiteFileIndex& site_files_;
   const uint32_t master_environment_id_;
   const bool was_finished_;
   Progress progress_;                            // Of the latest Update.
@@ -156,6 +193,11 @@ class ContextChecker {
   std::set<uint32_t> running_context_ids_;  // They have had workers in this launch, and missed no task since.
   std::map<uint32_t, HeldUnit> held_units_;  // By context id.
   RangeSet formerly_held_units_;
+  std::map<uint32_t, Samples> samples_;        // By context id.
+  std::map<uint32_t, TimePoint> probe_times_;  // By context id: when the next one is due.
+  std::set<uint32_t>
+      inherited_context_ids_;  // They may still be running a held unit for the previous master.
+  std::optional<TimePoint> first_update_time_;
   uint32_t checked_revision_;
   std::optional<Reference> reference_;
   uint64_t reference_generation_ = 0;  // In which it was requested.

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kAbsentSiteTimeout = 15s;
 // A connected site reports every second.
 constexpr Duration kMaxSiteSilence = 3s;
+constexpr Duration kProbeInterval = 1s;
+// A context that has had no worker for this long is checked by a peer, or else not at all.
+constexpr Duration kReversalTimeout = 5s, kAbsentWorkerTimeout = 20s;
 constexpr int kHangTimeoutFactor = 16;
 constexpr const char* kSideEffectReason = "units may write files outside their private directories";
 
@@ -32,42 +35,92 @@ void ContextChecker::HandleReference(std::optional<Reference> reference) {
 }
 
 void ContextChecker::HandleResult(const ContextResult& result) {
+  if (result.activity) return HandleActivity(result.context_id, *result.activity);
   if (checked_revision_ != log_.state().generations.GetRevision()) return;
   for (auto& [id, check] : checks_) {
     if (!check.task || check.task->id != result.task_id) continue;
     check.task->id = 0;
-    if (check.reproduction) {
+    if (result.is_lost) {
+      EndAttempt(id, check);
+    } else if (check.reproduction) {
       check.reproduction->AddExecution(result.sample, progress_.now - check.stage_start_time);
+    } else if (check.task->context_id == id) {
+      FailAttempt(id, check, result.sample.has_value());
     } else if (result.sample) {
-      BeginReproduction(id, check, *result.sample);
+      check.peer_input_keys = result.input_keys;
+      check.task->context_id = id;
+      BeginReproduction(history().FindContext(id)->record, check, *result.sample);
     } else {
       check.has_peer_failed = true;
-      FailAttempt(id, check);
+      // The peer may have damaged the held unit's files. Its own context shows whether it can replace them.
+      if (check.uses_held_unit) {
+        check.task->context_id = id;
+      } else {
+        FailAttempt(id, check);
+      }
     }
   }
 }
 
-void ContextChecker::BeginReproduction(uint32_t context_id, Check& check, ValueSample reference) {
-  const SiteIndex site = FindSite(history().FindContext(context_id)->record).value();
-  check.task->context_id = context_id;
-  check.reproduction.emplace(std::move(reference), job_.result_tolerance,
-                             !check.uses_held_unit && environment_.GetSiteView(site).is_unobserved);
+void ContextChecker::SendProbe(SiteIndex site, uint32_t context_id) {
+  if (!environment_.GetSiteView(site).session || progress_.now < probe_times_[context_id]) return;
+  probe_times_[context_id] = progress_.now + kProbeInterval;
+  environment_.SendTask(site, {.context_id = context_id, .is_probe = true});
 }
 
-std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check& check, uint64_t unit_id) {
+void ContextChecker::HandleActivity(uint32_t context_id, const ContextActivity& activity) {
+  bool has_own_task = false;
+  for (auto& [id, check] : checks_) {
+    if (!check.task || check.task->context_id != context_id) continue;
+    has_own_task = true;
+    check.absence_time =
+        activity.has_worker ? std::nullopt : std::optional(check.absence_time.value_or(progress_.now));
+  }
+  if (!activity.has_task || has_own_task) inherited_context_ids_.erase(context_id);
+  if (!activity.has_worker && inherited_context_ids_.contains(context_id)) CancelTask(context_id);
+}
+
+void ContextChecker::ProbeInheritedTasks() {
+  if (!first_update_time_) first_update_time_ = progress_.now;
+  for (const uint32_t id : std::set(inherited_context_ids_)) {
+    const auto* context = history().FindContext(id);
+    const std::optional<SiteIndex> site = context != nullptr ? FindSite(context->record) : std::nullopt;
+    const bool is_connected = site && environment_.GetSiteView(*site).session;
+    if (is_connected) SendProbe(*site, id);
+    if (!site || progress_.now - *first_update_time_ >
+                     (is_connected ? kHangTimeoutFactor * GetStageTimeout(*site) : kAbsentSiteTimeout))
+      inherited_context_ids_.erase(id);
+  }
+}
+
+void ContextChecker::BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference) {
+  const ContextRecord& executor = history().FindContext(check.task.value().context_id)->record;
+  check.reproduction.emplace(std::move(reference), job_.result_tolerance,
+                             !check.uses_held_unit && IsUnobserved(executor));
+  if (DiffersOnlyInData(record)) check.reproduction->AttributeDifferencesToData();
+}
+
+std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check& check,
+                                             const RangeSet& units) {
   const ContextRecord* peer = FindPeer(record);
   if (peer == nullptr) return "no checked worker was running";
-  const auto has_input = [&] { return check.peer_input && check.peer_input->unit_id == unit_id; };
+  const auto has_input = [&] { return check.peer_input && units.Contains(check.peer_input->unit_id); };
   if (!has_input() && !std::exchange(is_loading_reference_, true)) {
-    input_request_ = {record.id, unit_id};
-    environment_.LoadInput(unit_id);
+    input_request_ = {record.id, units.front()};
+    if (check.is_reversed) {
+      environment_.LoadReference(RangeSet(units).TakeFirst(ContextHistory::kReferenceUnitCount));
+    } else {
+      environment_.LoadInput(units.front());
+    }
   }
   // A context has one task at a time.
   const bool is_peer_busy = std::ranges::any_of(checks_, [&](const auto& entry) {
     return entry.second.task && (entry.first == peer->id || entry.second.task->context_id == peer->id);
   });
   if (!has_input() || is_peer_busy) return "";
-  check.task = {.context_id = peer->id, .unit_id = unit_id, .tail = check.peer_input->input};
+  check.task = {
+      .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
+  if (check.is_reversed) BeginReproduction(record, check, check.peer_input->sample);
   if (check.uses_held_unit) RecordRepetition(record.id, true);
   if (peer->verdict == kPending) {
     // Otherwise it would agree with the contexts that have agreed with it.
@@ -87,15 +140,24 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
   };
   check.uses_held_unit = NeedsUnsavedUnit(record);
   if (check.uses_held_unit) {
+    if (std::exchange(check.is_reversed, false)) check.peer_input.reset();
     const HeldUnit* held = FindHeldUnit(record.id);
+    if (held != nullptr && !inherited_context_ids_.empty()) return "";
     if (held != nullptr && !check.failed_units.Contains(held->units.front())) {
       // A replay may have yet to reach its round.
       return held->units.front() <= progress_.open_units.back()
-                 ? BeginPeerAttempt(record, check, held->units.front())
+                 ? BeginPeerAttempt(record, check, RangeSet::Of(held->units.front()))
                  : kSideEffectReason;
     }
     ReleaseHeldUnit(record.id);
     return get_reason(kSideEffectReason);
+  }
+  if (HasAgreedBefore(record.id)) return BeginSampleAttempt(record, check);
+  const RangeSet own_units = context.units.Intersect(progress_.open_units).Subtract(check.failed_units);
+  if (check.is_reversed) {
+    return own_units.empty() || check.HasTriedEnoughUnits() || FindPeer(record) == nullptr
+               ? "none of its workers has answered"
+               : BeginPeerAttempt(record, check, own_units);
   }
   const RangeSet candidates = SelectReferenceUnits(log_.state()).Intersect(progress_.open_units);
   // A retry may have replaced its result.
@@ -110,40 +172,47 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
     environment_.LoadReference(requested_units_ = candidates);
   }
   if (reference_ && !check.failed_units.Contains(reference_->unit_id) && !check.HasTriedEnoughUnits()) {
-    check.task = {.unit_id = reference_->unit_id, .tail = reference_->input};
-    BeginReproduction(record.id, check, reference_->sample);
+    check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
+    BeginReproduction(record, check, reference_->sample);
     return "";
   }
   if (is_loading_reference_) return "";
   // A peer may find the same changed files.
-  const RangeSet own_units = context.units.Intersect(progress_.open_units).Subtract(check.failed_units);
   if (own_units.empty() || record.has_changed_files || check.HasTriedEnoughUnits())
     return get_reason("no saved unit could be repeated");
-  const bool keeps_unit = check.peer_input && own_units.Contains(check.peer_input->unit_id);
-  return get_reason(
-      BeginPeerAttempt(record, check, keeps_unit ? check.peer_input->unit_id : own_units.front()));
+  return get_reason(BeginPeerAttempt(record, check, own_units));
 }
 
-void ContextChecker::FailAttempt(uint32_t context_id, Check& check) {
+void ContextChecker::FailAttempt(uint32_t context_id, Check& check, bool can_replace_output) {
   // The unit may refuse to replace its own output, and would then fail in another execution too.
-  RecordRepetition(context_id, false);
+  RecordRepetition(context_id, can_replace_output);
   check.failed_units.Insert(check.task.value().unit_id);
   EndAttempt(context_id, check);
 }
 
+void ContextChecker::CancelTask(uint32_t context_id) {
+  const auto* context = history().FindContext(context_id);
+  const std::optional<SiteIndex> site = context != nullptr ? FindSite(context->record) : std::nullopt;
+  if (site && environment_.GetSiteView(*site).session)
+    environment_.SendTask(*site, {.context_id = context_id, .stage = ReproductionStage::kEnded});
+}
+
 void ContextChecker::EndAttempt(uint32_t context_id, Check& check) {
-  if (check.task && check.task->id != 0) {
-    const uint32_t id = check.task->context_id;
-    const SiteIndex site = FindSite(history().FindContext(id)->record).value();
-    if (environment_.GetSiteView(site).session)
-      environment_.SendTask(site, {.context_id = id, .stage = ReproductionStage::kEnded});
-  }
+  if (check.task && check.task->id != 0) CancelTask(check.task->context_id);
   check.task.reset();
   check.reproduction.reset();
   if (check.uses_held_unit) ReleaseHeldUnit(context_id);
 }
 
-bool ContextChecker::ContinueAttempt(Check& check, bool is_required) {
+// A peer may find the same changed files.
+bool ContextChecker::CanReverseCheck(const ContextHistory::Context& context, const Check& check) const {
+  return check.task.value().context_id == context.record.id && !check.uses_held_unit &&
+         !context.record.has_changed_files && FindPeer(context.record) != nullptr &&
+         !context.units.Intersect(progress_.open_units).empty();
+}
+
+bool ContextChecker::ContinueAttempt(const ContextHistory::Context& context, Check& check) {
+  const bool is_required = context.record.has_replaced_file || IsPreflightResume();
   ContextTask& task = check.task.value();
   const SiteIndex site = FindSite(history().FindContext(task.context_id)->record).value();
   const SiteView view = environment_.GetSiteView(site);
@@ -161,11 +230,12 @@ bool ContextChecker::ContinueAttempt(Check& check, bool is_required) {
     }
     check.stage_start_time = progress_.now;
     check.session.reset();
+    check.absence_time.reset();
     check.deadline.reset();
   }
   // The answer follows the backlog of a site that was cut off.
-  if (!view.session || view.contact_time < progress_.now - kMaxSiteSilence)
-    check.stage_start_time = progress_.now;
+  const bool is_cut_off = !view.session || view.contact_time < progress_.now - kMaxSiteSilence;
+  if (is_cut_off) check.stage_start_time = progress_.now;
   // A held unit must not run twice at once, and a new dispatcher does not know whether it is running.
   task.is_exclusive = check.uses_held_unit;
   const bool may_send = !task.is_exclusive || !check.session || view.session == check.session;
@@ -181,6 +251,18 @@ bool ContextChecker::ContinueAttempt(Check& check, bool is_required) {
         task.stage != ReproductionStage::kFirst || is_required || check.uses_held_unit;
     const Duration first_timeout = std::max(kAbsentSiteTimeout, view.worker_count > 0 ? stage_timeout : 0s);
     check.deadline = progress_.now + (has_full_timeout ? 2 * stage_timeout : first_timeout);
+  }
+  if (check.deadline) {
+    SendProbe(site, task.context_id);
+    if (is_cut_off) check.absence_time = check.absence_time.value_or(progress_.now);
+    const Duration absence = progress_.now - check.absence_time.value_or(progress_.now);
+    if (absence > kReversalTimeout && CanReverseCheck(context, check)) return false;
+    const bool has_doubtful_results =
+        task.stage != ReproductionStage::kFirst && (was_finished_ || !context.units.empty());
+    // A site that was cut off meanwhile may still be running the task.
+    if (absence > kAbsentWorkerTimeout && !has_doubtful_results && !is_required &&
+        progress_.now - check.stage_start_time > kAbsentWorkerTimeout)
+      return false;
   }
   // The dispatcher answers an exclusive task that has no worker, so this one is running or queued.
   const bool is_in_progress = task.is_exclusive && view.session && view.session == check.session;

@@ -27,7 +27,9 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& other = context.record;
     const std::optional<SiteIndex> site = FindSite(other);
-    if (!running_context_ids_.contains(id) || !site) continue;
+    if (!running_context_ids_.contains(id) || !site ||
+        (HasAgreedBefore(record.id) && other.site == record.site))
+      continue;
     const SiteView view = environment_.GetSiteView(*site);
     // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
     const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
@@ -72,7 +74,7 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
     if (decision != BatchDecision::kHold) held_units_.erase(held);
     return decision;
   }
-  if (!NeedsHeldUnit(*context)) return BatchDecision::kAppend;
+  if (SampleBatch(context->record, batch) || !NeedsHeldUnit(*context)) return BatchDecision::kAppend;
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
   if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;
   formerly_held_units_.Insert(units);
@@ -101,7 +103,7 @@ void ContextChecker::ReleaseHeldUnit(uint32_t context_id) {
 }
 
 void ContextChecker::UpdateHeldUnits() {
-  if (held_units_.empty() || progress_.open_units.empty()) return;
+  if (held_units_.empty() || progress_.open_units.empty() || !inherited_context_ids_.empty()) return;
   RangeSet missing_units =
       AssessCompleteness(log_.state(), {0, progress_.open_units.back() + 1}).missing_units;
   std::erase_if(held_units_, [&](const auto& entry) {

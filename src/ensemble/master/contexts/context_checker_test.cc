@@ -29,7 +29,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   }
 
   void StartChecker(const std::string& value) {
-    checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this),
+    checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this), site_files_,
                      ComputeContextId("", {{"$SCALE", value}}));
   }
   void RestartMaster(const std::string& value = "1") {
@@ -85,10 +85,17 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     Relaunch("2");
     Admit(kHome, "2");
   }
+  void ReadFile(SiteIndex site, uint64_t unit_id, uint64_t digest) {
+    site_files_.ApplyRecord({.site = job_.sites[site].name,
+                             .first_unit = unit_id,
+                             .files = {{ObservedFile::Kind::kData, "rain.txt", digest}}});
+  }
   uint64_t GetGeneration() { return GetLog().state().generations.GetGeneration(); }
   Completeness Assess() { return AssessCompleteness(GetLog().state()); }
 
   JobDescription job_;
+  SiteFileIndex site_files_;
+  std::vector<ContextActivity> activities_{{true, false}, {true, false}};  // By site.
   ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
   std::optional<ContextChecker> checker_;
   std::optional<ContextTask> task_;
@@ -105,6 +112,8 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   }
   void LoadInput(uint64_t unit_id) override { checker_->HandleReference({{unit_id}}); }
   void SendTask(SiteIndex site, const ContextTask& task) override {
+    if (task.is_probe)
+      return checker_->HandleResult({.context_id = task.context_id, .activity = activities_[site]});
     task_ = task.stage != ReproductionStage::kEnded ? std::optional(task) : std::nullopt;
     if (task_) executions_.emplace_back(site, task.unit_id);
   }
@@ -282,8 +291,11 @@ TEST_F(ContextCheckerTest, SilentSiteDelaysTheEndOnlyBriefly) {
   StartBothSites("2");
   EXPECT_TRUE(Update(true));
   now_ += 16s;
+  Update(true);
+  EXPECT_THAT(executions_.back(), Pair(kHome, 0));
+  EXPECT_EQ(AnswerTasks(100), 1);
   EXPECT_FALSE(Update(true));
-  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("none of its workers has answered")));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre());
 }
 
 TEST_F(ContextCheckerTest, EndOfTheRunWaitsForTheCheckOfALongUnit) {
@@ -322,6 +334,82 @@ TEST_F(ContextCheckerTest, TaskIsCancelledIfAnotherSiteSavesTheHeldUnit) {
 }
 
 TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
+  site_view_.has_side_effects = true;
+  activities_[kHome].has_worker = false;
+  StartBothSites("2");
+  Update();
+  now_ += 30s;
+  Update();
+  EXPECT_FALSE(task_);
+  Save(kAway, "2", {0, 5});
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+}
+
+TEST_F(ContextCheckerTest, NewMasterWaitsForTheRunningTaskOfAHeldUnit) {
+  site_view_.has_side_effects = true;
+  StartBothSites("2");
+  Update();
+  activities_[kAway].has_task = true;
+  RestartMaster();
+  ASSERT_TRUE(Admit(kAway, "2") && Admit(kHome, "1"));
+  executions_.clear();
+  Save(kAway, "2", {0, 5});
+  for (int second = 0; second < 60; ++second, now_ += 1s) Update();
+  EXPECT_THAT(executions_, ElementsAre());
+  activities_[kAway].has_task = false;
+  Update();
+  EXPECT_THAT(executions_, ElementsAre(Pair(kHome, 0)));
+}
+
+TEST_F(ContextCheckerTest, ResultOfALostSiteIsRepeatedByAPeer) {
+  site_view_ = {SessionId(), 60, 1h};
+  activities_[kAway].has_worker = false;
+  StartBothSites("2");
+  EXPECT_TRUE(Update(true));
+  now_ += 6s;
+  EXPECT_TRUE(Update(true));
+  EXPECT_THAT(executions_.back(), Pair(kHome, 0));
+  AnswerTasks(109);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+}
+
+TEST_F(ContextCheckerTest, LostHostsDelayTheEndOnlyBriefly) {
+  site_view_ = {SessionId(), 60, 1h};
+  activities_ = {{false, true}, {false, true}};
+  StartBothSites("2");
+  const TimePoint deadline = now_ + 30s;
+  while (Update(true)) ASSERT_LT(now_, deadline);
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("was not checked")));
+}
+
+TEST_F(ContextCheckerTest, SiteWithOtherDataIsCheckedWheneverItsResultsHaveDoubled) {
+  StartBothSites("1");
+  ReadFile(kAway, 2, 1);
+  ReadFile(kHome, 5, 2);
+  AnswerTasks(100);
+  for (uint64_t unit_id = 10; unit_id < 50; ++unit_id) {
+    Save(kAway, "1", RangeSet::Of(unit_id));
+    AnswerTasks(100);
+  }
+  EXPECT_THAT(executions_,
+              ElementsAre(Pair(kAway, 5), Pair(kHome, 2), Pair(kHome, 10), Pair(kHome, 16), Pair(kHome, 28)));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre());
+  Save(kAway, "1", {50, 60});
+  AnswerTasks(109);
+  EXPECT_EQ(Assess().disputed_units, RangeSet(50, 60));
+}
+
+TEST_F(ContextCheckerTest, FileThatTheReferenceReadsLaterHasItsReaderChecked) {
+  StartBothSites("1");
+  ReadFile(kAway, 2, 1);
+  EXPECT_EQ(AnswerTasks(100), 0);
+  ReadFile(kHome, 9, 2);
+  AnswerTasks(109);
+  EXPECT_THAT(executions_.at(0), Pair(kHome, 2));
+  EXPECT_EQ(is_restart_, false);
+}
+
+TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {
   site_view_.has_side_effects = true;
   StartBothSites("2");
   Update();

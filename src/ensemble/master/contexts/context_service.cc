@@ -24,7 +24,8 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                                MasterEnvironment& environment, EventScheduler& loop,
-                               const InputFileMonitor& files, DurableRunner run_when_durable)
+                               const InputFileMonitor& files, const SiteFileIndex& site_files,
+                               DurableRunner run_when_durable)
     : context_(context),
       log_(log),
       node_(node),
@@ -32,7 +33,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       loop_(loop),
       files_(files),
       run_when_durable_(std::move(run_when_durable)),
-      checker_(context.job, log, *this, ComputeMasterEnvironmentId(context)) {}
+      checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context)) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);

@@ -17,7 +17,7 @@ class ContextService : private ContextChecker::Environment {
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
-                 DurableRunner run_when_durable);
+                 const SiteFileIndex& site_files, DurableRunner run_when_durable);
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }

@@ -3,7 +3,6 @@
 # 16 times at once, each time with its own output directory.
 # Expected: no run is refused.
 # CONTROL=1 makes the unit short.
-# Expected failure: race
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

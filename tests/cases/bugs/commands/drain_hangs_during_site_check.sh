@@ -3,7 +3,6 @@
 # member runs.
 # Expected: the job stops once the running members have finished.
 # CONTROL=1 archives nothing.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir archive

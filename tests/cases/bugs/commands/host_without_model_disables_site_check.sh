@@ -2,7 +2,6 @@
 # An ssh site has a variable that doubles every result, and one of its two hosts lacks the model.
 # Expected: the other host is checked, and the run ends with status 2.
 # CONTROL=1 gives both hosts the model.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

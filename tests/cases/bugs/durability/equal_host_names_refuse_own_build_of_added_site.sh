@@ -3,7 +3,6 @@
 # own, correct build of the model. The user builds the second one after the job has begun, and resumes with that site.
 # Expected: the second site is checked and agrees, and the status is 0.
 # CONTROL=1 builds it before the job begins.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 cat > model.c <<'C'

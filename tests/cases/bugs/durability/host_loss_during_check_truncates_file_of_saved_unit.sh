@@ -3,7 +3,6 @@
 # for the check. The host that repeats it dies with the report half written, and stays down.
 # Expected: that unit runs a last time, so every saved unit has a complete report.
 # CONTROL=1 kills a host during a unit's first execution instead.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 mkdir reports

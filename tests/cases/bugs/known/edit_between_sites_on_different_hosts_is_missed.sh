@@ -3,7 +3,6 @@
 # edits the file, and later members at the other site read it. METACOMM_SITE only makes that placement certain.
 # Expected: status 2, or no result from the edited file.
 # CONTROL=1 has both sites on one host.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 write_ssh_site

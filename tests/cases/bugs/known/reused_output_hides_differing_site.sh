@@ -3,7 +3,6 @@
 # site has an outdated data file, which changes its results tenfold.
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 mkdir peaks

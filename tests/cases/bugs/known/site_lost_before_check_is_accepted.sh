@@ -3,7 +3,6 @@
 # and before it has repeated the reference unit.
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 write_two_site_model '[ $METACOMM_SITE = home ] || [ $2 != 1 ] || sleep 50; printf $(($(cat "$1") * $2))'

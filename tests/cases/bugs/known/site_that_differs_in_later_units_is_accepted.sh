@@ -2,7 +2,6 @@
 # One site has an outdated channel capacity, which limits the flow of every member but the first.
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 write_two_site_model 'capacity=$(cat "$1"); printf $(($2 < capacity ? $2 : capacity))'

@@ -3,7 +3,6 @@
 # while the check of the second site repeats a unit there.
 # Expected: no two executions of one unit overlap.
 # CONTROL=1 does not kill the master.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir reports

@@ -1,0 +1,104 @@
+// The further checks of a site whose units read other data than those of the reference.
+
+#include <algorithm>
+#include <cmath>
+
+#include "ensemble/context/environment.h"
+#include "ensemble/master/contexts/context_checker.h"
+
+namespace metacomm {
+
+using enum ContextVerdict;
+
+const ContextRecord* ContextChecker::FindReferenceContext() const {
+  for (const auto& [id, context] : history().contexts()) {
+    if (context.record.verdict == kReference || context.record.is_resume) return &context.record;
+  }
+  return nullptr;
+}
+
+std::span<const SiteFileIndex::DataDifference> ContextChecker::ListDataDifferences(
+    const ContextRecord& record) const {
+  const ContextRecord* reference = site_files_.HasDataDifferences() ? FindReferenceContext() : nullptr;
+  if (reference == nullptr) return {};
+  return site_files_.ListDataDifferences(reference->site, record.site);
+}
+
+bool ContextChecker::DiffersOnlyInData(const ContextRecord& record) const {
+  if (ListDataDifferences(record).empty()) return false;
+  const ContextRecord& reference = *FindReferenceContext();
+  return !IsUnobserved(record) && !IsUnobserved(reference) &&
+         site_files_.HaveSameCode(reference.site, record.site) &&
+         ListCodeDifferences(reference, record, false).empty() &&
+         std::ranges::count(ListDifferences(reference, record), kOperatingSystemComponent) == 0;
+}
+
+bool ContextChecker::HasAgreedBefore(uint32_t context_id) const {
+  const auto samples = samples_.find(context_id);
+  return samples != samples_.end() && samples->second.has_agreed;
+}
+
+bool ContextChecker::QueueReadersOfOtherData(const ContextRecord& record) {
+  bool has_new_unit = false;
+  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(record)) {
+    Samples& samples = samples_[record.id];
+    if (samples.reader_units.Contains(difference.unit_id)) continue;
+    samples.reader_units.Insert(difference.unit_id);
+    samples.queued_units.Insert(difference.unit_id);
+    has_new_unit = true;
+  }
+  return has_new_unit;
+}
+
+void ContextChecker::BeginSampleCheck(ContextRecord record) {
+  if (record.verdict != kAgreed) return;
+  samples_[record.id].has_agreed = true;
+  checks_.erase(record.id);
+  record.verdict = kPending;
+  record.epoch = log_.epoch();
+  log_.AppendContext(record);
+}
+
+bool ContextChecker::SampleBatch(const ContextRecord& record, const ResultBatch& batch) {
+  if (std::isinf(job_.result_tolerance)) return false;
+  Samples& samples = samples_[record.id];
+  samples.result_count += batch.units.size();
+  if (record.verdict != kAgreed || ListDataDifferences(record).empty()) return false;
+  const RangeSet units = log_.state().SelectAcceptedUnits(batch);
+  if (units.empty()) return false;
+  if (QueueReadersOfOtherData(record)) {
+    BeginSampleCheck(record);
+    return false;
+  }
+  if (samples.result_count < samples.next_sample_count) return false;
+  samples.next_sample_count = 2 * samples.result_count;
+  samples.queued_units.Insert(units.back());
+  BeginSampleCheck(record);
+  return true;
+}
+
+std::string ContextChecker::BeginSampleAttempt(const ContextRecord& record, Check& check) {
+  const RangeSet units =
+      samples_[record.id].queued_units.Intersect(progress_.open_units).Subtract(check.failed_units);
+  // Unobserved units may have side effects.
+  if (units.empty() || IsUnobserved(record) || environment_.GetSiteView(job_.master_site).is_unobserved)
+    return "no further unit can be repeated";
+  const RangeSet saved_units = units.Intersect(log_.state().saved_units);
+  // The other fragments of its result are on their way.
+  if (saved_units.empty()) return progress_.has_round_ended ? "no further unit is saved" : "";
+  check.is_reversed = true;
+  return BeginPeerAttempt(record, check, RangeSet::Of(saved_units.front()));
+}
+
+std::optional<std::string> ContextChecker::FindSkippedFile(const ContextRecord& record,
+                                                           const Check& check) const {
+  if (!check.uses_held_unit || !check.peer_input_keys || !DiffersOnlyInData(record)) return std::nullopt;
+  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(record)) {
+    if (site_files_.IsReadByAllUnits(FindReferenceContext()->site, difference.path) &&
+        !check.peer_input_keys->contains(ComputePathKey(difference.path)))
+      return difference.path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace metacomm
