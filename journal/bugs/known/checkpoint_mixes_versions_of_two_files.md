@@ -18,8 +18,8 @@ table/member/checkpoint_watcher.cc takes a set of files once it has stayed uncha
 ## Fix
 
 K25. The worker records the complete versions of each file (`CheckpointHistory`), and takes no set in which a file
-belongs to the previous version of another, however long the pause. A first checkpoint waits for a match of each
-pattern. `CheckpointHistoryTest` covers restored files, series, static files, logs and rotation.
+belongs to the previous version of another, however long the pause.
+`CheckpointHistoryTest` covers restored files, series, static files, logs and rotation.
 
 No rule can cover a model that writes one file, computes, writes the second, and at once writes the first again. Its
 writes are those of a correct model that begins with an initial file. Like K24, only the model knows which of its states

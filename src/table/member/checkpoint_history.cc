@@ -60,9 +60,11 @@ bool CheckpointHistory::IsOutdated(const Writes& file, const Writes& newer_file)
   const Duration offset = *file.latest_time - *newer_file.previous_time;
   if (offset <= tolerance) return offset >= -tolerance;
   if (file.count == 0) return true;
-  // The model has begun with newer_file, and not just with the header of an output that it appends to.
+  // An output's header may precede the first restart file, or an initial restart file the first output.
+  if (newer_file.has_always_grown || (file.count > 1 && file.has_always_grown)) return false;
+  // Each version begins with newer_file, as the first has.
   return file.count < newer_file.count && file.first_time - newer_file.first_time > tolerance &&
-         !newer_file.has_always_grown && *newer_file.latest_time - *file.latest_time >= kMinComputeTime;
+         *newer_file.latest_time - *file.latest_time >= kMinComputeTime;
 }
 
 std::optional<std::string> CheckpointHistory::FindOutdatedFile(const FileVersions& files) const {
@@ -77,11 +79,6 @@ std::optional<std::string> CheckpointHistory::FindOutdatedFile(const FileVersion
       return file.second;
   }
   return std::nullopt;
-}
-
-bool CheckpointHistory::HasSecondVersion() const {
-  return std::ranges::any_of(writes_, [](const auto& file) { return file.second.count > 1; }) ||
-         std::ranges::any_of(series_, [](const auto& series) { return series.second.additions.count > 1; });
 }
 
 }  // namespace metacomm

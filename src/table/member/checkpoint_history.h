@@ -18,8 +18,6 @@ class CheckpointHistory {
   void RecordFiles(const FileVersions& files);
   // Returns one of `files` that belongs to the previous version of another.
   std::optional<std::string> FindOutdatedFile(const FileVersions& files) const;
-  // Whether the attempt has written some file, or added to some series, twice.
-  bool HasSecondVersion() const;
 
  private:
   struct Writes {

@@ -59,6 +59,7 @@ TEST(CheckpointHistoryTest, FilesInRotationAreTakenAfterEachCycle) {
 }
 
 TEST(CheckpointHistoryTest, InitialWriteDoesNotShiftTheVersions) {
+  EXPECT_EQ(ClassifyWrites({{"a", 0}, {"out", 100, 1}, {"a", 109}, {"out", 200, 2}, {"a", 209}}), "++--+");
   EXPECT_EQ(ClassifyWrites({{"out", 0, 1}, {"a", 100}, {"out", 109, 2}, {"a", 200}, {"out", 209, 3}}),
             "+++-+");
   EXPECT_EQ(ClassifyWrites({{"day", 0}, {"a", 100}, {"day", 100.1}, {"a", 200}, {"day", 200.1}}), "+++-+");

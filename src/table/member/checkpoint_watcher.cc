@@ -96,10 +96,6 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
       scratch_path_(scratch.path()),
       is_attempt_intact_(std::move(is_attempt_intact)),
       staged_entries_(ListEntries()) {
-  std::ranges::copy_if(options_.patterns, std::back_inserter(absent_patterns_),
-                       [&](const std::string& pattern) {
-                         return ListCheckpointEntries(scratch_path_, {pattern}).files.empty();
-                       });
   session_.SetStateChecksum(ComputeArchiveChecksum);
   Observer::GetInstance().RecordAbandonedFiles();
   session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
@@ -215,23 +211,17 @@ void CheckpointWatcher::RecordVersions(FileVersions files) {
   history_.RecordFiles(recorded_files_ = std::move(files));
 }
 
-bool CheckpointWatcher::LacksFile(const FileVersions& files) {
+bool CheckpointWatcher::HasOutdatedFile(const FileVersions& files) {
   history_.RecordFiles(files);
-  if (const std::optional<std::string> path = history_.FindOutdatedFile(files)) {
-    if (std::exchange(refused_files_, files) != files &&
-        ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
-      session_.ReportWarning(
-          fmt::format("some members have no recent checkpoint, because they do not write {} together with "
-                      "their other --checkpoint files",
-                      *path));
-    }
-    return true;
+  const std::optional<std::string> path = history_.FindOutdatedFile(files);
+  if (path && std::exchange(refused_files_, files) != files &&
+      ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
+    session_.ReportWarning(
+        fmt::format("some members have no recent checkpoint, because they do not write {} together with "
+                    "their other --checkpoint files",
+                    *path));
   }
-  // The second version shows that a pattern needs no match.
-  return !is_restored_ && !has_signaled_ && !history_.HasSecondVersion() &&
-         std::ranges::any_of(absent_patterns_, [&](const std::string& pattern) {
-           return ListCheckpointEntries(scratch_path_, {pattern}).files.empty();
-         });
+  return path.has_value();
 }
 
 void CheckpointWatcher::SaveChangedFiles(MemberState state) {
@@ -244,7 +234,7 @@ void CheckpointWatcher::SaveChangedFiles(MemberState state) {
     FileVersions files = all_files;
     const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
     if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
-        (state != MemberState::kExited && LacksFile(files)) || MayBeMixed(files, state))
+        (state != MemberState::kExited && HasOutdatedFile(files)) || MayBeMixed(files, state))
       return;
     const ArchivePaths paths = SelectArchivePaths(entries, files);
     uint64_t size = 0;

@@ -45,8 +45,8 @@ class CheckpointWatcher {
   void SaveChangedFiles(MemberState state);
   // Whether the model may have replaced only some of the files of one checkpoint so far.
   bool MayBeMixed(const FileVersions& files, MemberState state);
-  // Whether the attempt's earlier writes, or the patterns, show that one of its files has yet to come.
-  bool LacksFile(const FileVersions& files);
+  // Whether the attempt's earlier writes show that one of its files has yet to come.
+  bool HasOutdatedFile(const FileVersions& files);
   void RecordVersions(FileVersions files);
   // Returns false if the files that remain are no checkpoint.
   bool RemoveIncompleteFiles(FileVersions& files, bool is_final);
@@ -57,7 +57,6 @@ class CheckpointWatcher {
   const std::filesystem::path scratch_path_;
   const std::function<bool()> is_attempt_intact_;
   const CheckpointEntries staged_entries_;
-  std::vector<std::string> absent_patterns_;   // They match no staged entry.
   FileVersions saved_files_;                   // Of the latest checkpoint, or as the attempt found them.
   std::optional<TimePoint> incomplete_since_;  // Some file has been open at each poll since then.
   std::optional<TimePoint> mixed_since_;       // MayBeMixed has been true since then.
