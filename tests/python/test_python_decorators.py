@@ -14,6 +14,11 @@ class Limits:
     def prepare_process(self):
         self.process_id = self.process_id or os.getpid()
 
+    __enter__ = prepare_process
+
+    def __exit__(self, *error):
+        self.end_time = time.time()
+
 LIMITS = Limits()
 
 def limit_result(function, limits=LIMITS):
@@ -63,6 +68,9 @@ DECORATORS = {
         "state = Limits()",
         "state.prepare_process(); assert state.process_id == os.getpid(); maximum = state.maximum",
         "state.maximum = value",
+    ),
+    "timer": CLOSURE.format(
+        "state = Limits(process_id=1)", "with state: maximum = state.maximum", "state.maximum = value"
     ),
     "module_variable": CLOSURE.format("pass", "maximum = limits.maximum", "LIMITS.maximum = value"),
     "attribute": CLOSURE.format(

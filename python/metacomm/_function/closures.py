@@ -16,6 +16,7 @@ MUTATING_METHOD_NAMES = frozenset(
     "add append appendleft clear discard extend fill insert move_to_end pop popitem popleft remove reverse "
     "setdefault sort update".split()
 )
+IMPLICIT_METHOD_NAMES = "__call__", "__get__", "__enter__", "__exit__", "__getitem__", "__next__"
 # Stands for the variable itself, or for a key that is no constant.
 ANY_KEY = ""
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
@@ -116,7 +117,7 @@ def find_private_attributes(modules: ModuleSet, instance: Any, method_names: Ite
         for kind in type(instance).__mro__
         if kind.__module__ in modules.sources
     )
-    return find_private_class_keys(classes, tuple(method_names))
+    return find_private_class_keys(classes, (*method_names, *IMPLICIT_METHOD_NAMES))
 
 
 @functools.cache

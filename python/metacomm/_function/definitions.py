@@ -179,7 +179,7 @@ def list_decorator_settings(
     for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
         description = f"{owner.__name__}.{name}"
         if is_own_instance(modules, function):
-            private_keys = find_private_attributes(modules, function, ("__call__", "__get__"))
+            private_keys = find_private_attributes(modules, function, ())
             yield from list_parts(description, function, private_keys, depth)
         if not (source := modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))):
             continue
