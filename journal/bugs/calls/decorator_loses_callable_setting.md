@@ -1,0 +1,25 @@
+# Decorator loses callable setting
+
+Class: wrong answer. Found by: tester, clients.
+Test: `tests/cases/bugs/calls/decorator_loses_callable_setting.sh`.
+
+## Symptom
+
+A class-based decorator has an attribute that is a function. The script replaces it, which affects only the second row.
+
+Expected: [1, 1], as in a serial loop, or a refusal.
+
+Observed: A class decorator's attribute that is a function (reduction = min) keeps its imported value: [1, 2] for [1,
+1], silently.
+
+## Cause
+
+definitions.py list_parts skips every callable part.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

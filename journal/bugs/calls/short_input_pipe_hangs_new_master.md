@@ -1,0 +1,26 @@
+# Short input pipe hangs new master
+
+Class: crash or hang. Found by: tester, clients.
+Test: `tests/cases/bugs/calls/short_input_pipe_hangs_new_master.sh`.
+
+## Symptom
+
+A calibration reads the size of each further round from a pipe on standard input. The host of the master is lost before
+the last line has been written.
+
+Expected: status 2, as takeover.md promises for the unread rest of a pipe, or a complete job.
+
+Observed: The new master needs the rest of a slow pipe of under 1 MiB: the job stays 'running' without a status message
+(watched for 20 s), not status 2.
+
+## Cause
+
+FeedStoredInput: is_overrun needs offset >= kReadAheadSize; same remedy as open_input_pipe_refuses_new_master.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,26 @@
+# Unobserved mapped input edit is missed
+
+Class: wrong answer. Found by: tester, member files.
+Test: `tests/cases/bugs/observation/unobserved_mapped_input_edit_is_missed.sh`.
+
+## Symptom
+
+With observe = false, members only read a named file, through a writable mapping, as numpy.memmap makes by default. The
+user replaces the file during the run.
+
+Expected: every result has the first version's value, or the run has a nonzero status.
+
+Observed: observe = false, members read a named file through a writable mapping (numpy.memmap's default): replacing it
+during the run gives status 0 with 10 of 20 mixed. The build before a13ab319 refuses it (0.3.0 misses it too).
+
+## Cause
+
+file_watcher.cc TakeEvents: O_RDWR plus mmap gives only IN_OPEN and IN_CLOSE_WRITE, so was_read stays false.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.

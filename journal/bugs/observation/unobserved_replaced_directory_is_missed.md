@@ -1,0 +1,27 @@
+# Unobserved replaced directory is missed
+
+Class: wrong answer. Found by: tester, member files.
+Test: `tests/cases/bugs/observation/unobserved_replaced_directory_is_missed.sh`.
+
+## Symptom
+
+With observe = false, members read data/rain.txt by its absolute path. During the run, the user renames the directory
+and puts a corrected one in its place.
+
+Expected: every result has the first version's value, or the run has a nonzero status.
+
+Observed: observe = false, mv data data.old; mv corrected data during a table run: status 0, 10 of 20 results from the
+new file. The build before a13ab319 refuses it (0.3.0 misses it too).
+
+## Cause
+
+file_watcher.cc: the watch follows the old inode (no IN_MOVE_SELF, nor a comparison of inodes for renamed ancestors),
+HasAllEventsOf stays true, and PresumedInputs::ReportFiles takes the file for unread.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.
