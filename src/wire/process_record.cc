@@ -25,7 +25,9 @@ ProcessRecord& ProcessRecord::Attach() {
     }
     void* page = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     close(descriptor);
-    return new ProcessRecord(page == MAP_FAILED ? private_page : static_cast<uint8_t*>(page));
+    auto* const attached = new ProcessRecord(page == MAP_FAILED ? private_page : static_cast<uint8_t*>(page));
+    if (fstat(STDIN_FILENO, &status) == 0) attached->StoreNumber(kInputInodeOffset, status.st_ino);
+    return attached;
   }();
   return *record;
 }

@@ -93,6 +93,8 @@ class ProcessRecord {
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
   ExitReason GetExitReason() const { return static_cast<ExitReason>(page_[kExitReasonOffset]); }
+  // Of the rank's standard input at Attach, or 0.
+  uint64_t GetInputInode() const { return LoadNumber(kInputInodeOffset); }
   MasterFault GetMasterFault() const { return static_cast<MasterFault>(page_[kMasterFaultOffset]); }
   uint8_t GetHeartbeatCount() const { return page_[kHeartbeatOffset]; }  // 0 only before the first.
 
@@ -116,7 +118,8 @@ class ProcessRecord {
     kMemoryOffset = 24,
     kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.
     kDeadlineOffset,
-    kSize = kDeadlineOffset + 16
+    kInputInodeOffset = kDeadlineOffset + 16,
+    kSize = kInputInodeOffset + 8
   };
 
   explicit ProcessRecord(volatile uint8_t* page) : page_(page) {}

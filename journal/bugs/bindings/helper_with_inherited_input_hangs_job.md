@@ -21,8 +21,9 @@ output filter, and NodeAgent::FinishExitedProcesses then renews exit_time for ev
 
 ## Fix
 
-Open.
+A rank stores the inode of its standard input in its process record, and a reader of that pipe is no output filter.
+A helper with a pipe of its own from the rank is still awaited: it may be a slow filter, whose output would be lost.
 
 ## Cost
 
-Unknown.
+None.

@@ -357,7 +357,8 @@ void NodeAgent::FinishExitedProcesses() {
     Process& process = *running_processes_.at(pid);
     using enum RemainingProcesses;
     const RemainingProcesses remaining =
-        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(pid) : kNone;
+        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(pid, process.record->GetInputInode())
+                                          : kNone;
     // A filter may close its input before it has written its output.
     if (remaining == kFilter) process.exit_time = GetMonotonicTime();
     if (remaining != kNone && GetMonotonicTime() < process.exit_time + kBackgroundProcessTimeout) {

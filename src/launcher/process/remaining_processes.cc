@@ -13,10 +13,11 @@
 namespace metacomm {
 namespace {
 
-bool HasClosedInputPipe(pid_t pid) {
+bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
   const Path path = fmt::format("/proc/{}/fd/0", pid);
   std::error_code has_exited;
-  if (!std::filesystem::read_symlink(path, has_exited).native().starts_with("pipe:")) return false;
+  const std::string target = std::filesystem::read_symlink(path, has_exited);
+  if (!target.starts_with("pipe:") || target == fmt::format("pipe:[{}]", excluded_inode)) return false;
   const FileDescriptor input(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{input.get(), POLLIN, 0};
   return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
@@ -24,9 +25,11 @@ bool HasClosedInputPipe(pid_t pid) {
 
 }  // namespace
 
-RemainingProcesses ClassifyRemainingProcesses(pid_t group_id) {
+RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode) {
   if (kill(-group_id, 0) != 0) return RemainingProcesses::kNone;
-  const auto is_filter = [&](pid_t child) { return getpgid(child) == group_id && HasClosedInputPipe(child); };
+  const auto is_filter = [&](pid_t child) {
+    return getpgid(child) == group_id && HasClosedInputPipe(child, input_inode);
+  };
   return std::ranges::any_of(ListChildren(), is_filter) ? RemainingProcesses::kFilter
                                                         : RemainingProcesses::kOther;
 }

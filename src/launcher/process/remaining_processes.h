@@ -13,7 +13,8 @@ enum class RemainingProcesses : uint8_t {
   kOther,
 };
 
-// Requires AdoptOrphans, and that the group's leader has been reaped.
-RemainingProcesses ClassifyRemainingProcesses(pid_t group_id);
+// Requires AdoptOrphans, and that the group's leader has been reaped. A process whose standard input has
+// `input_inode` has inherited the input of the child, and is no filter of its output.
+RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode);
 
 }  // namespace metacomm

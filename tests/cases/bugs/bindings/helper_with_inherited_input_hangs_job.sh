@@ -3,7 +3,6 @@
 # that inherits this pipe. The program finishes at once.
 # Expected: exit status 0, after at most the 10 s for background processes.
 # CONTROL=1 gives the helper /dev/null as its standard input.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'
