@@ -105,3 +105,18 @@ GCC 12 for x86-64 with `-O2`, and the second has `-mfma`. The error is a roughne
 
 A report has few digits, so the scaling often changes nothing, and a difference below 3% is then only reported. The other
 models above were not measured again after the majority rule was removed.
+
+## Whole table runs (K54)
+
+Each run has two sites and 8 members with new parameters, and saves the model's own output files: SWMM 5.2.4's report and
+binary output for 14 conduits, or Raven's hydrographs and storages for 1,100 days of its Salmon River case. Both builds are
+for x86-64 with `-O2`, and the second has `-mfma`. Each cell is of 30 runs.
+
+| The second site has | SWMM: refused | Extra executions per run | Raven: refused | Extra executions per run |
+|---|---|---|---|---|
+| The other build | 0 | 1.0 | 0 | 1.9 |
+| The same build, and another comment in a data file | 0 | 2.7 | 0 | 4.1 |
+| The other build, and an error of 10% in a data file | 24 | 5.2 | 30 | 3.0 |
+
+The first measurement refused 7 of SWMM's 60 correct sites, for a run time in its standard output; the table follows that fix.
+SFINCS and LISFLOOD-FP were not measured again, so the 2 to 4 refusals in 80 of an unstable model remain the best estimate.

@@ -18,8 +18,9 @@ fe47556e added 'job' to kMetadataParts (result_text.cc); IsMetadataLabel applies
 
 ## Fix
 
-Open.
+A field that is named like a job, host, process or thread is metadata only if it has no fraction, and no label with
+"per" is.
 
 ## Cost
 
-Unknown.
+None.

@@ -16,13 +16,14 @@ status 0.
 
 ## Cause
 
-Inferred: the batch arrives twice, from the spool and from the worker; ContextChecker::CheckHeldUnit erases the entry
-when it discards the first copy, and appends the second, as it is in formerly_held_units_.
+The master discarded only the first copy of the held batch, and saved a second one.
 
 ## Fix
 
-Open.
+The log names the unit before a check repeats it. From then on, every batch with that unit is held, from any site and by
+any master. The end of the check begins a generation in which all earlier executions of the unit are stale, so the saved
+one starts after the last repetition.
 
 ## Cost
 
-Unknown.
+One generation for each such check. The other units of the held batch no longer run again.

@@ -20,8 +20,8 @@ peer's outage, and nothing confirms that the site's other units succeed meanwhil
 
 ## Fix
 
-Open.
+After three failed units, a checked worker reproduces one of the site's saved results instead.
 
 ## Cost
 
-Unknown.
+One execution at a checked site.

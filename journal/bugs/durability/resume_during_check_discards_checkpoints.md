@@ -20,8 +20,9 @@ held unit is in doubt; the verdict passes it to the CheckpointKey.
 
 ## Fix
 
-Open.
+The log names the repeated unit, and the next master discards only its executions. See
+gateway_restart_during_check_skips_last_run.md.
 
 ## Cost
 
-Unknown.
+None.

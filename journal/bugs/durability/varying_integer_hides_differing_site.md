@@ -20,8 +20,9 @@ internals/contexts.md says so.
 
 ## Fix
 
-Open.
+A random field excuses only fields that may repeat by chance: words, integers up to 10, and those that are zero on one
+side.
 
 ## Cost
 
-Unknown.
+None.

@@ -28,6 +28,7 @@ constexpr double kMaxRoundingVariation = 1e-3;
 constexpr int kMinNoiseSampleCount = 4;
 // Executions with a random outcome of few values are often equal.
 constexpr int kMaxRepetitionCount = 32;
+constexpr double kMaxCategoryValue = 10;
 constexpr Duration kMaxRepetitionTime = 5s;
 // A time stamp in a file may change only every second.
 constexpr Duration kMinTimeStampInterval = 2s;
@@ -70,6 +71,10 @@ void UpdateMaxima(std::map<std::string, double>& maxima, const std::map<std::str
   for (const auto& [path, value] : values) maxima[path] = std::max(maxima[path], value);
 }
 
+bool IsZero(const ValueSample& sample, const std::string& path) {
+  return !HasNonzeroNumber({{path, GetField(sample, path)}});
+}
+
 bool HasResidualName(const std::string& path) {
   return HasLabelPart(path, kResidualParts) ||
          (HasLabelPart(path, "mass volume vol") && HasLabelPart(path, "error err"));
@@ -109,7 +114,7 @@ void Reproduction::AddScaledExecution(const ValueSample& sample) {
 
 bool Reproduction::IsDiscrete(const std::string& path) const {
   return std::ranges::all_of(GetField(first_sample_, path).values | std::views::values, IsInteger) ||
-         !HasNonzeroNumber({{path, GetField(reference_, path)}});
+         IsZero(reference_, path);
 }
 
 std::vector<std::string> Reproduction::ListDifferentResultFiles() const {
@@ -144,7 +149,7 @@ Reproduction::Differences Reproduction::MeasureEffectsOfOtherData() const {
 
 Reproduction::Assessment Reproduction::AssessDifferences() const {
   const auto has_metadata_name = [&](const std::string& path) {
-    return IsMetadataLabel(path, !GetField(first_sample_, path).is_text);
+    return IsMetadataLabel(path, !GetField(first_sample_, path).is_text, !IsDiscrete(path));
   };
   const bool has_other_field = !std::ranges::all_of(first_sample_ | std::views::keys, has_metadata_name);
   const auto is_metadata = [&](const std::string& path) {
@@ -184,7 +189,10 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
         (is_threshold && GetValue(scaled_differences, path) <= tolerance_))
       continue;
     assessment.unexplained[path] = difference;
-    if (difference <= kFailingEffectRatio * effect || (has_random_outcome && IsDiscrete(path))) continue;
+    // Beside a random field, a flag or a rare event may have repeated by chance.
+    const bool has_few_values = IsDiscrete(path) && (magnitude <= kMaxCategoryValue ||
+                                                     IsZero(reference_, path) || IsZero(first_sample_, path));
+    if (difference <= kFailingEffectRatio * effect || (has_random_outcome && has_few_values)) continue;
     // A listing with another number of iterations cannot be aligned.
     const FieldSample& field = GetField(first_sample_, path);
     if (has_numeric_field && field.is_text && field.values.size() != GetField(reference_, path).values.size())

@@ -17,7 +17,9 @@ constexpr std::string_view kParticles = "in is was of on at by with id name used
 constexpr std::string_view kMetadataParts =
     "elapsed walltime wallclock cpu cputime runtime took timing timestamp version build revision compiler "
     "gcc gnu gfortran fortran clang llvm intel icc icx ifort ifx xlc xlf pgi nvhpc nag cray python linux "
-    "glibc mpi pid process thread threads processors cores memory job jobid host hostname worker";
+    "glibc mpi memory jobid hostname";
+// These are metadata only as the label of an integer or a word, and not after "per".
+constexpr std::string_view kIdentifierParts = "pid process thread threads processors cores job host worker";
 // These are metadata only before a part of kTimeParts.
 constexpr std::string_view kTimedParts =
     "wall run running real user sys system computation computing compute execution solver finished "
@@ -96,7 +98,7 @@ bool HasLabelPart(std::string_view label, std::string_view words) {
   return std::ranges::any_of(SplitLabel(label), std::bind_front(ContainsWord, words));
 }
 
-bool IsMetadataLabel(std::string_view label, bool is_number) {
+bool IsMetadataLabel(std::string_view label, bool is_number, bool has_fraction) {
   if (HasLabelPart(label, "built compiled")) return true;
   const std::vector<std::string> parts = SplitLabel(label);
   bool is_time = false;
@@ -104,6 +106,7 @@ bool IsMetadataLabel(std::string_view label, bool is_number) {
     if (ContainsWord(kTimeParts, part)) {
       is_time = true;
     } else if (!ContainsWord(kParticles, part)) {
+      if (ContainsWord(kIdentifierParts, part)) return !has_fraction && !HasLabelPart(label, "per");
       return ContainsWord(kMetadataParts, part) || (is_time && ContainsWord(kTimedParts, part)) ||
              (!is_number && ContainsWord(kNameParts, part));
     }
@@ -128,13 +131,15 @@ void VisitText(std::string_view text, const std::function<void(double, bool)>& v
       };
       const std::string_view label = get_label(word.data());
       const bool has_label = std::ranges::any_of(label, IsLetter);
+      const bool has_fraction = number && *number != std::trunc(*number);
       // As in "completed in 1.00 seconds".
       const bool is_run_time = number && has_label && index + 1 < words.size() &&
                                ContainsWord(kTimeUnits, GetPlainWord(words[index + 1].text)) &&
                                IsMetadataLabel(std::string(label) + " s", true);
       const bool is_metadata =
-          is_run_time || (is_row && IsMetadataLabel(header[index].text, number.has_value())) ||
-          (has_label ? IsMetadataLabel(label, number.has_value()) : follows_metadata && !is_row);
+          is_run_time || (is_row && IsMetadataLabel(header[index].text, number.has_value(), has_fraction)) ||
+          (has_label ? IsMetadataLabel(label, number.has_value(), has_fraction)
+                     : follows_metadata && !is_row);
       if (!number) {
         const bool is_name = is_metadata || has_date || IsMetadataLabel(get_label(word.end()), false);
         visit_word(is_name ? "" : GetPlainWord(word));

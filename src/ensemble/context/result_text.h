@@ -13,7 +13,7 @@ std::vector<std::string> SplitLabel(std::string_view label);
 // Whether one of the parts of `label` is among the space-separated `words`.
 bool HasLabelPart(std::string_view label, std::string_view words);
 // `label` is the path of a field, or the text that precedes a value.
-bool IsMetadataLabel(std::string_view label, bool is_number);
+bool IsMetadataLabel(std::string_view label, bool is_number, bool has_fraction = false);
 
 // Visits the numbers and the other words of `text` in order. It passes an empty word for metadata, and for a
 // word with a digit or a path. A number is a whole word.

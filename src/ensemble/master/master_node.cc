@@ -174,7 +174,6 @@ void MasterNode::ReleaseHeldBatches() {
   for (HeldBatch& held : std::exchange(compared_batches_, {})) {
     const BatchDecision decision = environment_.CheckHeldUnit(held.batch);
     if (decision == BatchDecision::kAppend) HandleResults(held.gateway_index, held.results);
-    if (decision == BatchDecision::kDiscard) DiscardBatch(held.gateway_index, held.results.batch_id);
     if (decision == BatchDecision::kHold) compared_batches_.push_back(std::move(held));
   }
   std::vector<HeldBatch> released_batches;

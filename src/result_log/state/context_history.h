@@ -28,8 +28,8 @@ struct ContextRecord {
   bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
   bool is_being_checked = false;   // While it is pending, it has no results and the master holds its batches.
   uint64_t min_generation = 0;     // If not 0, its results of earlier generations are stale.
-  // While it is pending: a peer may have replaced the files of an unsaved unit. Release 0.3.0 has set this
-  // only for failed contexts.
+  // While it is pending: a check may have replaced the files of the unsaved unit whose id is in `difference`.
+  // Release 0.3.0 has set this only for failed contexts.
   bool has_repeated_unit = false;
   double difference = 0;  // As in Reproduction::Outcome.
   Duration unit_time{};   // Of the reference.

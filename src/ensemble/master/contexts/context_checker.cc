@@ -47,12 +47,19 @@ ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Enviro
       master_environment_id_(master_environment_id),
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
       checked_revision_(log.state().generations.GetRevision()) {
-  const bool was_repeating_unit =
-      std::ranges::any_of(history().contexts() | std::views::values, [](const auto& context) {
-        return context.record.verdict == kPending && context.record.has_repeated_unit;
-      });
-  if (!was_repeating_unit || log.epoch() == log.state().launch_epoch) return;
+  for (const auto& [id, context] : history().contexts()) {
+    if (context.record.verdict == kPending && context.record.has_repeated_unit &&
+        context.record.difference < 0x1p53)
+      repeated_units_[id] = static_cast<uint64_t>(context.record.difference);
+  }
+  if (repeated_units_.empty() || log.epoch() == log.state().launch_epoch) return;
   for (const auto& [id, context] : history().contexts()) inherited_context_ids_.insert(id);
+}
+
+void ContextChecker::AppendRecord(ContextRecord record) {
+  record.has_repeated_unit = repeated_units_.contains(record.id);
+  if (record.has_repeated_unit) record.difference = static_cast<double>(repeated_units_.at(record.id));
+  log_.AppendContext(record);
 }
 
 bool ContextChecker::IsUnobserved(const ContextRecord& record) const {
@@ -72,7 +79,7 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
   if (known != nullptr && known->record.verdict != kFailed) {
     ContextRecord record = known->record;
     if (std::exchange(record.master_environment_id, master_environment_id_) != master_environment_id_)
-      log_.AppendContext(record);
+      AppendRecord(record);
     return std::nullopt;
   }
   if (known != nullptr && (known->record.epoch == log_.epoch() || !known->units.empty()))
@@ -86,18 +93,18 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
     return other.epoch < log_.epoch() && (other.verdict == kReference || other.is_resume);
   });
   const bool is_resume = follows_reference && !request.is_added;
-  log_.AppendContext({.id = id,
-                      .site = site_name,
-                      .host = request.host,
-                      .working_directory = request.working_directory,
-                      .environment = request.environment,
-                      .master_environment_id = master_environment_id_,
-                      .epoch = log_.epoch(),
-                      .is_resume = is_resume,
-                      .has_changed_files = known != nullptr && known->record.has_changed_files,
-                      .has_replaced_file = known != nullptr && known->record.has_replaced_file,
-                      .is_being_checked = (is_resume || known != nullptr) && CanCompareResults(),
-                      .min_generation = known != nullptr ? known->record.min_generation : 0});
+  AppendRecord({.id = id,
+                .site = site_name,
+                .host = request.host,
+                .working_directory = request.working_directory,
+                .environment = request.environment,
+                .master_environment_id = master_environment_id_,
+                .epoch = log_.epoch(),
+                .is_resume = is_resume,
+                .has_changed_files = known != nullptr && known->record.has_changed_files,
+                .has_replaced_file = known != nullptr && known->record.has_replaced_file,
+                .is_being_checked = (is_resume || known != nullptr) && CanCompareResults(),
+                .min_generation = known != nullptr ? known->record.min_generation : 0});
   return std::nullopt;
 }
 
@@ -161,7 +168,7 @@ void ContextChecker::RevokeContext(const ContextHistory::Context& context, const
   if (auto check = checks_.extract(record.id)) EndAttempt(record.id, check.mapped());
   ReleaseHeldUnit(record.id);
   record.epoch = log_.epoch();
-  log_.AppendContext(record);
+  AppendRecord(record);
 }
 
 // Its files may have been edited since the launch in which it was checked.
@@ -173,7 +180,7 @@ void ContextChecker::RevokeUnobservedContext(const ContextHistory::Context& cont
   if (!view.is_unobserved || record.verdict == kReference || record.is_resume || !CanCompareResults()) return;
   record.verdict = kPending;
   record.epoch = log_.epoch();
-  log_.AppendContext(record);
+  AppendRecord(record);
 }
 
 std::vector<std::string> ContextChecker::ListCodeDifferences(const ContextRecord& trusted,
@@ -249,6 +256,7 @@ void ContextChecker::SelectReferenceContext(bool has_round_ended) {
           (!is_any_site && context.record.site != master_site.name)) {
         continue;
       }
+      ReleaseHeldUnit(id);
       ContextRecord record = context.record;
       record.verdict = kReference;
       record.message.clear();
@@ -256,9 +264,9 @@ void ContextChecker::SelectReferenceContext(bool has_round_ended) {
       for (const auto& [other_id, other] : history().contexts()) {
         ContextRecord other_record = other.record;
         other_record.verdict = kPending;
-        if (other.record.IsTrusted()) log_.AppendContext(other_record);
+        if (other.record.IsTrusted()) AppendRecord(other_record);
       }
-      log_.AppendContext(record);
+      AppendRecord(record);
       return;
     }
   }
@@ -296,7 +304,7 @@ void ContextChecker::RecordUnchecked(ContextRecord record, const Check& check, c
       !record.has_changed_files && !std::ranges::all_of(check.differences, IsVariable);
   if (!record.has_replaced_file && !(has_other_files && check.HasTriedEnoughUnits() &&
                                      !check.has_peer_failed && !check.uses_held_unit && !check.is_reversed)) {
-    if (is_new) log_.AppendContext(record);
+    if (is_new) AppendRecord(record);
     return;
   }
   record.difference = INFINITY;
@@ -307,7 +315,7 @@ void ContextChecker::RecordAgreement(ContextRecord record) {
   record.has_changed_files = record.has_replaced_file = record.is_being_checked = record.has_repeated_unit =
       false;
   record.verdict = kAgreed;
-  log_.AppendContext(record);
+  AppendRecord(record);
   held_context_ids_.erase(record.id);
   samples_[record.id].has_agreed = false;
   samples_[record.id].queued_units = {};
@@ -355,7 +363,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
       record.has_changed_files)
     return RecordAgreement(std::move(record));
   samples.has_agreed = true;
-  log_.AppendContext(record);
+  AppendRecord(record);
 }
 
 void ContextChecker::RecordFailure(ContextRecord record) {
@@ -365,7 +373,7 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   record.epoch = log_.epoch();
   record.master_environment_id = master_environment_id_;
   record.min_generation = log_.state().generations.GetGeneration();
-  log_.AppendContext(record);
+  AppendRecord(record);
   LogMessage(record.message);
   const bool has_other_workers =
       job_.GetWorldSize() - 1 > job_.sites[site].worker_count ||
@@ -401,7 +409,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   if (check.differences.empty()) {
     record.verdict = kAgreed;
     record.is_being_checked = false;
-    if (has_results) log_.AppendContext(record);
+    if (has_results) AppendRecord(record);
     return false;
   }
   const bool needs_unsaved_unit = NeedsUnsavedUnit(record);
@@ -413,7 +421,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
         RecordAgreement(record);
       return false;
     }
-    if (std::exchange(record.is_being_checked, false)) log_.AppendContext(record);
+    if (std::exchange(record.is_being_checked, false)) AppendRecord(record);
     if (needs_unsaved_unit && (record.has_changed_files || (record.is_resume && progress_.has_round_ended)))
       record.verdict = kUnchecked;
     if (progress_.has_round_ended || record.has_replaced_file || check.HasTriedEnoughUnits() ||
@@ -423,8 +431,8 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   };
   if (check.reproduction && check.reproduction->stage() == ReproductionStage::kEnded) {
     if (check.reproduction->outcome().is_compared) {
-      RecordOutcome(record, check);
       ReleaseHeldUnit(record.id);
+      RecordOutcome(record, check);
       checks_.erase(record.id);
       return HasAgreedBefore(record.id);
     }
@@ -483,7 +491,7 @@ std::string ContextChecker::GetResumeWarning() const {
 }
 
 bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, TimePoint now) {
-  if (is_ending_ || std::isinf(job_.result_tolerance)) return is_ending_;
+  if (is_ending_) return true;
   if (!has_round_ended && now < next_update_time_) return false;
   next_update_time_ = now + kUpdateInterval;
   progress_ = {GetRoundUnits(log_.state().job.value(), open_unit_count), has_round_ended, now};
@@ -496,8 +504,9 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     requested_units_ = {};
     is_loading_reference_ = false;
   }
-  SelectReferenceContext(has_round_ended);
   ProbeInheritedTasks();
+  if (std::isinf(job_.result_tolerance)) return false;
+  SelectReferenceContext(has_round_ended);
   UpdateHeldUnits();
   // A replay has yet to reach the round of the reference.
   if (const RangeSet units = SelectReferenceUnits(log_.state());
@@ -513,7 +522,7 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
     ContextRecord record = context.record;
     record.unit_time = environment_.GetSiteView(FindSite(record).value_or(job_.master_site)).unit_time;
-    if (record.unit_time > 0s) log_.AppendContext(record);
+    if (record.unit_time > 0s) AppendRecord(record);
   }
   return must_wait || is_ending_;
 }

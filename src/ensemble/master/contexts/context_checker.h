@@ -41,6 +41,8 @@ class ContextChecker {
     virtual void SendTask(SiteIndex site, const ContextTask& task) = 0;
     // Begins a generation, so that workers ask for admission again.
     virtual void RevokeAdmissions() = 0;
+    // Begins a generation in which the results of the unit's earlier executions are stale. It has no outcome.
+    virtual void DiscardExecutions(uint64_t unit_id) = 0;
     // Ends this master, once the log is durable: with status 2 or, if `is_restart`, to start again.
     virtual void EndMaster(bool is_restart, const std::string& message) = 0;
   };
@@ -98,8 +100,7 @@ class ContextChecker {
   struct HeldUnit {
     RangeSet units;  // Of its batch. The first is compared.
     std::optional<TimePoint> start_time;
-    bool has_run_again = false;
-    BatchDecision decision = BatchDecision::kHold;
+    bool is_released = false;
   };
   // Of a context whose site may have other data than the reference's.
   struct Samples {
@@ -117,6 +118,8 @@ class ContextChecker {
   const ContextHistory& history() const { return log_.state().contexts; }
   bool IsPreflightResume() const { return job_.measures_links && log_.state().epochs.size() > 1; }
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
+  // Logs `record` with its entry of repeated_units_.
+  void AppendRecord(ContextRecord record);
   bool IsUnobserved(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
@@ -156,7 +159,9 @@ class ContextChecker {
   const ContextRecord* FindPeer(const ContextRecord& record) const;
   bool NeedsHeldUnit(const ContextHistory::Context& context) const;
   HeldUnit* FindHeldUnit(uint32_t context_id);
-  void RecordRepetition(uint32_t context_id, bool has_run_again);
+  void RecordRepetition(uint32_t context_id, std::optional<uint64_t> unit_id);
+  // Discards the executions of a repeated unit, so that its files will be those of the one whose result is
+  // saved.
   void ReleaseHeldUnit(uint32_t context_id);
   void UpdateHeldUnits();
   void ProbeInheritedTasks();
@@ -192,6 +197,8 @@ class ContextChecker {
   std::set<uint32_t> held_context_ids_;     // CheckBatch has held a batch of each since its latest verdict.
   std::set<uint32_t> running_context_ids_;  // They have had workers in this launch, and missed no task since.
   std::map<uint32_t, HeldUnit> held_units_;  // By context id.
+  // By the id of the checked context. No result of these units is saved, whichever context has computed it.
+  std::map<uint32_t, uint64_t> repeated_units_;
   RangeSet formerly_held_units_;
   std::map<uint32_t, Samples> samples_;        // By context id.
   std::map<uint32_t, TimePoint> probe_times_;  // By context id: when the next one is due.

@@ -91,6 +91,10 @@ void ContextChecker::ProbeInheritedTasks() {
                      (is_connected ? kHangTimeoutFactor * GetStageTimeout(*site) : kAbsentSiteTimeout))
       inherited_context_ids_.erase(id);
   }
+  if (!inherited_context_ids_.empty()) return;
+  for (const auto& [id, unit_id] : std::map(repeated_units_)) {
+    if (FindHeldUnit(id) == nullptr) ReleaseHeldUnit(id);
+  }
 }
 
 void ContextChecker::BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference) {
@@ -121,7 +125,7 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
   check.task = {
       .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
   if (check.is_reversed) BeginReproduction(record, check, check.peer_input->sample);
-  if (check.uses_held_unit) RecordRepetition(record.id, true);
+  if (check.uses_held_unit) RecordRepetition(record.id, check.task->unit_id);
   if (peer->verdict == kPending) {
     // Otherwise it would agree with the contexts that have agreed with it.
     ContextRecord unchecked = *peer;
@@ -138,11 +142,11 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
                ? reason
                : fmt::format("unit {} fails when it is repeated", check.failed_units.front());
   };
+  if (!inherited_context_ids_.empty()) return "";
   check.uses_held_unit = NeedsUnsavedUnit(record);
   if (check.uses_held_unit) {
     if (std::exchange(check.is_reversed, false)) check.peer_input.reset();
     const HeldUnit* held = FindHeldUnit(record.id);
-    if (held != nullptr && !inherited_context_ids_.empty()) return "";
     if (held != nullptr && !check.failed_units.Contains(held->units.front())) {
       // A replay may have yet to reach its round.
       return held->units.front() <= progress_.open_units.back()
@@ -153,6 +157,12 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
     return get_reason(kSideEffectReason);
   }
   if (HasAgreedBefore(record.id)) return BeginSampleAttempt(record, check);
+  // The context may have an outage.
+  if (check.HasTriedEnoughUnits() && CanReverseCheck(context, check)) {
+    check.is_reversed = true;
+    check.failed_units = {};
+    check.peer_input.reset();
+  }
   const RangeSet own_units = context.units.Intersect(progress_.open_units).Subtract(check.failed_units);
   if (check.is_reversed) {
     return own_units.empty() || check.HasTriedEnoughUnits() || FindPeer(record) == nullptr
@@ -185,7 +195,7 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
 
 void ContextChecker::FailAttempt(uint32_t context_id, Check& check, bool can_replace_output) {
   // The unit may refuse to replace its own output, and would then fail in another execution too.
-  RecordRepetition(context_id, can_replace_output);
+  if (!can_replace_output && repeated_units_.contains(context_id)) RecordRepetition(context_id, std::nullopt);
   check.failed_units.Insert(check.task.value().unit_id);
   EndAttempt(context_id, check);
 }
@@ -206,8 +216,8 @@ void ContextChecker::EndAttempt(uint32_t context_id, Check& check) {
 
 // A peer may find the same changed files.
 bool ContextChecker::CanReverseCheck(const ContextHistory::Context& context, const Check& check) const {
-  return check.task.value().context_id == context.record.id && !check.uses_held_unit &&
-         !context.record.has_changed_files && FindPeer(context.record) != nullptr &&
+  return !check.is_reversed && (!check.task || check.task->context_id == context.record.id) &&
+         !check.uses_held_unit && !context.record.has_changed_files && FindPeer(context.record) != nullptr &&
          !context.units.Intersect(progress_.open_units).empty();
 }
 

@@ -66,13 +66,17 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const
 BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
   const auto* context = history().FindContext(batch.context_id);
   // A result is not saved without its first fragment.
-  if (context == nullptr || (batch.fragment && batch.fragment->offset != 0)) return BatchDecision::kAppend;
+  if (batch.fragment && batch.fragment->offset != 0) return BatchDecision::kAppend;
+  for (const auto& [id, unit_id] : repeated_units_) {
+    if (batch.units.Contains(unit_id)) return BatchDecision::kHold;
+  }
+  if (context == nullptr || repeated_units_.contains(batch.context_id)) return BatchDecision::kAppend;
   const auto held = held_units_.find(batch.context_id);
   if (held != held_units_.end()) {
     if (!batch.units.Contains(held->second.units.front())) return BatchDecision::kAppend;
-    const BatchDecision decision = held->second.decision;
-    if (decision != BatchDecision::kHold) held_units_.erase(held);
-    return decision;
+    if (!held->second.is_released) return BatchDecision::kHold;
+    held_units_.erase(held);
+    return BatchDecision::kAppend;
   }
   if (SampleBatch(context->record, batch) || !NeedsHeldUnit(*context)) return BatchDecision::kAppend;
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
@@ -85,21 +89,21 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
 
 ContextChecker::HeldUnit* ContextChecker::FindHeldUnit(uint32_t context_id) {
   const auto held = held_units_.find(context_id);
-  return held != held_units_.end() && held->second.decision == BatchDecision::kHold ? &held->second : nullptr;
+  return held != held_units_.end() && !held->second.is_released ? &held->second : nullptr;
 }
 
-void ContextChecker::RecordRepetition(uint32_t context_id, bool has_run_again) {
-  HeldUnit* held = FindHeldUnit(context_id);
-  if (held == nullptr) return;
-  ContextRecord record = history().FindContext(context_id)->record;
-  record.has_repeated_unit = held->has_run_again = has_run_again;
-  log_.AppendContext(record);
+void ContextChecker::RecordRepetition(uint32_t context_id, std::optional<uint64_t> unit_id) {
+  repeated_units_.erase(context_id);
+  if (unit_id) repeated_units_[context_id] = *unit_id;
+  if (const auto* context = history().FindContext(context_id)) AppendRecord(context->record);
 }
 
 void ContextChecker::ReleaseHeldUnit(uint32_t context_id) {
-  // The files that the unit leaves must be those of the execution whose result is saved.
-  if (HeldUnit* held = FindHeldUnit(context_id))
-    held->decision = held->has_run_again ? BatchDecision::kDiscard : BatchDecision::kAppend;
+  if (HeldUnit* held = FindHeldUnit(context_id)) held->is_released = true;
+  const auto repeated = repeated_units_.find(context_id);
+  if (repeated == repeated_units_.end()) return;
+  if (!log_.state().HasOutcome(repeated->second)) environment_.DiscardExecutions(repeated->second);
+  RecordRepetition(context_id, std::nullopt);
 }
 
 void ContextChecker::UpdateHeldUnits() {
@@ -124,7 +128,7 @@ void ContextChecker::UpdateHeldUnits() {
     if (!held.start_time || (!has_reference && master_view.session && master_view.worker_count > 0))
       held.start_time = progress_.now;
     const bool is_overdue = progress_.now > *held.start_time + 2 * GetStageTimeout(job_.master_site);
-    if (record.verdict != kPending || (!held.has_run_again && (lacks_peer || is_overdue)))
+    if (record.verdict != kPending || (!repeated_units_.contains(id) && (lacks_peer || is_overdue)))
       ReleaseHeldUnit(id);
   }
 }

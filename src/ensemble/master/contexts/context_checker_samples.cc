@@ -56,7 +56,7 @@ void ContextChecker::BeginSampleCheck(ContextRecord record) {
   checks_.erase(record.id);
   record.verdict = kPending;
   record.epoch = log_.epoch();
-  log_.AppendContext(record);
+  AppendRecord(record);
 }
 
 bool ContextChecker::SampleBatch(const ContextRecord& record, const ResultBatch& batch) {

@@ -118,6 +118,9 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     if (task_) executions_.emplace_back(site, task.unit_id);
   }
   void RevokeAdmissions() override { GetLog().AppendGeneration({}); }
+  void DiscardExecutions(uint64_t unit_id) override {
+    GetLog().AppendGeneration({.discarded_units = RangeSet::Of(unit_id)});
+  }
   void EndMaster(bool is_restart, const std::string&) override { is_restart_ = is_restart; }
 };
 
@@ -314,23 +317,22 @@ TEST_F(ContextCheckerTest, UnitWithSideEffectsIsComparedBeforeItIsSaved) {
   EXPECT_EQ(Save(kAway, "2", {10, 12}), RangeSet(10, 12));
   AnswerTasks(100);
   EXPECT_THAT(executions_, ElementsAre(Pair(kHome, 0), Pair(kAway, 0)));
-  Save(kAway, "2", {0, 5});
-  EXPECT_EQ(decision_, BatchDecision::kDiscard);
-  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(1, 5));
+  EXPECT_TRUE(Save(kAway, "2", {0, 5}).empty());
+  EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
   EXPECT_FALSE(Update(true));
   EXPECT_THAT(Assess().context_warnings, ElementsAre());
 }
 
-TEST_F(ContextCheckerTest, TaskIsCancelledIfAnotherSiteSavesTheHeldUnit) {
+TEST_F(ContextCheckerTest, NoSiteSavesAUnitWhileItIsRepeated) {
   site_view_.has_side_effects = true;
   StartBothSites("2");
   Update();
   ASSERT_TRUE(task_);
-  Save(kHome, "1", {0, 1});
-  EXPECT_EQ(AnswerTasks(100), 0);
-  Save(kAway, "2", {10, 11});
-  Update();
-  EXPECT_EQ(task_.value().unit_id, 10U);
+  EXPECT_TRUE(Save(kHome, "1", {0, 1}).empty());
+  EXPECT_EQ(AnswerTasks(100), 2);
+  EXPECT_TRUE(Save(kHome, "1", {0, 1}).empty());
+  EXPECT_EQ(Save(kHome, "1", {0, 1}, GetGeneration()), RangeSet(0, 1));
 }
 
 TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
@@ -341,8 +343,8 @@ TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
   now_ += 30s;
   Update();
   EXPECT_FALSE(task_);
-  Save(kAway, "2", {0, 5});
-  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(1, 5));
+  EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
 }
 
 TEST_F(ContextCheckerTest, NewMasterWaitsForTheRunningTaskOfAHeldUnit) {
@@ -353,10 +355,15 @@ TEST_F(ContextCheckerTest, NewMasterWaitsForTheRunningTaskOfAHeldUnit) {
   RestartMaster();
   ASSERT_TRUE(Admit(kAway, "2") && Admit(kHome, "1"));
   executions_.clear();
+  Save(kAway, "2", {20, 21});
   Save(kAway, "2", {0, 5});
   for (int second = 0; second < 60; ++second, now_ += 1s) Update();
+  EXPECT_EQ(GetGeneration(), 0U);
   EXPECT_THAT(executions_, ElementsAre());
   activities_[kAway].has_task = false;
+  Update();
+  EXPECT_FALSE(Save(kAway, "2", {0, 1}).Contains(0));
+  Save(kAway, "2", {0, 1}, GetGeneration());
   Update();
   EXPECT_THAT(executions_, ElementsAre(Pair(kHome, 0)));
 }
@@ -419,8 +426,8 @@ TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {
   now_ += 240s;
   Update();
   EXPECT_FALSE(task_);
-  Save(kAway, "2", {0, 5});
-  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(0, 5));
+  EXPECT_EQ(Save(kAway, "2", {0, 5}), RangeSet(1, 5));
+  EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
 }
 
 TEST_F(ContextCheckerTest, SiteThatComputesEveryUnitIsNotHeld) {

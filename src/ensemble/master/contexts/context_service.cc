@@ -25,7 +25,7 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                                MasterEnvironment& environment, EventScheduler& loop,
                                const InputFileMonitor& files, const SiteFileIndex& site_files,
-                               DurableRunner run_when_durable)
+                               DurableRunner run_when_durable, GenerationStarter begin_generation)
     : context_(context),
       log_(log),
       node_(node),
@@ -33,6 +33,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       loop_(loop),
       files_(files),
       run_when_durable_(std::move(run_when_durable)),
+      begin_generation_(std::move(begin_generation)),
       checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context)) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
@@ -93,11 +94,19 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   SessionId session = record.session.value();
   session.index = kAdmissionSessionIndex;
-  environment_.Send(record.gateway_index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
+  // The next master must know of a repeated unit.
+  run_when_durable_([this, index = record.gateway_index, session, task] {
+    environment_.Send(index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
+  });
 }
 
 void ContextService::RevokeAdmissions() {
   node_.BeginGeneration({.revision = log_.state().generations.GetRevision()});
+}
+
+void ContextService::DiscardExecutions(uint64_t unit_id) {
+  begin_generation_(
+      {.revision = log_.state().generations.GetRevision(), .discarded_units = RangeSet::Of(unit_id)});
 }
 
 void ContextService::EndMaster(bool is_restart, const std::string& message) {

@@ -14,10 +14,12 @@ namespace metacomm {
 class ContextService : private ContextChecker::Environment {
  public:
   using DurableRunner = std::function<void(std::function<void()> action)>;
+  using GenerationStarter = std::function<void(const GenerationRecord&)>;
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
-                 const SiteFileIndex& site_files, DurableRunner run_when_durable);
+                 const SiteFileIndex& site_files, DurableRunner run_when_durable,
+                 GenerationStarter begin_generation);
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }
@@ -37,6 +39,7 @@ class ContextService : private ContextChecker::Environment {
   void MakeInput(ContextChecker::Reference reference);
   void SendTask(SiteIndex site, const ContextTask& task) override;
   void RevokeAdmissions() override;
+  void DiscardExecutions(uint64_t unit_id) override;
   void EndMaster(bool is_restart, const std::string& message) override;
 
   const ProcessContext& context_;
@@ -46,6 +49,7 @@ class ContextService : private ContextChecker::Environment {
   EventScheduler& loop_;
   const InputFileMonitor& files_;
   const DurableRunner run_when_durable_;
+  const GenerationStarter begin_generation_;
   ContextChecker checker_;
   ContextChecker::Reference reference_;  // While its input is being made.
   SpillBuffer spill_buffer_{context_.data_directory};

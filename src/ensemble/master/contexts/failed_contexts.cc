@@ -65,9 +65,7 @@ void InvalidateHeldResults(ResultLog& log, uint64_t launch_generation) {
     ContextRecord record = context.record;
     // Its id fixes its variables, so the check in a later launch is the same one.
     const bool may_be_corrected = record.has_changed_files || record.min_generation != 0;
-    const bool has_invalid_results = (record.AwaitsVerdict() && may_be_corrected) ||
-                                     (record.verdict == kPending && record.has_repeated_unit);
-    if (!has_invalid_results || record.epoch >= log.state().launch_epoch ||
+    if (!record.AwaitsVerdict() || !may_be_corrected || record.epoch >= log.state().launch_epoch ||
         record.min_generation >= launch_generation)
       continue;
     record.min_generation = launch_generation;

@@ -15,8 +15,7 @@ void RefuseDisputedResults(const ContextHistory& history);
 // The saved results of the failed contexts that followed the reference.
 RangeSet SelectResultsOfFailedResumes(const ContextHistory& history);
 // Makes the results stale that earlier launches held after a change of files or a failure, since the user may
-// have corrected the context, or while a peer repeated one. `launch_generation` is the first one of this
-// launch.
+// have corrected the context. `launch_generation` is the first one of this launch.
 void InvalidateHeldResults(ResultLog& log, uint64_t launch_generation);
 // Lets the contexts fail that have saved results during a check which cannot be continued, because its files
 // may have been restored or its environment is gone. Release 0.3.0 has not held such results.

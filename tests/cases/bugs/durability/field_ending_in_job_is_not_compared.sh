@@ -2,7 +2,6 @@
 # A queueing model saves the columns wait_per_job and arrival_rate. A variable doubles the first at site away.
 # Expected: status 2.
 # CONTROL=1 names that column wait_per_order.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_ssh_site 'command_prefix = ["env", "SERVICE_SCALE=2"]'

@@ -3,7 +3,6 @@
 # are killed once, while site home repeats one of its units for the check.
 # Expected: that unit runs a last time, so every report has the saved draw.
 # CONTROL=1 leaves out the kill.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 printf '%s\n' '[[site]]' 'name = "home"' 'workers = 1' '[[site]]' 'name = "away"' 'workers = 2' \

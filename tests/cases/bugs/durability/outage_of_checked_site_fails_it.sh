@@ -3,7 +3,6 @@
 # when the slower master's site saves the first reference result. Units have no side effects.
 # Expected: status 0. The site is checked after the outage, or is named as unchecked.
 # CONTROL=1 has no outage.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir away_project

@@ -3,7 +3,6 @@
 # while site home repeats a unit for the check of site away, and resumes it with the same command.
 # Expected: the unit that site away was running continues from its checkpoint.
 # CONTROL=1 turns the check off.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

@@ -2,7 +2,6 @@
 # A member saves a deterministic count of flooded cells, and a random attempt_id. A variable doubles the count at site away.
 # Expected: status 2, as when the count is the only column.
 # CONTROL=1 saves a constant attempt_id.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_ssh_site 'command_prefix = ["env", "RAIN_SCALE=2"]'
