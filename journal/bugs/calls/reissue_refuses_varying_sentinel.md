@@ -1,0 +1,25 @@
+# Reissue refuses varying sentinel
+
+Class: other. Found by: tester, clients.
+Test: `tests/cases/bugs/calls/reissue_refuses_varying_sentinel.sh`.
+
+## Symptom
+
+A worker requests each task, and the task -N ends generation N. The worker is killed once.
+
+Expected: exit status 0 and correct results.
+
+Observed: Workers request tasks, and the sentinel's bytes vary (-generation): one kill gives the same false refusal;
+preflight accepts the program.
+
+## Cause
+
+WorkerLog::MayBeSentinel needs equal checksums.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.
