@@ -17,13 +17,14 @@ Only the observer finds conflicts between units.
 
 ## Fix
 
-A table's worker watches the directories that the command and its scripts name, with inotify. If a file that they name
-is written twice and then read, during each of three successive members, the worker runs a member twice. Different
-numbers are a conflict.
+A table's worker watches the directories that the command and its scripts name, with inotify. A file that a script
+without a lock writes with `>` and names again is a conflict, once two workers see it written twice and then read, one
+of them during three successive members.
 
-This does not cover members on different hosts, members with checkpoints, or C and Python units.
+This does not cover a file that only the model's binary writes or reads, members on different hosts, or C and Python
+units. Running a member twice would show those too, but repeats its side effects
+(observation/unobserved_members_with_database_run_twice).
 
 ## Cost
 
-Each such worker runs up to three members twice. The results that were saved before the refusal stay in the log, so the
-message advises `--recompute`.
+The results that were saved before the refusal stay in the log, so the message advises `--recompute`.

@@ -50,13 +50,6 @@ bool IsModule(std::string_view path) {
   return name.ends_with(".py") || name.ends_with(".so") || name.find(".so.") != std::string_view::npos;
 }
 
-std::string DescribeConflict(const std::string& path) {
-  return fmt::format(
-      "units that run at the same time write {} and read it back, so one would get another's values. Give "
-      "each unit its own path, such as one in its scratch directory or a temporary directory",
-      path);
-}
-
 std::string DescribeForeignRead(const std::string& path) {
   return fmt::format(
       "a unit has read {} without writing it, and other units leave different contents there. Give each unit "
@@ -79,6 +72,13 @@ bool HasLockName(std::string_view path) {
 }
 
 }  // namespace
+
+std::string DescribeConflict(const std::string& path) {
+  return fmt::format(
+      "units that run at the same time write {} and read it back, so one would get another's values. Give "
+      "each unit its own path, such as one in its scratch directory or a temporary directory",
+      path);
+}
 
 bool FileRules::IsExempt(const std::string& path) const {
   // With PYTHONPYCACHEPREFIX, bytecode is in other directories too. Java ignores TMPDIR for its counters.
@@ -303,12 +303,7 @@ void FileRules::RecordForeignRead(const FileState& file) {
   const std::optional<WriterMark> mark = FindCoveringMark(file);
   if (!mark || !IsIndependentOf(*mark)) return;
   // The next writer may come before the end of this attempt.
-  if (all_foreign_reads_.try_emplace(file.path, *mark).second && mark->is_own_output) {
-    environment_.UpdateMark(file.path, [&](std::optional<WriterMark> current) {
-      if (current && current->attempt_id == mark->attempt_id) current->is_own_output = false;
-      return current;
-    });
-  }
+  if (all_foreign_reads_.try_emplace(file.path, *mark).second && mark->is_own_output) ClearOwnOutput(file.path, mark->attempt_id);
   if (!HasReaderLock(file.path)) foreign_reads_[file.path] = *mark;
 }
 
@@ -375,6 +370,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
     return output;
   }
   const bool was_appended = output.is_appended;
+  output.is_written_unread |= mode == WriteMode::kUpdate && !descriptor_reads_.contains(file.path);
   (mode == WriteMode::kAppend ? output.is_appended : output.is_overwritten) = true;
   output.is_replaced = output.is_replaced || mode == WriteMode::kReplace;
   output.is_own_output = false;
@@ -487,11 +483,20 @@ void FileRules::RecordOwnOutput(const std::string& path) {
   });
 }
 
+void FileRules::ClearOwnOutput(const std::string& path, uint64_t attempt_id) {
+  environment_.UpdateMark(path, [&](std::optional<WriterMark> mark) {
+    if (mark && mark->attempt_id == attempt_id) mark->is_own_output = false;
+    return mark;
+  });
+}
+
 void FileRules::RecordReadBack(const std::string& path, Output& output) {
   if (!output.is_overwritten && !output.is_appended) return;
-  if (output.is_replaced && !all_foreign_reads_.contains(path) && !std::exchange(output.is_own_output, true))
-    RecordOwnOutput(path);
   const std::optional<uint64_t> lock_index = FindProtectingLock(path);
+  // Fortran overwrites a file without O_TRUNC.
+  const bool is_rewritten = output.is_replaced || (output.is_written_unread && lock_index && lock_index != UINT64_MAX && !locked_files_.contains(path));
+  if (is_rewritten && !has_written_link_ && !all_foreign_reads_.contains(path) && !std::exchange(output.is_own_output, true))
+    RecordOwnOutput(path);
   if (lock_index > output.write_index || (lock_index && !output.is_replaced)) return;
   std::optional<WriterMark> writer = environment_.ReadMark(path);
   if (writer && (writer->attempt_id == attempt_id_ || HasOwnContents(path, output))) writer.reset();
@@ -667,8 +672,13 @@ std::optional<std::string> FileRules::CreateEntry(const std::string& path) {
 }
 
 void FileRules::CreateSymbolicLink(const std::string& target, const std::string& path) {
-  if (const std::optional<std::string> resolved_path = CreateEntry(path))
-    RecordWrite({*resolved_path}, WriteMode::kUpdate).digest = ComputeChecksum(AsBytes(target));
+  const std::optional<std::string> resolved_path = CreateEntry(path);
+  if (!resolved_path) return;
+  RecordWrite({*resolved_path}, WriteMode::kUpdate).digest = ComputeChecksum(AsBytes(target));
+  has_written_link_ = true;
+  for (auto& [output_path, output] : outputs_) {
+    if (std::exchange(output.is_own_output, false)) ClearOwnOutput(output_path, attempt_id_);
+  }
 }
 
 void FileRules::CreateHardLink(const std::string& old_path, const std::string& new_path) {
@@ -721,14 +731,12 @@ void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mar
 }
 
 bool FileRules::HasReadKeyOf(const WriterMark& writer) {
-  const auto is_key = [&](const std::string& path, const std::optional<WriterMark>& mark) {
-    return mark && mark->attempt_id == writer.attempt_id && !mark->is_own_output && !mark->has_any_reader &&
-           !outputs_.contains(path) && !locked_files_.contains(path);
-  };
-  return std::ranges::any_of(all_foreign_reads_,
-                             [&](const auto& read) { return is_key(read.first, read.second); }) ||
+  const auto is_key = [](const WriterMark& mark) { return !mark.is_own_output && !mark.has_any_reader; };
+  return std::ranges::any_of(all_foreign_reads_, [&](const auto& read) { return is_key(read.second) || outputs_.contains(read.first); }) ||
          std::ranges::any_of(listings_, [&](const auto& entry) {
-           return is_key(entry.second.state.path, entry.second.writer);
+           const Listing& file = entry.second;
+           return file.writer && file.writer->attempt_id == writer.attempt_id && is_key(*file.writer) &&
+                  !locked_files_.contains(file.state.path);
          });
 }
 
@@ -857,7 +865,7 @@ AttemptReport FileRules::TakeReport() {
   all_foreign_reads_.clear();
   earlier_output_digests_.clear();
   for (auto* paths : {&descriptor_reads_, &locked_files_}) paths->clear();
-  has_fixed_output_path_ = false;
+  has_fixed_output_path_ = has_written_link_ = false;
   ++attempt_id_;
   return std::exchange(report_, {});
 }

@@ -55,6 +55,8 @@ struct WriterMark {
 // Returns the mark that replaces the previous one, or nullopt to keep that.
 using MarkUpdate = std::function<std::optional<WriterMark>(const std::optional<WriterMark>& previous)>;
 
+std::string DescribeConflict(const std::string& path);
+
 // All paths are absolute.
 class FileEnvironment {
  public:
@@ -207,6 +209,7 @@ class FileRules {
     bool is_shared_update = false;          // It is mapped, or was updated under a lock.
     bool has_earlier_unit = false;          // Another unit has written the path too.
     bool is_own_output = false;             // See WriterMark.
+    bool is_written_unread = false;  // Through a descriptor, without truncation.
     bool has_unmarked_writer = false;       // It was read back with other contents than `closed_version`.
     uint64_t write_index = 0;               // In the order of writes and locks.
     std::optional<KnownDigest> closed_version;
@@ -248,6 +251,7 @@ class FileRules {
   void MoveEntry(const std::string& old_path, const std::optional<std::string>& source_path,
                  const std::optional<std::string>& target_path);
   void RecordOwnOutput(const std::string& path);
+  void ClearOwnOutput(const std::string& path, uint64_t attempt_id);
   void RecordReadBack(const std::string& path, Output& output);
   bool IsInSharedMemory(const std::string& path) const;
   // Returns when the attempt took the latest lock that protects the file, as a write_index.
@@ -256,7 +260,7 @@ class FileRules {
   void CheckConflict(const std::string& path, const Output& output);
   void ReportRemovedInputs();
   void FinishForeignRead(const std::string& path, const WriterMark& mark);
-  // Whether the attempt has also read or tested a file of `writer` that is no output, such as a cache's key.
+  // Whether the attempt has also read shared state, or tested a file of `writer`, such as a cache's key.
   bool HasReadKeyOf(const WriterMark& writer);
   void FinishOutputRead(const std::string& path, const WriterMark& mark);
   // Returns `mark` with those flags of `previous` that outlast the contents of `file`.
@@ -294,6 +298,7 @@ class FileRules {
   int open_file_listing_count_ = 0;
   std::map<std::string, Duration> link_times_;  // Of EnterDirectory, by the resolved path and a slash.
   bool has_fixed_output_path_ = false;
+  bool has_written_link_ = false;  // It may be a cache's key, and readlink(2) is not traced.
 
   std::unordered_map<std::string, KnownDigest> known_digests_;       // By resolved path.
   std::unordered_map<std::string, ObservedFile> reported_listings_;  // By name.

@@ -5,6 +5,9 @@
 
 #include <array>
 #include <filesystem>
+#include <utility>
+
+#include "ensemble/observer/host_files.h"
 
 namespace metacomm {
 namespace {
@@ -15,11 +18,11 @@ constexpr size_t kMaxDirectoryCount = 64;
 }  // namespace
 
 void FileWatcher::WatchDirectory(const std::string& path) {
-  if (requested_directories_.size() == kMaxDirectoryCount || !requested_directories_.insert(path).second)
+  if (inode_numbers_.size() == kMaxDirectoryCount || !inode_numbers_.try_emplace(path, ReadFileState(path, false).inode_number).second)
     return;
   if (!descriptor_) descriptor_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   const int watch =
-      inotify_add_watch(descriptor_.get(), path.c_str(), IN_OPEN | IN_ACCESS | IN_CLOSE | IN_ONLYDIR);
+      inotify_add_watch(descriptor_.get(), path.c_str(), IN_OPEN | IN_ACCESS | IN_MODIFY | IN_CLOSE | IN_ONLYDIR);
   if (watch >= 0 && directories_.try_emplace(watch, path).second) new_directories_.insert(path);
 }
 
@@ -42,7 +45,11 @@ FileWatcher::Events FileWatcher::TakeEvents() {
       }
       if (event.len == 0 || (event.mask & IN_ISDIR) != 0) continue;
       FileUse& use = events[std::filesystem::path(directory->second) / event.name];
-      if ((event.mask & IN_CLOSE_WRITE) != 0) ++use.write_count;
+      use.has_open_write |= (event.mask & IN_MODIFY) != 0;
+      if ((event.mask & IN_CLOSE_WRITE) != 0) {
+        ++use.write_count;
+        use.was_read |= !std::exchange(use.has_open_write, false);
+      }
       if ((event.mask & (IN_ACCESS | IN_CLOSE_NOWRITE)) == 0) continue;
       use.was_read = true;
       use.was_read_after_two_writes = use.write_count >= 2;
@@ -54,7 +61,9 @@ FileWatcher::Events FileWatcher::TakeEvents() {
 }
 
 bool FileWatcher::HasAllEventsOf(const std::string& path) const {
-  return !has_lost_events_ && complete_directories_.contains(std::filesystem::path(path).parent_path());
+  const std::string directory = std::filesystem::path(path).parent_path();
+  return !has_lost_events_ && complete_directories_.contains(directory) &&
+         ReadFileState(directory, false).inode_number == inode_numbers_.at(directory);
 }
 
 }  // namespace metacomm

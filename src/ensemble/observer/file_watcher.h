@@ -14,7 +14,8 @@ namespace metacomm {
 class FileWatcher {
  public:
   struct FileUse {
-    bool was_read = false;
+    bool was_read = false;  // Or closed without a write, since a read of a mapping causes no event.
+    bool has_open_write = false;
     int write_count = 0;  // How often it was closed after being opened for writing.
     bool was_read_after_two_writes = false;
   };
@@ -30,9 +31,9 @@ class FileWatcher {
  private:
   FileDescriptor descriptor_;
   std::map<int, std::string> directories_;  // By watch descriptor.
-  std::set<std::string> requested_directories_;
   // Each TakeEvents moves the watched directories from one of these to the next.
   std::set<std::string> new_directories_, partial_directories_, complete_directories_;
+  std::map<std::string, uint64_t> inode_numbers_;  // Of the directories, which may be renamed.
   bool has_lost_events_ = false;
 };
 

@@ -35,6 +35,7 @@ enum class Operation : uint8_t {
   kCreateDirectory,
   kChangeDirectory,
   kReadStatus,
+  kChangeStatus,
   kSymbolicLink,  // The target is argument 0.
   kLink,
   kLockFile,

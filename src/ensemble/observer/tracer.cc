@@ -562,6 +562,8 @@ class Tracer {
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
+      case Operation::kChangeStatus:
+        return CopySharedInode(path, O_WRONLY);
       case Operation::kReadStatus:
         return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:

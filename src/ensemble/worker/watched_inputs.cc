@@ -59,6 +59,8 @@ std::vector<ObservedFile> WatchedInputs::TakeFiles() {
   std::vector<ObservedFile> files;
   for (const auto& [path, use] : events) {
     Candidate& candidate = candidates_[path];
+    // Units that open it for writing may update it later.
+    if (!candidate.digest && use.write_count > 0) named_paths_.erase(path);
     if (!candidate.digest && (!use.was_read || ++candidate.attempt_count < kMinAttemptCount)) continue;
     const FileState state = ReadFileState(path, false);
     if (state.type != FileState::Type::kRegular || std::exchange(candidate.stamp, state.stamp) == state.stamp)

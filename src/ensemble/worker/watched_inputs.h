@@ -13,7 +13,7 @@ class WatchedInputs {
   explicit WatchedInputs(const std::string& working_directory);
 
   // Call after each attempt. Returns each version once. A file that changes is an output from then on, unless
-  // an argument names it.
+  // an argument names it and units open it only for reading.
   std::vector<ObservedFile> TakeFiles();
 
  private:

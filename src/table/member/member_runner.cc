@@ -6,8 +6,6 @@
 #include <algorithm>
 
 #include "base/files/process_lock.h"
-#include "base/text.h"
-#include "ensemble/context/value_sample.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
@@ -25,8 +23,6 @@ using Kind = ExecutionOutcome::Kind;
 constexpr Duration kStorageProbeInterval = 1s;
 // A model that writes to its large input files makes each of them a private copy after one attempt.
 constexpr int kMaxRepetitionCount = 16;
-// The user may read any file during one or two members.
-constexpr int kMinContendedMemberCount = 3, kMaxRepeatedMemberCount = 3;
 constexpr std::array<std::string_view, 4> kTemporaryVariables = {"TMPDIR", "TMP", "TEMP", "GFORTRAN_TMPDIR"};
 
 // Omits the variables through which a command could join the job or read its secret, and those that name a
@@ -107,7 +103,7 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const Membe
   // Many models ignore a write that fails for lack of space.
   const auto is_attempt_intact = [this, &scratch] {
     return !storage_monitor_.ProbeStorage(0s) && !storage_monitor_.FindFault() &&
-           !scratch.FindModifiedFile() && !FindFailedWrite(command_runner_.ReadStandardError());
+           scratch.ListModifiedFiles().empty() && !FindFailedWrite(command_runner_.ReadStandardError());
   };
   // A resume may replace these without a revision, if no saved result has used them.
   std::string identity =
@@ -133,36 +129,6 @@ void MemberRunner::PrepareHost() {
 }
 
 ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes& output) {
-  const size_t initial_size = output.size();
-  ExecutionOutcome outcome = ExecuteMember(unit_id, input, output);
-  if (outcome.kind == Kind::kSuccess && outcome.observation && outcome.observation->conflict.empty())
-    outcome.observation->conflict =
-        FindUnobservedConflict(unit_id, input, ByteView(output).subspan(initial_size));
-  return outcome;
-}
-
-std::string MemberRunner::FindUnobservedConflict(uint64_t unit_id, ByteView input, ByteView result) {
-  const std::string path = std::exchange(contended_path_, {});
-  contended_member_count_ = path.empty() ? 0 : contended_member_count_ + 1;
-  // Workers that repeat their members at the same time may exchange the same values again.
-  const auto delay = std::strtol(GetEnvironmentVariable("METACOMM_RANK").c_str(), nullptr, 10) % 3;
-  if (contended_member_count_ < kMinContendedMemberCount + delay ||
-      repeated_member_count_ == kMaxRepeatedMemberCount || !options_.checkpoint.patterns.empty())
-    return "";
-  ++repeated_member_count_;
-  Bytes second_result;
-  const TypePtr type = MakeResultType(definition_);
-  if (ExecuteMember(unit_id, input, second_result).kind != Kind::kSuccess ||
-      MeasureDifferences(SampleValues(*type, result), SampleValues(*type, second_result), 0.0).empty())
-    return "";
-  return fmt::format(
-      "members that run at the same time write {} and read it, and unit {} has given two different results. "
-      "Give "
-      "each member its own path, such as one in its scratch directory, and add --recompute",
-      path, unit_id);
-}
-
-ExecutionOutcome MemberRunner::ExecuteMember(uint64_t unit_id, ByteView input, Bytes& output) {
   const size_t initial_size = output.size();
   const LinkedMemberInput member_input = UnpackMemberInput(definition_, input);
   if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
@@ -257,13 +223,13 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   storage_monitor_.ProbeStorage(0s);
   if (std::optional<ExecutionOutcome> fault = FindStorageFault()) return fault;
   if (!report_.conflict.empty() || !report_.unobservable_reason.empty()) return result;
-  if (const std::optional<std::string> target = scratch.FindModifiedFile()) {
-    stager_.StopSharing(*target);
+  if (const std::vector<std::string> targets = scratch.ListModifiedFiles(); !targets.empty()) {
+    for (const std::string& target : targets) stager_.StopSharing(target);
     return std::nullopt;
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));
-  if (!WasObserved()) contended_path_ = presumed_inputs_.ReportFiles(process, start_time, report_.files);
+  if (!WasObserved()) report_.conflict = presumed_inputs_.ReportFiles(process, start_time, report_.files);
   return checked_result;
 }
 

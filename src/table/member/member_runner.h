@@ -45,10 +45,6 @@ class MemberRunner {
   const CommandOutcome& latest_outcome() const { return outcome_; }
 
  private:
-  ExecutionOutcome ExecuteMember(uint64_t unit_id, ByteView input, Bytes& output);
-  // Without the observer, only a second execution shows whether `result` has come from another member's file.
-  // Returns the description of that conflict, or an empty string.
-  std::string FindUnobservedConflict(uint64_t unit_id, ByteView input, ByteView result);
   // Returns nullopt if the attempt must be repeated, as after a change of an input file.
   std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const LinkedMemberInput& input, Bytes& output);
   // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
@@ -87,11 +83,9 @@ class MemberRunner {
   std::string scratch_prefix_;      // See InputUse.
   bool has_read_own_file_ = false;  // In a successful attempt.
   Command command_;
-  int contended_member_count_ = 0, repeated_member_count_ = 0;  // See FindUnobservedConflict.
   // Of the latest attempt.
   std::optional<CheckpointWatcher> checkpoints_;
   AttemptReport report_;
-  std::string contended_path_;  // See PresumedInputs::ReportFiles.
   CommandOutcome outcome_;
 };
 

@@ -13,7 +13,9 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxScriptCount = 1000;
 constexpr uint64_t kMaxScriptSize = 1 << 20;
-constexpr char kOutputPrefix = '>';
+constexpr char kWorkFilePrefix = '>';
+// The user may read any file during one or two members.
+constexpr int kMinContendedMemberCount = 3;
 
 bool IsHostPath(const std::string& path) {
   return IsSystemPath(path) ||
@@ -21,19 +23,28 @@ bool IsHostPath(const std::string& path) {
                              [&](const char* prefix) { return path.starts_with(prefix); });
 }
 
-// A word that follows ">" or "tee" anywhere in `texts` gets kOutputPrefix. One that follows ">>" is left out.
+// Leaves out the words that follow ">" or "tee" anywhere in `texts`. One that also occurs elsewhere, and never
+// after ">>", gets kWorkFilePrefix instead.
 std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
   std::set<std::string> words = ListWords(texts);
+  std::map<std::string, size_t> write_counts;
   for (const std::string& text : texts) {
     for (const std::string_view prefix : {">", " tee "}) {
       for (size_t offset = text.find(prefix); offset != std::string::npos;
            offset = text.find(prefix, offset + 1)) {
         const size_t begin = std::min(text.find_first_not_of(" \t\"'", offset + prefix.size()), text.size());
         const std::string word = text.substr(begin, text.find_first_of(" \t\n\"';)|&", begin) - begin);
-        if (words.erase(word) > 0 && (offset == 0 || text[offset - 1] != '>'))
-          words.insert(kOutputPrefix + word);
+        if (words.erase(word) > 0 || write_counts.contains(word)) ++write_counts[word];
+        if (offset > 0 && text[offset - 1] == '>') write_counts.erase(word);
       }
     }
+  }
+  for (const auto& [word, write_count] : write_counts) {
+    size_t count = 0;
+    for (const std::string& text : texts) {
+      for (size_t offset = text.find(word); offset != std::string::npos; offset = text.find(word, offset + 1)) ++count;
+    }
+    if (count > write_count && !word.empty()) words.insert(kWorkFilePrefix + word);
   }
   return words;
 }
@@ -41,6 +52,10 @@ std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
 std::set<std::string> ListScriptWords(const FileState& file) {
   if (file.type != FileState::Type::kRegular || file.size > kMaxScriptSize || !IsScript(file.path)) return {};
   return ListInputWords({ReadFileIfExists(file.path).value_or("")});
+}
+
+bool MentionsLock(const std::string& word) {
+  return word.find("lock") != std::string::npos || word.find("LOCK") != std::string::npos || word.ends_with(".lck");
 }
 
 bool StartsRemoteTasks(const fs::path& word) {
@@ -59,7 +74,7 @@ std::set<std::string> PresumedInputs::VisitPaths(
   while (!words.empty()) {
     const std::string word = words.extract(words.begin()).value();
     if (!visited_words.insert(word).second) continue;
-    const bool is_output = word.starts_with(kOutputPrefix);
+    const bool is_output = word.starts_with(kWorkFilePrefix);
     const std::string path =
         (fs::path(process.working_directory) / word.substr(is_output ? 1 : 0)).lexically_normal();
     if (path.starts_with(private_directory_)) {
@@ -103,15 +118,24 @@ std::string PresumedInputs::ReportFiles(const SpawnRequest& process, Duration st
         if (path != fs::path(process.executable).lexically_normal()) files.push_back(file);
         return file.is_input();
       });
-  const auto has_name = [&](const fs::path& path) {
-    return std::ranges::any_of(words, [&](const fs::path& word) {
-      return word.filename() == path.filename() || word == kOutputPrefix + path.filename().native();
-    });
-  };
+  return FindConflict(words, events);
+}
+
+// The events name no process, so the scripts must show that each member overwrites the file and reads it.
+std::string PresumedInputs::FindConflict(const std::set<std::string>& words, const FileWatcher::Events& events) {
+  const std::map<std::string, int> previous_counts = std::exchange(contention_counts_, {});
+  if (std::ranges::any_of(words, MentionsLock)) return "";
   for (const auto& [path, use] : events) {
-    if (use.was_read_after_two_writes && has_name(path) && !has_name("flock") &&
-        ReadFileState(path, false).change_time + kMaxClockLag >= start_time)
-      return path;
+    const auto names_file = [name = fs::path(path).filename()](const std::string& word) {
+      return word.starts_with(kWorkFilePrefix) && fs::path(word.substr(1)).filename() == name;
+    };
+    if (!use.was_read_after_two_writes || std::ranges::none_of(words, names_file)) continue;
+    // One member may write it twice. The mark tells whether another worker has seen the same meanwhile.
+    const std::optional<WriterMark> mark = marks_.UpdateMark(
+        path + " (contended)", [&](const std::optional<WriterMark>&) { return WriterMark{worker_id_}; });
+    const int count = contention_counts_[path] = previous_counts.contains(path) ? previous_counts.at(path) + 1 : 1;
+    if (count >= kMinContendedMemberCount && mark && mark->attempt_id != worker_id_)
+      return DescribeConflict(path) + ", and add --recompute";
   }
   return "";
 }

@@ -1,6 +1,8 @@
 // The files that a member is taken to read when the observer cannot see its processes.
 #pragma once
 
+#include <unistd.h>
+
 #include "ensemble/observer/file_watcher.h"
 #include "ensemble/observer/input_versions.h"
 #include "table/member/process/reaper_process.h"
@@ -13,11 +15,11 @@ class PresumedInputs {
  public:
   // Files below `private_directory` are no inputs. See HostFiles for `table_directory`.
   PresumedInputs(std::string private_directory, const std::string& table_directory)
-      : private_directory_(std::move(private_directory)), versions_(table_directory) {}
+      : private_directory_(std::move(private_directory)), versions_(table_directory), marks_(table_directory, 0) {}
 
   void BeginAttempt(const SpawnRequest& process);
-  // Appends them for an attempt of `process` that began at `start_time`, since the Unix epoch. Returns a file
-  // that the member names, and may have read back after another one's write; or an empty string.
+  // Appends them for an attempt of `process` that began at `start_time`, since the Unix epoch. Returns
+  // AttemptReport::conflict.
   std::string ReportFiles(const SpawnRequest& process, Duration start_time, std::vector<ObservedFile>& files);
 
  private:
@@ -26,8 +28,13 @@ class PresumedInputs {
   std::set<std::string> VisitPaths(const SpawnRequest& process,
                                    const std::function<bool(const std::string&, const FileState&)>& visit);
 
+  std::string FindConflict(const std::set<std::string>& words, const FileWatcher::Events& events);
+
   const std::string private_directory_;
   InputVersions versions_;
+  HostFiles marks_;
+  const uint64_t worker_id_ = getpid();
+  std::map<std::string, int> contention_counts_;  // Of successive members, by path.
   FileWatcher watcher_;
   bool has_begun_ = false;
   bool may_read_remotely_ = false;

@@ -230,11 +230,12 @@ std::vector<std::string> ScratchDirectory::ListSharedPaths() const {
   return paths;
 }
 
-std::optional<std::string> ScratchDirectory::FindModifiedFile() const {
+std::vector<std::string> ScratchDirectory::ListModifiedFiles() const {
+  std::vector<std::string> targets;
   for (const auto& [file, path, inode_number] : shared_inodes_) {
-    if (!inode_number || cache_->FindLinkedInode(*file) != inode_number) return file->target;
+    if (!inode_number || cache_->FindLinkedInode(*file) != inode_number) targets.push_back(file->target);
   }
-  return std::nullopt;
+  return targets;
 }
 
 }  // namespace metacomm
