@@ -1,16 +1,12 @@
 # Chmod of staged inputs repeats members
 
-Class: other. Found by: tester, member files.
+Class: other. Found by: tester, fixes of observation.
 Test: `tests/cases/bugs/observation/chmod_of_staged_inputs_repeats_members.sh`.
 
 ## Symptom
 
-A wrapper begins with chmod -R on its staged model directory, which has 40 files of 1.1 MB. touch has the same effect.
-
-Expected: each of 4 members runs once, or at most twice.
-
-Observed: A wrapper runs chmod -R or touch on a staged directory of 44 MB: 4 members run to their end 54 times (one
-whole execution per linked file and worker); before 95e8792e, 4 times.
+A wrapper runs chmod -R or touch on a staged directory of 44 MB: 4 members run to their end 54 times (one whole
+execution per linked file and worker); before 95e8792e, 4 times.
 
 ## Cause
 
@@ -19,8 +15,9 @@ RunAttempt stops sharing only the first file that FindModifiedFile returns.
 
 ## Fix
 
-Open.
+The observer gives a member its own copy before `chmod` and `utimensat` too. After any other change, the worker stops
+sharing all modified files at once.
 
 ## Cost
 
-Unknown.
+One stop for each such call.

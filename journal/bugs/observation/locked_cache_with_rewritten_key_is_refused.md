@@ -20,8 +20,9 @@ file_rules.cc HasReadKeyOf: a key that the reader also writes (outputs_.contains
 
 ## Fix
 
-Open.
+Any shared state that the reader has read counts as a key, also if it then writes it. A writer that makes a symbolic
+link has no work file.
 
 ## Cost
 
-Unknown.
+A stale output under a lock is missed if members also edit a shared file in place, or make a link.

@@ -1,17 +1,12 @@
 # Stale output with tested marker is saved
 
-Class: wrong answer. Found by: tester, member files.
+Class: wrong answer. Found by: tester, fixes of observation.
 Test: `tests/cases/bugs/observation/stale_output_with_tested_marker_is_saved.sh`.
 
 ## Symptom
 
-Members take turns in one directory under flock. For every fifth, the model stops early with status 0. The wrapper tests
-for done.txt, which is as stale as out.txt.
-
-Expected: no member is saved with another's value, or the job has a nonzero status.
-
-Observed: Other form of the same: the wrapper tests [ -e done.txt ] (or runs ls -l), status 0 and 6 of 30 results are
-another member's. Also missed if fast members put out.txt in place by rename.
+Other form of the same: the wrapper tests [ -e done.txt ] (or runs ls -l), status 0 and 6 of 30 results are another
+member's. Also missed if fast members put out.txt in place by rename.
 
 ## Cause
 
@@ -20,8 +15,8 @@ rename.
 
 ## Fix
 
-Open.
+A tested file that the output's writer has merely rewritten is no key: its existence says nothing about the output.
 
 ## Cost
 
-Unknown.
+Members that each rename their output into place while the next one is already waiting still count as filling a cache.

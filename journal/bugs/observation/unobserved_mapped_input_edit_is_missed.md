@@ -1,17 +1,12 @@
 # Unobserved mapped input edit is missed
 
-Class: wrong answer. Found by: tester, member files.
+Class: wrong answer. Found by: tester, fixes of observation.
 Test: `tests/cases/bugs/observation/unobserved_mapped_input_edit_is_missed.sh`.
 
 ## Symptom
 
-With observe = false, members only read a named file, through a writable mapping, as numpy.memmap makes by default. The
-user replaces the file during the run.
-
-Expected: every result has the first version's value, or the run has a nonzero status.
-
-Observed: observe = false, members read a named file through a writable mapping (numpy.memmap's default): replacing it
-during the run gives status 0 with 10 of 20 mixed. The build before a13ab319 refuses it (0.3.0 misses it too).
+observe = false, members read a named file through a writable mapping (numpy.memmap's default): replacing it during the
+run gives status 0 with 10 of 20 mixed. The build before a13ab319 refuses it (0.3.0 misses it too).
 
 ## Cause
 
@@ -19,8 +14,8 @@ file_watcher.cc TakeEvents: O_RDWR plus mmap gives only IN_OPEN and IN_CLOSE_WRI
 
 ## Fix
 
-Open.
+A descriptor that is closed without a write counts as a read.
 
 ## Cost
 
-Unknown.
+None.

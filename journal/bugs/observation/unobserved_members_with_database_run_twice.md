@@ -19,8 +19,8 @@ unless a word is flock; no test for noise or side effects (a13ab319).
 
 ## Fix
 
-Open.
+No member is run a second time. See known/conflict_without_observer_is_missed for the rule that replaces it.
 
 ## Cost
 
-Unknown.
+That rule covers only files that a script itself writes and reads.

@@ -1,17 +1,12 @@
 # Unobserved replaced directory is missed
 
-Class: wrong answer. Found by: tester, member files.
+Class: wrong answer. Found by: tester, fixes of observation.
 Test: `tests/cases/bugs/observation/unobserved_replaced_directory_is_missed.sh`.
 
 ## Symptom
 
-With observe = false, members read data/rain.txt by its absolute path. During the run, the user renames the directory
-and puts a corrected one in its place.
-
-Expected: every result has the first version's value, or the run has a nonzero status.
-
-Observed: observe = false, mv data data.old; mv corrected data during a table run: status 0, 10 of 20 results from the
-new file. The build before a13ab319 refuses it (0.3.0 misses it too).
+observe = false, mv data data.old; mv corrected data during a table run: status 0, 10 of 20 results from the new file.
+The build before a13ab319 refuses it (0.3.0 misses it too).
 
 ## Cause
 
@@ -20,8 +15,8 @@ HasAllEventsOf stays true, and PresumedInputs::ReportFiles takes the file for un
 
 ## Fix
 
-Open.
+Events count as complete only while the directory has the inode that is watched.
 
 ## Cost
 
-Unknown.
+One `stat` for each named file.

@@ -303,7 +303,8 @@ void FileRules::RecordForeignRead(const FileState& file) {
   const std::optional<WriterMark> mark = FindCoveringMark(file);
   if (!mark || !IsIndependentOf(*mark)) return;
   // The next writer may come before the end of this attempt.
-  if (all_foreign_reads_.try_emplace(file.path, *mark).second && mark->is_own_output) ClearOwnOutput(file.path, mark->attempt_id);
+  if (all_foreign_reads_.try_emplace(file.path, *mark).second && mark->is_own_output)
+    ClearOwnOutput(file.path, mark->attempt_id);
   if (!HasReaderLock(file.path)) foreign_reads_[file.path] = *mark;
 }
 
@@ -383,7 +384,12 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   const bool replaces_contents = mode != WriteMode::kAppend && !output.is_shared_update;
   const std::optional<WriterMark> mark =
       environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
-        return InheritFlags({attempt_id_, *unit_id_, true, revision_}, previous, file);
+        return InheritFlags({.attempt_id = attempt_id_,
+                             .unit_id = *unit_id_,
+                             .is_running = true,
+                             .revision = revision_,
+                             .is_rewritten = output.initial_stamp != 0},
+                            previous, file);
       });
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
@@ -494,8 +500,10 @@ void FileRules::RecordReadBack(const std::string& path, Output& output) {
   if (!output.is_overwritten && !output.is_appended) return;
   const std::optional<uint64_t> lock_index = FindProtectingLock(path);
   // Fortran overwrites a file without O_TRUNC.
-  const bool is_rewritten = output.is_replaced || (output.is_written_unread && lock_index && lock_index != UINT64_MAX && !locked_files_.contains(path));
-  if (is_rewritten && !has_written_link_ && !all_foreign_reads_.contains(path) && !std::exchange(output.is_own_output, true))
+  const bool is_rewritten = output.is_replaced || (output.is_written_unread && lock_index &&
+                                                   lock_index != UINT64_MAX && !locked_files_.contains(path));
+  if (is_rewritten && !has_written_link_ && !all_foreign_reads_.contains(path) &&
+      !std::exchange(output.is_own_output, true))
     RecordOwnOutput(path);
   if (lock_index > output.write_index || (lock_index && !output.is_replaced)) return;
   std::optional<WriterMark> writer = environment_.ReadMark(path);
@@ -732,11 +740,14 @@ void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mar
 
 bool FileRules::HasReadKeyOf(const WriterMark& writer) {
   const auto is_key = [](const WriterMark& mark) { return !mark.is_own_output && !mark.has_any_reader; };
-  return std::ranges::any_of(all_foreign_reads_, [&](const auto& read) { return is_key(read.second) || outputs_.contains(read.first); }) ||
+  return std::ranges::any_of(
+             all_foreign_reads_,
+             [&](const auto& read) { return is_key(read.second) || outputs_.contains(read.first); }) ||
          std::ranges::any_of(listings_, [&](const auto& entry) {
            const Listing& file = entry.second;
-           return file.writer && file.writer->attempt_id == writer.attempt_id && is_key(*file.writer) &&
-                  !locked_files_.contains(file.state.path);
+           return file.writer && file.writer->attempt_id != attempt_id_ &&
+                  !(file.writer->attempt_id == writer.attempt_id && file.writer->is_rewritten) &&
+                  is_key(*file.writer) && !locked_files_.contains(file.state.path);
          });
 }
 

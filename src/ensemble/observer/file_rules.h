@@ -45,6 +45,7 @@ struct WriterMark {
   // These two outlast the contents. Successive units have each had such an output there, and they differed.
   bool is_work_file = false;
   bool has_any_reader = false;  // Another unit has read such an output, with or without a lock.
+  bool is_rewritten = false;    // The file existed before the attempt.
 
   // Whether the job has written what `file` holds, in `current_revision`. Otherwise the file is an input.
   bool Covers(const FileState& file, uint32_t current_revision) const {
@@ -209,7 +210,7 @@ class FileRules {
     bool is_shared_update = false;          // It is mapped, or was updated under a lock.
     bool has_earlier_unit = false;          // Another unit has written the path too.
     bool is_own_output = false;             // See WriterMark.
-    bool is_written_unread = false;  // Through a descriptor, without truncation.
+    bool is_written_unread = false;         // Through a descriptor, without truncation.
     bool has_unmarked_writer = false;       // It was read back with other contents than `closed_version`.
     uint64_t write_index = 0;               // In the order of writes and locks.
     std::optional<KnownDigest> closed_version;
@@ -260,7 +261,8 @@ class FileRules {
   void CheckConflict(const std::string& path, const Output& output);
   void ReportRemovedInputs();
   void FinishForeignRead(const std::string& path, const WriterMark& mark);
-  // Whether the attempt has also read shared state, or tested a file of `writer`, such as a cache's key.
+  // Whether the attempt has also read shared state, or tested a file that `writer` has not merely rewritten,
+  // such as a cache's key.
   bool HasReadKeyOf(const WriterMark& writer);
   void FinishOutputRead(const std::string& path, const WriterMark& mark);
   // Returns `mark` with those flags of `previous` that outlast the contents of `file`.

@@ -18,11 +18,12 @@ constexpr size_t kMaxDirectoryCount = 64;
 }  // namespace
 
 void FileWatcher::WatchDirectory(const std::string& path) {
-  if (inode_numbers_.size() == kMaxDirectoryCount || !inode_numbers_.try_emplace(path, ReadFileState(path, false).inode_number).second)
+  if (inode_numbers_.size() == kMaxDirectoryCount ||
+      !inode_numbers_.try_emplace(path, ReadFileState(path, false).inode_number).second)
     return;
   if (!descriptor_) descriptor_ = FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-  const int watch =
-      inotify_add_watch(descriptor_.get(), path.c_str(), IN_OPEN | IN_ACCESS | IN_MODIFY | IN_CLOSE | IN_ONLYDIR);
+  const int watch = inotify_add_watch(descriptor_.get(), path.c_str(),
+                                      IN_OPEN | IN_ACCESS | IN_MODIFY | IN_CLOSE | IN_ONLYDIR);
   if (watch >= 0 && directories_.try_emplace(watch, path).second) new_directories_.insert(path);
 }
 

@@ -55,13 +55,13 @@ void WriteSlot(const FileDescriptor& table, uint64_t key, const Values& values) 
 // The last value has five flags, the function in 11 bits, the revision in 16 bits, and the stamp.
 constexpr uint64_t kRunningFlag = 1, kReaderFlag = 2, kVaryingFlag = 4, kStampFlag = 8, kReadBackFlag = 16;
 // These are above the unit id.
-constexpr uint64_t kOwnOutputFlag = uint64_t{1} << 61, kWorkFileFlag = 2 * kOwnOutputFlag,
-                   kAnyReaderFlag = 4 * kOwnOutputFlag;
+constexpr uint64_t kOwnOutputFlag = uint64_t{1} << 60, kWorkFileFlag = 2 * kOwnOutputFlag,
+                   kAnyReaderFlag = 4 * kOwnOutputFlag, kRewrittenFlag = 8 * kOwnOutputFlag;
 
 Values PackMark(const WriterMark& mark) {
   return {mark.attempt_id,
           mark.unit_id | (mark.is_own_output ? kOwnOutputFlag : 0) | (mark.is_work_file ? kWorkFileFlag : 0) |
-              (mark.has_any_reader ? kAnyReaderFlag : 0),
+              (mark.has_any_reader ? kAnyReaderFlag : 0) | (mark.is_rewritten ? kRewrittenFlag : 0),
           (mark.is_running ? kRunningFlag : 0) | (mark.has_reader ? kReaderFlag : 0) |
               (mark.is_varying ? kVaryingFlag : 0) | (mark.stamp ? kStampFlag : 0) |
               (mark.is_read_back ? kReadBackFlag : 0) | uint64_t{mark.function_id} << 5 |
@@ -84,7 +84,8 @@ std::optional<WriterMark> ReadMarkSlot(const FileDescriptor& table, uint64_t key
       static_cast<uint16_t>(bits >> 5 & kMaxFunctionId),
       (unit_bits & kOwnOutputFlag) != 0,
       (unit_bits & kWorkFileFlag) != 0,
-      (unit_bits & kAnyReaderFlag) != 0};
+      (unit_bits & kAnyReaderFlag) != 0,
+      (unit_bits & kRewrittenFlag) != 0};
 }
 
 FileDescriptor OpenTable(const std::string& path) {

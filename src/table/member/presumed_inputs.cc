@@ -23,8 +23,8 @@ bool IsHostPath(const std::string& path) {
                              [&](const char* prefix) { return path.starts_with(prefix); });
 }
 
-// Leaves out the words that follow ">" or "tee" anywhere in `texts`. One that also occurs elsewhere, and never
-// after ">>", gets kWorkFilePrefix instead.
+// Leaves out the words that follow ">" or "tee" anywhere in `texts`. One that also occurs elsewhere, and
+// never after ">>", gets kWorkFilePrefix instead.
 std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
   std::set<std::string> words = ListWords(texts);
   std::map<std::string, size_t> write_counts;
@@ -42,7 +42,8 @@ std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
   for (const auto& [word, write_count] : write_counts) {
     size_t count = 0;
     for (const std::string& text : texts) {
-      for (size_t offset = text.find(word); offset != std::string::npos; offset = text.find(word, offset + 1)) ++count;
+      for (size_t offset = text.find(word); offset != std::string::npos; offset = text.find(word, offset + 1))
+        ++count;
     }
     if (count > write_count && !word.empty()) words.insert(kWorkFilePrefix + word);
   }
@@ -55,7 +56,8 @@ std::set<std::string> ListScriptWords(const FileState& file) {
 }
 
 bool MentionsLock(const std::string& word) {
-  return word.find("lock") != std::string::npos || word.find("LOCK") != std::string::npos || word.ends_with(".lck");
+  return word.find("lock") != std::string::npos || word.find("LOCK") != std::string::npos ||
+         word.ends_with(".lck");
 }
 
 bool StartsRemoteTasks(const fs::path& word) {
@@ -122,7 +124,8 @@ std::string PresumedInputs::ReportFiles(const SpawnRequest& process, Duration st
 }
 
 // The events name no process, so the scripts must show that each member overwrites the file and reads it.
-std::string PresumedInputs::FindConflict(const std::set<std::string>& words, const FileWatcher::Events& events) {
+std::string PresumedInputs::FindConflict(const std::set<std::string>& words,
+                                         const FileWatcher::Events& events) {
   const std::map<std::string, int> previous_counts = std::exchange(contention_counts_, {});
   if (std::ranges::any_of(words, MentionsLock)) return "";
   for (const auto& [path, use] : events) {
@@ -133,7 +136,8 @@ std::string PresumedInputs::FindConflict(const std::set<std::string>& words, con
     // One member may write it twice. The mark tells whether another worker has seen the same meanwhile.
     const std::optional<WriterMark> mark = marks_.UpdateMark(
         path + " (contended)", [&](const std::optional<WriterMark>&) { return WriterMark{worker_id_}; });
-    const int count = contention_counts_[path] = previous_counts.contains(path) ? previous_counts.at(path) + 1 : 1;
+    const int count = contention_counts_[path] =
+        previous_counts.contains(path) ? previous_counts.at(path) + 1 : 1;
     if (count >= kMinContendedMemberCount && mark && mark->attempt_id != worker_id_)
       return DescribeConflict(path) + ", and add --recompute";
   }

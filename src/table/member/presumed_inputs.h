@@ -15,7 +15,9 @@ class PresumedInputs {
  public:
   // Files below `private_directory` are no inputs. See HostFiles for `table_directory`.
   PresumedInputs(std::string private_directory, const std::string& table_directory)
-      : private_directory_(std::move(private_directory)), versions_(table_directory), marks_(table_directory, 0) {}
+      : private_directory_(std::move(private_directory)),
+        versions_(table_directory),
+        marks_(table_directory, 0) {}
 
   void BeginAttempt(const SpawnRequest& process);
   // Appends them for an attempt of `process` that began at `start_time`, since the Unix epoch. Returns

@@ -59,8 +59,8 @@ class ScratchDirectory {
   bool IsOutput(const std::filesystem::path& path) const;
   // Returns the added files that match the glob of an output, unless the member has written them.
   std::set<std::string> ListUnchangedOutputs() const;
-  // Returns the targets of the shared inodes that this or another member has modified. The attempt may then have
-  // read wrong data.
+  // Returns the targets of the shared inodes that this or another member has modified. The attempt may then
+  // have read wrong data.
   std::vector<std::string> ListModifiedFiles() const;
 
  private:

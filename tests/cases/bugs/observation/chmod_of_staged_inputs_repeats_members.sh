@@ -2,7 +2,6 @@
 # A wrapper begins with chmod -R on its staged model directory, which has 40 files of 1.1 MB. touch has the same effect.
 # Expected: each of 4 members runs once, or at most twice.
 # CONTROL=1 has 12 files.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir model

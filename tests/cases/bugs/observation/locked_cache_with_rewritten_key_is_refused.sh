@@ -3,7 +3,6 @@
 # scenario in last_scenario.txt, and reads forcing.txt.
 # Expected: status 0 with correct results, since units may share a file under their own lock.
 # CONTROL=1 writes last_scenario.txt only after a rebuild.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir project

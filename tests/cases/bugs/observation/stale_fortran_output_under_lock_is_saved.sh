@@ -3,7 +3,6 @@
 # early with status 0 for every fifth member.
 # Expected: no member is saved with another's value, or the job has a nonzero status.
 # CONTROL=1 opens the file with status='replace'.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir project

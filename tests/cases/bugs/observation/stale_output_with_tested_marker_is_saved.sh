@@ -3,7 +3,6 @@
 # tests for done.txt, which is as stale as out.txt.
 # Expected: no member is saved with another's value, or the job has a nonzero status.
 # CONTROL=1 leaves out that test.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # The user replaces the file during the run.
 # Expected: every result has the first version's value, or the run has a nonzero status.
 # CONTROL=1 reads the file with read().
-# Expected failure: open
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 printf 1 > rain.bin

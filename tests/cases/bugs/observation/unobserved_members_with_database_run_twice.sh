@@ -2,7 +2,6 @@
 # With observe = false, each member of a stochastic model inserts one row into a shared SQLite database.
 # Expected: status 0, and one row for each member.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.py <<'PYTHON'

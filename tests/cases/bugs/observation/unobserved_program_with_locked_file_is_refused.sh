@@ -3,7 +3,6 @@
 # it is better. The command names the file. The first better score is that of unit 10.
 # Expected: status 0, since "a named file that changes during the run is taken for an output".
 # CONTROL=1 does not name the file.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 echo 100 > best.txt

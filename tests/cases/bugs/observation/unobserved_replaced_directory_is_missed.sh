@@ -3,7 +3,6 @@
 # and puts a corrected one in its place.
 # Expected: every result has the first version's value, or the run has a nonzero status.
 # CONTROL=1 replaces only the file.
-# Expected failure: open
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 mkdir data corrected
