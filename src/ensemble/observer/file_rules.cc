@@ -394,8 +394,8 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
   output.has_earlier_unit |= mark && mark->revision != 0 && mark->unit_id != *unit_id_;
+  if (replaces_contents || (mark && mark->is_own_output)) RecordEarlierVersion(file, mark);
   if (replaces_contents) {
-    RecordEarlierVersion(file, mark);
     open_outputs_[file.path] = thread_id_;
     open_file_listing_count_ = 0;
   }
