@@ -17,14 +17,12 @@ Only the observer finds conflicts between units.
 
 ## Fix
 
-A table's worker watches the directories that the command and its scripts name, with inotify. A file that a script
-without a lock writes with `>` and names again is a conflict, once two workers see it written twice and then read, one
-of them during three successive members.
+Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
+(a13ab319), and passed this case. It was undone, because its events name no process: the second execution that had to
+confirm a conflict repeated side effects (observation/unobserved_members_with_database_run_twice).
 
-This does not cover a file that only the model's binary writes or reads, members on different hosts, or C and Python
-units. Running a member twice would show those too, but repeats its side effects
-(observation/unobserved_members_with_database_run_twice).
+To avoid it: write such files in the scratch directory.
 
 ## Cost
 
-The results that were saved before the refusal stay in the log, so the message advises `--recompute`.
+None.

@@ -21,7 +21,8 @@ A worker reports a listing again when something outside the job has changed it, 
 then holds the site's results and repeats a saved unit, as a resume does. It stops for a path whose changes had no
 effect three times.
 
-If units have side effects, none can be repeated, and the change is not checked.
+If units have side effects, none can be repeated, and the change is not checked. Nor is a mere change of size,
+as of a growing log.
 
 ## Cost
 

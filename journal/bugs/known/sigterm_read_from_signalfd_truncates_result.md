@@ -18,9 +18,10 @@ A signal that is read from a `signalfd` is never delivered, so the tracer does n
 
 ## Fix
 
-The filter stops at `signalfd`. If its mask has a termination signal, the threads of that process stop at every system
-call until the next `exec`, and the tracer takes the signals from each `read` of a signalfd.
+The filter stops at each `read` of 128 bytes, the size of one signal. If its descriptor is a signalfd, the tracer takes
+the signal from the buffer.
 
 ## Cost
 
-Two stops for each system call of such a process. Other processes are not affected.
+One stop for each such read, as dash makes for `$(...)`. A program that reads several signals with one call is not
+covered: stopping at all of its calls was tried, and made it over ten times slower.

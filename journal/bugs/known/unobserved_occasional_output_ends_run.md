@@ -19,9 +19,12 @@ changes during the first attempt, or only grows.
 
 ## Fix
 
-The worker watches the directories of those paths with inotify, and leaves out a file that nothing on its host has read
-during the attempt. It does not if a script calls `srun`, `mpirun` or `ssh`.
+Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
+(a13ab319), and passed this case. It was undone, because reads without an event hid real edits
+(observation/unobserved_mapped_input_edit_is_missed).
+
+To avoid it: write the file with `>`, or in the scratch directory.
 
 ## Cost
 
-One inotify descriptor for each worker; without one, each path counts as before.
+None.

@@ -15,12 +15,12 @@ named files are inputs.
 
 ## Fix
 
-The worker of a C or Fortran program watches its working directory, the subdirectories, and the directories of named
-files, with inotify. A file that is older than the worker, and is read during three successive attempts, is reported as
-an input. If an argument names it, any later change but growth ends the run. Programs with `handle_result` or
-`plan_next_round` are left out, since their master may rewrite such files.
+Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
+(a13ab319), and passed this case. It was undone, because its events name no process: a unit's own update looked like an
+edit (observation/unobserved_program_with_locked_file_is_refused).
+
+To avoid it: keep the observer on, or do not edit inputs during a run.
 
 ## Cost
 
-One system call for each unit. A named file that every unit reads and a few rewrite is refused, unless the first rewrite
-is among a worker's first three units.
+None.

@@ -19,8 +19,12 @@ not affect.
 
 ## Fix
 
-That of unobserved_program_misses_edit_during_run: the log has the files that units read, and a resume compares them.
+Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
+(a13ab319), and passed this case. It was undone, because its events name no process: another job's reads made a file an
+input (observation/unobserved_program_takes_input_of_other_job).
+
+To avoid it: name the file as an argument of the command, or add `--recompute` after an edit.
 
 ## Cost
 
-None further.
+None.

@@ -15,9 +15,9 @@ RunAttempt stops sharing only the first file that FindModifiedFile returns.
 
 ## Fix
 
-The observer gives a member its own copy before `chmod` and `utimensat` too. After any other change, the worker stops
-sharing all modified files at once.
+Each member gets copies of up to 256 MiB again. After a change of larger, linked files, the worker stops sharing all
+modified ones at once.
 
 ## Cost
 
-One stop for each such call.
+Each running member has its own copy of a shared input below that size.

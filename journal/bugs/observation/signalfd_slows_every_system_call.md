@@ -18,8 +18,8 @@ tracer.cc ContinueTracee: has_signal_descriptor stops each call twice, without t
 
 ## Fix
 
-Open.
+The filter stops only at a `read` of 128 bytes, the size of one signal.
 
 ## Cost
 
-Unknown.
+See known/sigterm_read_from_signalfd_truncates_result.

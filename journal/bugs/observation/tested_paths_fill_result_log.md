@@ -18,8 +18,8 @@ file_rules.cc ReadStatus: kMaxStatusCount was removed (95e8792e).
 
 ## Fix
 
-Open.
+After 5,000 paths, a worker reports only those that a second attempt tests.
 
 ## Cost
 
-Unknown.
+None.

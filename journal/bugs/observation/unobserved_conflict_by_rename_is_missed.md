@@ -18,8 +18,10 @@ file_watcher.cc counts IN_CLOSE_WRITE, but not IN_MOVED_TO.
 
 ## Fix
 
-Open.
+Open: see known/conflict_without_observer_is_missed for the attempt that was undone.
+
+To avoid it: write such files in the scratch directory.
 
 ## Cost
 
-Unknown.
+None.

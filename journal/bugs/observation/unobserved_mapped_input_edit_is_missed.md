@@ -14,8 +14,8 @@ file_watcher.cc TakeEvents: O_RDWR plus mmap gives only IN_OPEN and IN_CLOSE_WRI
 
 ## Fix
 
-A descriptor that is closed without a write counts as a read.
+The inference from inotify events is removed.
 
 ## Cost
 
-None.
+Four cases without the observer are open again; see known/conflict_without_observer_is_missed.

@@ -19,8 +19,8 @@ unless a word is flock; no test for noise or side effects (a13ab319).
 
 ## Fix
 
-No member is run a second time. See known/conflict_without_observer_is_missed for the rule that replaces it.
+The inference from inotify events is removed.
 
 ## Cost
 
-That rule covers only files that a script itself writes and reads.
+Four cases without the observer are open again; see known/conflict_without_observer_is_missed.

@@ -19,8 +19,8 @@ watched_inputs.cc TakeFiles: any process's reads during three successive attempt
 
 ## Fix
 
-Open.
+The inference from inotify events is removed.
 
 ## Cost
 
-Unknown.
+Four cases without the observer are open again; see known/conflict_without_observer_is_missed.

@@ -14,8 +14,8 @@ watched_inputs.cc TakeFiles: a named file stays an input although the units writ
 
 ## Fix
 
-A named file that units open for writing becomes an output when it changes.
+The inference from inotify events is removed.
 
 ## Cost
 
-An edit during the run is missed for an input that Fortran opens without `action='read'`.
+Four cases without the observer are open again; see known/conflict_without_observer_is_missed.

@@ -15,8 +15,8 @@ HasAllEventsOf stays true, and PresumedInputs::ReportFiles takes the file for un
 
 ## Fix
 
-Events count as complete only while the directory has the inode that is watched.
+The inference from inotify events is removed.
 
 ## Cost
 
-One `stat` for each named file.
+Four cases without the observer are open again; see known/conflict_without_observer_is_missed.

@@ -25,6 +25,8 @@ constexpr size_t kMaxEnteredLinkCount = 100;  // Each costs a comparison for eac
 constexpr uint64_t kMaxLockFileSize = 256;
 // A file that stays open is looked for this often. Marks still show the writers of this site directory.
 constexpr int kMaxOpenFileListingCount = 32;
+// Most of the further ones belong to single units, so they count only once a second attempt tests them.
+constexpr size_t kMaxStatusCount = 5000;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
@@ -233,7 +235,10 @@ void FileRules::RecordExemptRead(const std::string& path) {
 
 void FileRules::ReadStatus(const std::string& path) {
   if (IsExempt(path) || IsBelowAny(path, directories_.privates) || outputs_.contains(path)) return;
-  const std::string name = path + " (status)";
+  const std::string name = path + kStatusSuffix;
+  if (!reported_listings_.contains(name) && !listings_.contains(name) && ++status_count_ > kMaxStatusCount &&
+      first_tester_ids_.try_emplace(ComputePathKey(path), attempt_id_).first->second == attempt_id_)
+    return;
   const auto compute_digest = [](const FileState& file) {
     return file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
   };
@@ -263,7 +268,9 @@ Duration FileRules::ReadChangeTime(const FileState& file) {
 void FileRules::FinishListing(const std::string& name, const Listing& listing) {
   const auto [reported, is_new] =
       reported_listings_.try_emplace(name, ObservedFile{Kind::kListing, name, listing.digest});
-  if ((is_new || reported->second.digest != listing.digest) && !outputs_.contains(listing.state.path) &&
+  if ((is_new ||
+       (reported->second.digest != listing.digest && !reported->second.DiffersOnlyInSize(listing.digest))) &&
+      !outputs_.contains(listing.state.path) &&
       !FindCoveringMark(environment_.ReadState(listing.state.path))) {
     reported->second.digest = listing.digest;
     reported->second.change_time =
@@ -822,7 +829,7 @@ size_t FileRules::CountFiles() const { return inputs_.size() + outputs_.size() +
 bool FileRules::HasReport() const {
   return CountFiles() > 0 || !locked_files_.empty() || !report_.files.empty() ||
          !report_.private_reads.empty() || report_.has_side_effects || has_fixed_output_path_ ||
-         !previous_inputs_.empty();
+         !previous_inputs_.empty() || !first_tester_ids_.empty();
 }
 
 AttemptSnapshot FileRules::TakeSnapshot() {
@@ -866,6 +873,7 @@ AttemptReport FileRules::TakeReport() {
   for (const auto& [path, mark] : all_foreign_reads_) FinishOutputRead(path, mark);
   for (auto& [path, output] : outputs_) FinishOutput(path, output);
   if (reported_listings_.size() >= kMaxRememberedPathCount) reported_listings_.clear();
+  if (first_tester_ids_.size() >= kMaxRememberedPathCount) first_tester_ids_.clear();
   listings_.clear();
   inputs_.clear();
   outputs_.clear();

@@ -304,8 +304,10 @@ class FileRules {
 
   std::unordered_map<std::string, KnownDigest> known_digests_;       // By resolved path.
   std::unordered_map<std::string, ObservedFile> reported_listings_;  // By name.
-  std::set<std::string> previous_inputs_;  // Of the previous attempt, and one that is gone.
-  std::string contended_path_;             // An attempt was repeated because of it.
+  size_t status_count_ = 0;
+  std::unordered_map<uint64_t, uint64_t> first_tester_ids_;  // The attempts, by ComputePathKey.
+  std::set<std::string> previous_inputs_;                    // Of the previous attempt, and one that is gone.
+  std::string contended_path_;                               // An attempt was repeated because of it.
   bool has_unseen_writes_ = false;
 };
 

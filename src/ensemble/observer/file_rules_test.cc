@@ -192,14 +192,14 @@ TEST_F(LockedDirectoryTest, SharedScoreAndCacheWithAKeyAreNoConflict) {
   }
 }
 
-TEST_F(FileRulesTest, EachAttemptReportsTheLastStateOfAnyNumberOfTestedPaths) {
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    for (int index = 0; index < 6000; ++index) first_.ReadStatus("/data/" + std::to_string(index));
-    first_.ReadStatus("/gate");
-    files_.WriteFile("/gate", "");
-    first_.ReadStatus("/gate");
-    EXPECT_EQ(first_.TakeReport().files.back(), (ObservedFile{Kind::kListing, "/gate (status)", 1}));
-  }
+TEST_F(FileRulesTest, AfterManyTestedPathsOnlyThoseOfTwoAttemptsAreReported) {
+  for (int index = 0; index < 6000; ++index) first_.ReadStatus("/data/" + std::to_string(index));
+  first_.ReadStatus("/gate");
+  EXPECT_EQ(first_.TakeReport().files.size(), 5000U);
+  for (const char* path : {"/own", "/gate"}) first_.ReadStatus(path);
+  files_.WriteFile("/gate", "");
+  first_.ReadStatus("/gate");
+  EXPECT_THAT(first_.TakeReport().files, ElementsAre(ObservedFile{Kind::kListing, "/gate (status)", 1}));
 }
 
 TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {

@@ -78,9 +78,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
       for (const uint64_t missing_key : ListMissingKeys(*site.common_inputs, file))
         site.common_inputs->erase(missing_key);
       site.has_several_units |= file.digest != 0 || record.first_unit != site.first_unit;
-    } else if (entry_count_ < kMaxComparedPathCount / (file.is_input() ? 1 : 2) ||
-               site.entries.contains(key)) {
-      // Files that many units share come first. Those beyond the limit are compared only by a resume.
+    } else {
       for (const auto& [name, other_site] : sites_) {
         const Entry* other = name != record.site ? FindEntry(sites_, name, file) : nullptr;
         if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
@@ -90,9 +88,18 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
                   record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
       if (const Entry* previous = FindEntry(sites_, record.site, file))
         entry.check_count = previous->check_count;
-      entry_count_ += site.entries.insert_or_assign(key, entry).second ? 1 : 0;
+      if (site.entries.insert_or_assign(key, entry).second) CountEntry(site, key);
     }
   }
+}
+
+// Files that all units share come first, and stay. Of the later ones, the oldest are left to a resume.
+void InputFileMonitor::CountEntry(Site& site, uint64_t key) {
+  if (++entry_count_ <= kMaxComparedPathCount / 2) return;
+  site.later_keys.push_back(key);
+  if (site.later_keys.size() <= kMaxComparedPathCount / 2 / sites_.size()) return;
+  entry_count_ -= site.entries.erase(site.later_keys.front());
+  site.later_keys.pop_front();
 }
 
 void InputFileMonitor::RecordRemoval(const std::string& site_name, const std::string& path) {
@@ -237,7 +244,8 @@ std::optional<PathChange> InputFileMonitor::FindChangedListing(Site& site,
     if (file.kind != Kind::kListing || file.change_time <= checked_time) continue;
     const auto entry = site.entries.find(ComputePathKey(file.path));
     if (entry == site.entries.end() || entry->second.digest == file.digest ||
-        entry->second.check_count == kMaxListingCheckCount || MayChange(record, {Kind::kData}, entry->second))
+        file.DiffersOnlyInSize(entry->second.digest) || entry->second.check_count == kMaxListingCheckCount ||
+        MayChange(record, {Kind::kData}, entry->second))
       continue;
     ++entry->second.check_count;
     site.listing_time = std::max(site.listing_time, file.change_time);

@@ -1,6 +1,7 @@
 // The master's comparison of the files that units have used, path by path at each site. No I/O.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "ensemble/observer/logged_inputs.h"
@@ -80,6 +81,7 @@ class InputFileMonitor {
   };
   struct Site {
     std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the other keys.
+    std::deque<uint64_t> later_keys;              // See CountEntry.
     std::set<std::string> hosts;
     std::string working_directory;  // Of its latest batch since this master started.
     // The inputs that all of its units have read, once one has reported them.
@@ -101,6 +103,7 @@ class InputFileMonitor {
   using Sites = std::map<std::string, Site>;
 
   Site& UpdateSite(const LoggedObservation& record);
+  void CountEntry(Site& site, uint64_t key);
   static const Entry* FindEntry(const Sites& sites, const std::string& site, const ObservedFile& file);
   // Returns the entry of another site that has read another version of the same file.
   const Entry* FindSharedEntry(const LoggedObservation& record, const ObservedFile& file,

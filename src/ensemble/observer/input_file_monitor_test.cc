@@ -82,6 +82,16 @@ TEST(InputFileMonitorTest, ListingThatKeepsChangingHidesNoChangeOfAnother) {
   EXPECT_TRUE(causes_check("marker", 20));
 }
 
+TEST(InputFileMonitorTest, ComparesARecentFileAfterAnyNumberOfOthers) {
+  InputFileMonitor monitor({});
+  LoggedObservation record{.site = "x86", .revision = 1};
+  for (size_t index = 0; index <= kMaxComparedPathCount; ++index)
+    record.files.push_back({Kind::kData, std::to_string(index), 1});
+  monitor.ApplyRecord(record);
+  AddRecord(monitor, MakeRecord(1));
+  EXPECT_THAT(AddRecord(monitor, MakeRecord(2)).differences, ElementsAre(StartsWith("file rain (")));
+}
+
 TEST(InputFileMonitorTest, LogsAFileOnce) {
   InputFileMonitor monitor({});
   for (const size_t expected_count : {1, 0}) {

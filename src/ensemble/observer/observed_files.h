@@ -17,6 +17,10 @@ constexpr uint64_t kMissingFileDigest = 0;
 // The path of the listing that stands for the names of a table's staged files.
 constexpr const char* kStagedListingPath = "the list of staged files";
 
+// Ends the path of the listing for a tested file. Its digest is 0 if that is missing, or else 1 plus its
+// size.
+constexpr const char* kStatusSuffix = " (status)";
+
 struct ObservedFile {
   // The values are stored in the log: append only.
   enum class Kind : uint8_t {
@@ -45,6 +49,10 @@ struct ObservedFile {
   METACOMM_FIELDS(kind, path, digest, stamp, change_time)
 
   bool is_input() const { return kind <= Kind::kStaged; }
+  // Whether this is a tested file that has contents in both versions, as a growing log has.
+  bool DiffersOnlyInSize(uint64_t other_digest) const {
+    return digest > 1 && other_digest > 1 && path.ends_with(kStatusSuffix);
+  }
   bool operator==(const ObservedFile&) const = default;
 };
 

@@ -5,6 +5,7 @@
 #include <linux/filter.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -70,8 +71,6 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kStatxCall, kReadStatus, 1, true},
     {SYS_faccessat, kReadStatus, 1, true},
     {kFaccessat2Call, kReadStatus, 1, true},
-    {SYS_fchmodat, kChangeStatus, 1, true},
-    {SYS_utimensat, kChangeStatus, 1, true},
     {SYS_symlinkat, kSymbolicLink, 2, true},
     {SYS_linkat, kLink, 1, true},
     {SYS_flock, kLockFile},
@@ -85,7 +84,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_tgkill, kKill, 0, false, {{2, SIGKILL}}},
     {kPidfdSendSignalCall, kKill, 3, false, {{1, SIGKILL}}},  // Its argument 3 is 0, as for a process group.
     {SYS_rt_sigtimedwait, kWaitForSignal, 1},
-    {SYS_signalfd4, kOpenSignalDescriptor, 1},
+    {SYS_read, kReadSignal, 1, false, {{2, sizeof(signalfd_siginfo)}}},
     {SYS_prctl, kSetParentDeathSignal, 0, false, {{0, PR_SET_PDEATHSIG}}},
     {SYS_prlimit64, kLimitProcessorTime, 2, false, {{1, RLIMIT_CPU}}},
     {SYS_ptrace, kTrace},
@@ -102,7 +101,6 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_stat, kReadStatus},
     {SYS_lstat, kReadStatus},
     {SYS_access, kReadStatus},
-    {SYS_chmod, kChangeStatus},
     {SYS_creat, kTruncate},
     {SYS_rename, kRename},
     {SYS_unlink, kRemove},

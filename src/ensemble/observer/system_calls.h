@@ -35,7 +35,6 @@ enum class Operation : uint8_t {
   kCreateDirectory,
   kChangeDirectory,
   kReadStatus,
-  kChangeStatus,
   kSymbolicLink,  // The target is argument 0.
   kLink,
   kLockFile,
@@ -45,7 +44,7 @@ enum class Operation : uint8_t {
   kClone,
   kKill,
   kWaitForSignal,
-  kOpenSignalDescriptor,  // The argument is the mask.
+  kReadSignal,  // If the descriptor is a signalfd.
   kSetParentDeathSignal,
   kLimitProcessorTime,  // The argument is the new limit, or null.
   kTrace,

@@ -71,8 +71,6 @@ struct Tracee {
   PathRedirection redirection;
   // While it is in sigwait(3), which takes a signal without a stop.
   std::optional<uint64_t> signal_information_address;
-  // A signalfd(2) does that too. If one accepts termination signals, the thread stops at every system call.
-  bool has_signal_descriptor = false;
   std::optional<uint64_t> signal_buffer_address;  // While it reads from a signalfd.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
@@ -205,7 +203,7 @@ class Tracer {
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
                              tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-                             tracee.signal_information_address || tracee.has_signal_descriptor;
+                             tracee.signal_information_address || tracee.signal_buffer_address;
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -315,12 +313,6 @@ class Tracer {
     }
     UpdateRunningUnit();
     rules_.SetThread(thread_id);
-    // A new thread's first stop may precede its parent's event.
-    if (event == kGroupStopEvent) {
-      tracee.has_signal_descriptor = std::ranges::any_of(tracees_, [&](const auto& other) {
-        return other.second.has_signal_descriptor && IsThreadOf(other.first, thread_id);
-      });
-    }
     if (event == 0 && signal_number != kSystemCallSignal)
       tracee.interrupted_call.HandleSignal(thread_id, signal_number, !IsRankThread(thread_id));
     // A thread without the filter has only the other stops.
@@ -436,8 +428,10 @@ class Tracer {
       case Operation::kWaitForSignal:
         tracee.signal_information_address = arguments[call.argument_index];
         return;
-      case Operation::kOpenSignalDescriptor:
-        return RecordSignalDescriptor(thread_id, arguments[call.argument_index]);
+      case Operation::kReadSignal:
+        if (ReadDescriptorPath(thread_id, arguments[0]) == "anon_inode:[signalfd]")
+          tracee.signal_buffer_address = arguments[call.argument_index];
+        return;
       case Operation::kSetParentDeathSignal:
         return RecordKill(thread_id);
       case Operation::kLimitProcessorTime:
@@ -454,35 +448,6 @@ class Tracer {
         return StopObserving(thread_id, "calls ptrace");
       default:
         return;
-    }
-  }
-
-  void RecordSignalDescriptor(pid_t thread_id, uint64_t mask_address) {
-    constexpr unsigned long kTerminationMask = 1 << (SIGTERM - 1) | 1 << (SIGINT - 1) | 1 << (SIGHUP - 1);
-    unsigned long mask = 0;
-    if (!ReadTraceeMemory(thread_id, mask_address, &mask, sizeof mask) || (mask & kTerminationMask) == 0)
-      return;
-    const auto process_id = static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10));
-    for (auto& [id, tracee] : tracees_) tracee.has_signal_descriptor |= IsThreadOf(process_id, id);
-  }
-
-  void FollowSignalDescriptor(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
-    const std::optional<uint64_t> address = std::exchange(tracee.signal_buffer_address, {});
-    signalfd_siginfo entry{};
-    if (stop.phase == Phase::kEntry) {
-      if (stop.number_or_result == SYS_read && stop.arguments[2] >= sizeof entry &&
-          ReadDescriptorPath(thread_id, stop.arguments[0]) == "anon_inode:[signalfd]")
-        tracee.signal_buffer_address = stop.arguments[1];
-      return;
-    }
-    for (size_t offset = 0; address && std::cmp_less(offset, static_cast<int>(stop.number_or_result)) &&
-                            ReadTraceeMemory(thread_id, *address + offset, &entry, sizeof entry);
-         offset += sizeof entry) {
-      siginfo_t signal{};
-      signal.si_signo = static_cast<int>(entry.ssi_signo);
-      signal.si_code = entry.ssi_code;
-      signal.si_pid = static_cast<pid_t>(entry.ssi_pid);
-      RecordSignal(thread_id, tracee, signal);
     }
   }
 
@@ -562,8 +527,6 @@ class Tracer {
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
-      case Operation::kChangeStatus:
-        return CopySharedInode(path, O_WRONLY);
       case Operation::kReadStatus:
         return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
@@ -578,7 +541,6 @@ class Tracer {
 
   void HandleStep(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kEntry);
-    if (tracee.has_signal_descriptor) FollowSignalDescriptor(thread_id, tracee, stop);
     if (stop.phase == Phase::kEntry) {
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
@@ -592,6 +554,15 @@ class Tracer {
         siginfo_t signal{};  // If the caller has passed none, the unknown sender counts as outside the job.
         signal.si_signo = result;
         if (*address != 0) ReadTraceeMemory(thread_id, *address, &signal, sizeof signal);
+        RecordSignal(thread_id, tracee, signal);
+      }
+      const std::optional<uint64_t> buffer_address = std::exchange(tracee.signal_buffer_address, {});
+      if (signalfd_siginfo entry{}; buffer_address && result > 0 &&
+                                    ReadTraceeMemory(thread_id, *buffer_address, &entry, sizeof entry)) {
+        siginfo_t signal{};
+        signal.si_signo = static_cast<int>(entry.ssi_signo);
+        signal.si_code = entry.ssi_code;
+        signal.si_pid = static_cast<pid_t>(entry.ssi_pid);
         RecordSignal(thread_id, tracee, signal);
       }
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
@@ -646,7 +617,6 @@ class Tracer {
     LoseDescriptors(tracee);
     tracee.mounts.reset();
     tracee.redirection = {};
-    tracee.has_signal_descriptor = false;
     const std::string path = ReadProcessLink(thread_id, "exe");
     // The link of a program that the user may only execute, as is usual for setuid, cannot be read.
     if (path.empty() ? errno == EACCES

@@ -12,19 +12,8 @@ void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
   retained_inputs_.AddFiles(process_files_);
   checkpoint_inputs.AddSetupFiles(process_files_);
   observer_.PrepareForLog(process_files_);
-  if (observer_.inactive_reason().empty()) return;
-  process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
-  if (ensemble_.isolates_units) return;
-  // A script or a master's callback may rewrite the files that units read.
-  if (!watched_inputs_ && !ensemble_.forget_files && !ensemble_.plan_next_round && !ensemble_.handle_result)
-    watched_inputs_.emplace(observer_.working_directory());
-}
-
-void AttemptObservation::TakeWatchedFiles() {
-  std::vector<ObservedFile> files = watched_inputs_.value().TakeFiles();
-  has_report_ |= !files.empty();
-  observer_.PrepareForLog(files);
-  std::ranges::move(files, std::back_inserter(process_files_));
+  if (!observer_.inactive_reason().empty())
+    process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
 }
 
 void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {

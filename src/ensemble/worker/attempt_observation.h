@@ -6,7 +6,6 @@
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/retained_inputs.h"
-#include "ensemble/worker/watched_inputs.h"
 #include "ensemble/worker/worker_node.h"
 
 namespace metacomm {
@@ -31,7 +30,6 @@ class AttemptObservation {
   void EndAttempt(ExecutionOutcome& outcome) {
     has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
     if (has_report_) TakeReport(outcome);
-    if (watched_inputs_) TakeWatchedFiles();
     if (observer_.WasRankTerminated()) RecordObservedTermination();
     if (HasProgramHandledTermination())
       outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got a signal from outside"};
@@ -46,7 +44,6 @@ class AttemptObservation {
 
  private:
   void TakeReport(ExecutionOutcome& outcome);
-  void TakeWatchedFiles();
 
   const EnsembleDefinition& ensemble_;
   Observer& observer_ = Observer::GetInstance();
@@ -56,7 +53,6 @@ class AttemptObservation {
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
   RetainedInputs retained_inputs_{ensemble_.forget_files != nullptr};
-  std::optional<WatchedInputs> watched_inputs_;
 };
 
 }  // namespace metacomm

@@ -197,7 +197,6 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   // With nothing else to write to, any write changes the time of the directory.
   if (!checkpoints_ && scratch.HasOnlyFile(fs::path(process.executable).lexically_normal()))
     directories_.MarkStaged();
-  if (!Observer::GetInstance().is_active()) presumed_inputs_.BeginAttempt(process);
 
   ExecutionOutcome result = RunCommands({.unit_id = unit_id,
                                          .cells = cells,
@@ -229,7 +228,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));
-  if (!WasObserved()) report_.conflict = presumed_inputs_.ReportFiles(process, start_time, report_.files);
+  if (!WasObserved()) presumed_inputs_.ReportFiles(process, start_time, report_.files);
   return checked_result;
 }
 

@@ -236,10 +236,8 @@ void RunReaper(std::array<int, 3> descriptors, const std::function<void()>& clea
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   CloseDescriptorsFrom(kSocketDescriptor + 1);
   try {
-    // Under the filter, its signalfd would make each later call stop.
-    Reaper reaper;
     Observer::GetInstance().InstallFilter();
-    reaper.ServeRequests();
+    Reaper().ServeRequests();
     clean_up();
   } catch (const std::exception& error) {
     LogMessage(error.what());

@@ -9,7 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Of all files of one attempt, if the others can be shared safely.
-constexpr uint64_t kMaxCopiedSize = 16 << 20;
+constexpr uint64_t kMaxCopiedSize = 256 << 20;
 constexpr uint64_t kMinSharedSize = 1 << 20;
 
 // gunzip and its relatives refuse a file that has other links.

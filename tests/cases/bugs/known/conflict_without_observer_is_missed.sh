@@ -2,6 +2,7 @@
 # With observe = false, members write their parameter to one path, and the model reads it back.
 # Expected: every result is that of its own row, or the job has a nonzero status.
 # CONTROL=1 sets observe = true.
+# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

@@ -3,6 +3,7 @@
 # first are edited between a cancellation and the resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 sets observe = true.
+# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 cat > model.c <<'C'

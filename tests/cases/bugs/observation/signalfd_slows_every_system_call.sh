@@ -2,7 +2,6 @@
 # A model opens a signalfd for SIGTERM, and makes 300,000 small writes.
 # Expected: it takes at most 5 times as long as without the signalfd, plus 1 s.
 # CONTROL=1 has SIGUSR1 in the mask instead.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

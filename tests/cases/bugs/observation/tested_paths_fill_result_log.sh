@@ -2,7 +2,6 @@
 # Each of 100 members tests for 1,000 optional files of its own, none of which exists.
 # Expected: the output directory has less than 2 MB.
 # CONTROL=1 tests the same 1,000 paths in each member.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir overrides

@@ -3,7 +3,6 @@
 # cancelled, wet.txt is edited, and the first is resumed.
 # Expected: the resume succeeds, since its units never read wet.txt.
 # CONTROL=1 has no second job.
-# Expected failure: open
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 cat > model.c <<'C'
