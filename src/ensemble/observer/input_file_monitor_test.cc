@@ -286,8 +286,8 @@ TEST(InputFileMonitorTest, KeepsComparingEarlyFilesAfterManyOthers) {
     own_files.files.push_back({Kind::kData, "rain/" + std::to_string(index), 1});
   monitor.ApplyRecord(own_files);
   EXPECT_EQ(AddRecord(monitor, MakeRecord(2)).differences.size(), 1U);
-  // It has no entry for the last one, which it would log again.
-  own_files.files = {own_files.files.back()};
+  // It has no entry for one in the middle, which it would log again.
+  own_files.files = {own_files.files[kMaxComparedPathCount / 2]};
   monitor.AddRecord(own_files, {});
   EXPECT_EQ(own_files.files.size(), 1U);
 }
