@@ -118,6 +118,9 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"origin_directory", job.origin_directory},
                                    {"origin_alias", job.origin_alias},
                                    {"earlier_origins", job.earlier_origins},
+                                   {"is_origin_unchecked", job.is_origin_unchecked},
+                                   {"origin_inode", job.origin_inode},
+                                   {"metacomm_path", job.metacomm_path},
                                    {"directory_salt", job.directory_salt}};
   return document.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
@@ -161,6 +164,9 @@ JobDescription ParseJobDescription(std::string_view text) {
     job.origin_directory = document.value("origin_directory", "");
     job.origin_alias = document.value("origin_alias", "");
     job.earlier_origins = document.value("earlier_origins", job.earlier_origins);
+    job.is_origin_unchecked = document.value("is_origin_unchecked", false);
+    job.origin_inode = document.value("origin_inode", uint64_t{0});
+    job.metacomm_path = document.value("metacomm_path", "");
     job.directory_salt = document.value("directory_salt", uint64_t{0});
   } catch (const nlohmann::json::exception& exception) {
     ThrowInvalidJob(exception.what());

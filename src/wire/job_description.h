@@ -107,6 +107,10 @@ struct JobDescription {
   std::set<std::string> earlier_origins;  // GetOriginLocation of the earlier launches.
   // Nonzero in a copy of an output directory, whose directories on other hosts must not be the original's.
   uint64_t directory_salt = 0;
+  uint64_t origin_inode = 0;  // Of the output directory. A rename keeps it, and a copy does not.
+  // No replica has answered the launcher, so each refuses the launch if it serves another directory.
+  bool is_origin_unchecked = false;
+  std::string metacomm_path;    // At the master's site, which may have got a portable build.
   bool measures_links = false;  // Only in the trials of `preflight`.
   bool has_portable_bytes = false;
   bool observes_units = true;

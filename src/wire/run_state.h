@@ -15,8 +15,9 @@ struct RunState {
   bool has_ended = false;   // The master has announced the end of the ensemble.
   bool is_aborted = false;
   LostSites lost_sites;
+  bool has_remote_client = false;  // A rank or agent on another host is connected to it.
   bool operator==(const RunState&) const = default;
-  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites)
+  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client)
 };
 
 }  // namespace metacomm

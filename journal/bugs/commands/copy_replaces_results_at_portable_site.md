@@ -22,8 +22,9 @@ and silence counts as 'no original'.
 
 ## Fix
 
-Open.
+`job.json` stores the deployed path, for steering commands. A launch asks the stored hosts with its current `metacomm_path` and
+`ssh_command`. Silence is in silent_replicas_let_copy_replace_results.md.
 
 ## Cost
 
-Unknown.
+None.

@@ -22,8 +22,8 @@ cleared by the new launch).
 
 ## Fix
 
-Open.
+The master's epoch record cleared the end before the voting was restarted. The replicator now remembers that it had one.
 
 ## Cost
 
-Unknown.
+None.

@@ -20,8 +20,9 @@ later revision before it checks the fingerprint.
 
 ## Fix
 
-Open.
+The replicas report their revision. The launcher refuses a directory with an earlier one, unless its own interrupted launch has
+begun the later one. `--adopt` takes the replicas' results, and `recover` gives the directory a job of its own.
 
 ## Cost
 
-Unknown.
+Restoring a backup across a revision needs one of those two. The query opens the replica's log. A manual site is not asked.

@@ -21,8 +21,9 @@ job.json still has the original's location.
 
 ## Fix
 
-Open.
+`job.json` stores the inode of the output directory. A relocated directory with another inode sends nothing to the replicas: a
+command stays in its own queue, or fails if the job runs on the replicas without its origin.
 
 ## Cost
 
-Unknown.
+A command on a directory that was moved to another file system has one copy until the next run.

@@ -1,6 +1,6 @@
 # Suspended gateway host outlives job
 
-Class: crash or hang. Found by: tester, known bugs.
+Class: crash or hang. Found by: tester, known bugs (K44).
 Test: `tests/cases/bugs/known/suspended_gateway_host_outlives_job.sh`.
 
 ## Symptom
@@ -19,8 +19,12 @@ host stays to tell it of the end.
 
 ## Fix
 
-Open.
+A gateway tells its agents whether a client on another host is connected. A host that has lost the master and all other hosts
+of its site at the same time does not count its own gateway, and exits as a worker's host does.
+
+A site with one fixed host cannot tell the end from a cut, nor can hosts that were away together and reach each other. They wait
+for twice `site_autonomy`. Refused connections are no evidence: a master's site that has rebooted refuses them too.
 
 ## Cost
 
-Unknown.
+A manual gateway host that is cut off from its whole site for 20 times `reissue_timeout` must be started again.

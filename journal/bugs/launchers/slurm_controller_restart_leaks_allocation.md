@@ -19,8 +19,9 @@ src/launcher/agent/allocation_manager.cc gives scancel 3 s, and ignores its fail
 
 ## Fix
 
-Open.
+Tasks report their job id. If the last scancel fails, and after each srun that ends during the run, a daemon waits for the
+controller and cancels that id. It outlives the agent.
 
 ## Cost
 
-Unknown.
+One process remains on the submit host until the controller answers, for at most a day. Each renewal costs two more requests.

@@ -28,6 +28,13 @@ CallServer::CallServer(UnitSourceMaster master, CallStore& store, uint64_t first
   if (holder != kOriginHolder && idle_timeout > 0s) {
     address = GetHolderAddress(master_.context.job, holder);
     address.port += kPortOffset;
+    // By default that is a link port of the next site, whose gateway may start on this host later.
+    for (const SiteDescription& site : master_.context.job.sites) {
+      for (const GatewayDescription& gateway : site.gateways) {
+        if (gateway.site_address.host == address.host && gateway.link_address.port == address.port)
+          address.port = 0;
+      }
+    }
   }
   const auto start_listener = [&](uint16_t port) {
     listener_.emplace(master_.loop, SocketAddress{address.host, port},

@@ -1,6 +1,7 @@
 // The daemons and queries that `metacomm run` starts. They are not listed in the help.
 #include "cli/command.h"
 #include "launcher/agent/allocation_task.h"
+#include "launcher/slurm/allocation_release.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_query.h"
 #include "launcher/takeover/master_inputs.h"
@@ -64,6 +65,20 @@ CommandAction DefineAllocationTask(CLI::App& command) {
   return [share, program] { return RunAllocationTask(*share, *program); };
 }
 
+CommandAction DefineReleaseAllocation(CLI::App& command) {
+  const auto release_command = std::make_shared<CommandLine>();
+  const auto job_id = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("--job-id", *job_id)->required();
+  AddProgramOption(command, *release_command);
+  return [release_command, job_id] {
+    RunAllocationRelease(*release_command, *job_id);
+    return 0;
+  };
+}
+
+const CommandRegistration kReleaseAllocation("release-allocation", "Release a Slurm allocation",
+                                             DefineReleaseAllocation);
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",
                                           DefineAllocationTask);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);

@@ -42,6 +42,7 @@ class RankServer::Implementation {
       : scheduler_(scheduler),
         job_(context.job),
         launch_id_(context.launch_id),
+        host_(context.host),
         router_(router),
         packet_compression_(scheduler, job_, router, [this](const Packet& packet) { DeliverInSite(packet); }),
         own_id_(router.GetOwnId()),
@@ -77,6 +78,9 @@ class RankServer::Implementation {
   void SetRunState(RunState state) {
     state.has_master |= restarter_ ? restarter_->HasMaster(clock_.GetTime()) : !membership_.joined.empty();
     if (!membership_.joined.empty()) state.lost_sites = UpdateSiteContacts();
+    state.has_remote_client = std::ranges::any_of(direct_clients_, [this](const auto& entry) {
+      return entry.second->connection->GetPeer().host != host_;
+    });
     if (std::exchange(run_state_, state) == state) return;
     for (const auto& [id, client] : clients_) {
       if (client.connection->GetPeer().role == ClientRole::kAgent)
@@ -514,6 +518,7 @@ class RankServer::Implementation {
   EventScheduler& scheduler_;
   const JobDescription job_;
   const uint64_t launch_id_;
+  const std::string host_;
   const uint32_t world_size_ = job_.GetWorldSize();
   Router& router_;
   PacketCompression packet_compression_;

@@ -10,13 +10,13 @@
 
 #include <csignal>
 #include <deque>
-#include <fstream>
 #include <future>
 #include <thread>
 
 #include "base/checksum.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/node_agent.h"
+#include "launcher/slurm/allocation_release.h"
 #include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 
@@ -74,6 +74,16 @@ Path PrepareCodeDirectory(const Path& directory, uint64_t session) {
     if (entry.path().filename() < code_directory.filename()) std::filesystem::remove_all(entry, ignored);
   }
   return code_directory;
+}
+
+// Returns the output directory that the replica in `directory` serves, if the launch may be that of its copy.
+std::optional<std::string> FindOtherOrigin(const Path& directory, const StartRequest& request) {
+  if (!request.plan.is_remote || !HasRole(request.plan, ProcessRole::kReplica)) return std::nullopt;
+  const JobDescription job = ParseJobDescription(request.files.at(kJobFile));
+  if (!job.is_origin_unchecked || !std::filesystem::exists(directory / kJobDirectory / kJobFile))
+    return std::nullopt;
+  const std::string location = ReadJobDescription(directory / kJobDirectory).GetOriginLocation();
+  return job.ListOriginLocations().contains(location) ? std::nullopt : std::optional(location);
 }
 
 bool HasOutcome(HolderSlot* slot) { return slot->holder() != nullptr && slot->holder()->state().outcome; }
@@ -176,6 +186,11 @@ class AgentDaemon {
       ReleaseOutput(Deserialize<uint64_t>(body));
     } else if (type == AgentMessageType::kStart) {
       const auto request = Deserialize<StartRequest>(body);
+      if (const auto location =
+              agent_ && request.session == session_ ? std::nullopt : FindOtherOrigin(directory_, request))
+        return supervisor_->Send(
+            AgentMessageType::kRefusal,
+            *location + " has continued this run, and has its replicas; repeat the command");
       if (!agent_) StartAgent(request);
       if (request.session != session_) return StopAgent();
       const bool has_more_sites =
@@ -403,10 +418,8 @@ pid_t StartSupervisor(const Path& output_directory) {
 }
 
 bool IsDaemonProcess(pid_t pid) {
-  std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
-  std::string executable, command;
-  return std::getline(words, executable, '\0') && std::getline(words, command, '\0') &&
-         (command == "supervisor" || command == "agent") && executable == GetExecutablePath();
+  const std::string command = ReadMetacommCommand(pid);
+  return command == "supervisor" || command == "agent" || IsAllocationRelease(pid);
 }
 
 bool IsAgentRunning(const Path& directory, const std::string& name) {

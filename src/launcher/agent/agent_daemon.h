@@ -33,7 +33,7 @@ int RunAgentDaemon(const AgentOptions& options, SupervisorFunction run_superviso
 
 // Starts a supervisor as a daemon that is a child of this process. Its output goes to the job's log files.
 pid_t StartSupervisor(const Path& output_directory);
-// Whether the process is a supervisor or an agent. Such a child outlives its parent, to record the outcome.
+// Whether the process is a supervisor, an agent or an allocation's release. Such a child outlives its parent.
 bool IsDaemonProcess(pid_t pid);
 
 bool IsAgentRunning(const Path& directory, const std::string& name);

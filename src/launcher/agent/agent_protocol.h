@@ -22,6 +22,7 @@ enum class AgentMessageType : uint8_t {
   // A uint64_t that counts an agent's outputs. From the agent: those before the first on this connection.
   // To the agent: those that the supervisor has written. The agent repeats the others on its next connection.
   kOutputPosition,
+  kRefusal,  // From the agent: a std::string that says why it does not serve this launch.
 };
 
 struct AgentHello {

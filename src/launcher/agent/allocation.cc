@@ -75,6 +75,7 @@ void Allocation::HandleOutput(std::string_view text) {
 }
 
 void Allocation::HandleTaskReport(const TaskReport& report) {
+  job_id_ = report.job_id;
   busy_tasks_.erase(report.task_index);
   if (report.is_busy) busy_tasks_[report.task_index] = GetMonotonicTime() + 3 * kBusyReportInterval;
   has_been_busy_ |= report.is_busy;

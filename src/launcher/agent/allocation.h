@@ -22,7 +22,8 @@ struct TaskReport {
   bool is_busy = false;                    // One of its workers has run a unit within the past second.
   bool is_stopped = false;                 // It exits at the next directive.
   std::optional<Duration> remaining_time;  // Of the allocation.
-  METACOMM_FIELDS(task_index, is_busy, is_stopped, remaining_time)
+  std::string job_id;
+  METACOMM_FIELDS(task_index, is_busy, is_stopped, remaining_time, job_id)
 };
 
 // Encodes one message of a task as lines that are short enough for srun to keep whole.
@@ -64,6 +65,8 @@ class Allocation {
   bool IsBusy(TimePoint now) const;
   // The host of each worker that it has started.
   const std::map<Rank, std::string>& worker_hosts() const { return worker_hosts_; }
+  // Slurm's; empty until a task has reported.
+  const std::string& job_id() const { return job_id_; }
   bool HasBeenBusy() const { return has_been_busy_; }
   // Whether a worker has exited because no unit fits the remaining time.
   bool HasReleasedWorker() const { return has_released_worker_; }
@@ -83,6 +86,7 @@ class Allocation {
   TaskMessageParser parser_;
   std::map<Rank, std::string> worker_hosts_;
   std::map<uint32_t, TimePoint> busy_tasks_;  // The expiry time of the report, by task index.
+  std::string job_id_;
   TimePoint deadline_ = TimePoint::max();
   bool has_started_ = false, has_been_busy_ = false, has_released_worker_ = false, is_releasing_ = false;
 };

@@ -8,6 +8,7 @@
 #include "ensemble/checkpoint/checkpoint_context.h"
 #include "ensemble/context/environment.h"
 #include "launcher/agent/restart_policy.h"
+#include "launcher/slurm/allocation_release.h"
 #include "launcher/slurm/slurm_commands.h"
 
 namespace metacomm {
@@ -58,11 +59,13 @@ AllocationManager::AllocationManager(EventLoop& loop, const AgentPlan& plan, Cal
 
 AllocationManager::~AllocationManager() {
   for (const Share& share : shares_) {
+    const CommandLine& command = share.range.allocation.release_command;
     try {
-      RunCommand(share.range.allocation.release_command, "", kFinalReleaseTimeout);
+      if (RunCommand(command, "", kFinalReleaseTimeout).exit.IsSuccess()) continue;
     } catch (const Error& error) {
       LogMessage(error.what());
     }
+    for (const std::string& job_id : share.final_job_ids) StartAllocationRelease(command, job_id);
   }
 }
 
@@ -203,8 +206,13 @@ void AllocationManager::FinishRequest(Share& share, std::list<Request>::iterator
   // Otherwise allocations that are too short for any unit would be requested in a tight loop.
   share.unused_count += allocation.HasReleasedWorker() && !allocation.HasBeenBusy() ? 1 : 0;
   share.next_request_time = GetMonotonicTime() + GetRestartDelay(state.failure_count + share.unused_count);
-  share.requests.erase(request);
   state.has_ended = DecideRestart(state, directive_) == RestartDecision::kEnd;
+  // srun gives up its own release while the controller is down.
+  if (const std::string& job_id = allocation.job_id(); !job_id.empty()) {
+    state.has_ended ? share.final_job_ids.push_back(job_id)
+                    : StartAllocationRelease(share.range.allocation.release_command, job_id);
+  }
+  share.requests.erase(request);
   if (!state.has_ended) callbacks_.write_log(state, failure);
   state.pid = share.requests.empty() ? 0 : share.requests.back().pid;
   if (share.requests.empty() || share.requests.back().start_time) state.pending_reason.clear();

@@ -57,6 +57,7 @@ class AllocationManager {
     Duration queue_time{};        // Of the latest allocation.
     uint32_t unused_count = 0;    // Consecutive allocations that ran no unit.
     TimePoint next_request_time;
+    std::vector<std::string> final_job_ids;  // Of the allocations that have ended with the share.
     // For --exclude: the nodes of allocations that had only excluded hosts. Slurm may not know other excluded
     // hosts, or have too few nodes without them.
     std::set<std::string> excluded_nodes;

@@ -111,7 +111,8 @@ class AllocationTask {
     const bool is_repeat_due = is_busy && output_.empty() && now - report_time_ >= kBusyReportInterval;
     if (std::exchange(reported_state_, state) == state && !is_repeat_due) return;
     report_time_ = now;
-    TaskReport report{task_index_, is_busy, agent_.IsStopped()};
+    TaskReport report{task_index_, is_busy, agent_.IsStopped(), std::nullopt,
+                      GetSlurmVariable("SLURM_JOB_ID")};
     if (deadline) report.remaining_time = std::max<Duration>(*deadline - GetMonotonicTime(), 0s);
     SendMessage(AgentMessageType::kTaskReport, report);
   }

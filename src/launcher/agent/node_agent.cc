@@ -96,7 +96,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .host = plan.host,
                                  .run = options_.run,
                                  .launch_id = options_.session};
-    site_monitor_.emplace(job_, context.site, GetMonotonicTime());
+    site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime());
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
     loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
   }

@@ -1,5 +1,7 @@
 #include "launcher/agent/site_monitor.h"
 
+#include <algorithm>
+
 #include "base/quantity.h"
 #include "liveness/liveness_timing.h"
 
@@ -14,7 +16,7 @@ constexpr int kStartDelayFactor = 5;
 
 }  // namespace
 
-SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint now)
+SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now)
     : regular_count_(job.sites.at(site).GetRegularGatewayCount()),
       spare_timeout_(LivenessTiming(job.reissue_timeout).holder_timeout),
       gateway_timeout_(std::max<Duration>(kGatewayTimeoutFactor * job.reissue_timeout, 30s)),
@@ -24,7 +26,12 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint no
       clock_(10 * kUpdateInterval, now),
       gateways_(job.sites[site].gateways.size(), {.unneeded_time = now}),
       gateway_time_(now + kStartDelayFactor * gateway_timeout_),
-      master_time_(now) {}
+      master_time_(now),
+      remote_host_time_(now) {
+  const std::vector<std::string>& hosts = job.sites[site].gateway_hosts;
+  for (size_t index = 0; index < std::min(hosts.size(), gateways_.size()); ++index)
+    gateways_[index].is_local = hosts[index] == host;
+}
 
 void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
   gateways_.at(gateway_index).state = state;
@@ -36,6 +43,11 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
 void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_master) {
   clock_.Update(now);
   const TimePoint time = clock_.GetTime();
+  // A host that has lost the master together with every other host of its site was away, and may have missed
+  // the end. One that has lost only the master belongs to a site that is cut off, and computes on.
+  const bool counts_local_gateways =
+      std::ranges::all_of(gateways_, &Gateway::is_local) ||
+      std::chrono::abs(remote_host_time_ - master_time_) > gateway_timeout_ / 2;
   size_t connected_count = 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
@@ -44,7 +56,10 @@ void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_m
     if (gateway.state->has_master || !expects_master) ++connected_count;
     const bool has_master = counts_masters && gateway.state->has_master;
     // A spare also starts after the end of the run, if its host has missed that.
-    if (index < regular_count_ || has_master) gateway_time_ = time;
+    const bool has_remote_host = !gateway.is_local || gateway.state->has_remote_client;
+    if (has_master || (index < regular_count_ && (has_remote_host || counts_local_gateways)))
+      gateway_time_ = time;
+    if (has_remote_host) remote_host_time_ = time;
     if (has_master) master_time_ = time;
   }
 }
@@ -73,8 +88,8 @@ std::optional<LostSites> SiteMonitor::FindLostSites() const {
 std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
   const TimePoint time = clock_.GetTime();
   if (time - gateway_time_ > gateway_timeout_) {
-    return "no gateway of this site has answered for at least " + FormatDuration(gateway_timeout_) +
-           ", so the run has probably ended";
+    return "no gateway of this site has answered from another host for at least " +
+           FormatDuration(gateway_timeout_) + ", so the run has probably ended";
   }
   if (time - master_time_ <= master_timeout_) return std::nullopt;
   return "the master has been unreachable for " + FormatDuration(master_timeout_) +

@@ -12,7 +12,7 @@ class SiteMonitor {
  public:
   static constexpr Duration kUpdateInterval = 100ms;
 
-  SiteMonitor(const JobDescription& job, SiteIndex site, TimePoint now);
+  SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now);
 
   // A gateway sends its state first on each connection.
   void HandleRunState(size_t gateway_index, const RunState& state);
@@ -35,6 +35,7 @@ class SiteMonitor {
   struct Gateway {
     std::optional<RunState> state;  // Set while it is connected.
     TimePoint unneeded_time;        // When enough of the gateways before it were last connected.
+    bool is_local = false;          // It runs on this host.
   };
 
   const size_t regular_count_;
@@ -43,6 +44,7 @@ class SiteMonitor {
   std::vector<Gateway> gateways_;
   TimePoint gateway_time_;  // Of the latest connection to a gateway that serves the run.
   TimePoint master_time_;
+  TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
   std::optional<RunState> final_state_;
   TimePoint end_time_;
 };

@@ -8,9 +8,11 @@ namespace {
 class SiteMonitorTest : public testing::Test {
  protected:
   static JobDescription MakeJob() {
-    return {.reissue_timeout = 10s,
-            .site_autonomy = 1h,
-            .sites = {{.gateways = std::vector<GatewayDescription>(4), .spare_gateway_count = 2}}};
+    JobDescription job{.reissue_timeout = 10s,
+                       .site_autonomy = 1h,
+                       .sites = {{.gateways = std::vector<GatewayDescription>(4), .spare_gateway_count = 2}}};
+    job.sites[0].gateway_hosts = {"g0", "g1", "g2", "g3"};
+    return job;
   }
 
   void ConnectGateways(std::initializer_list<size_t> indexes, const RunState& state = {.has_master = true}) {
@@ -23,7 +25,7 @@ class SiteMonitorTest : public testing::Test {
   }
 
   TimePoint now_;
-  SiteMonitor monitor_{MakeJob(), 0, now_};
+  SiteMonitor monitor_{MakeJob(), 0, "node", now_};
 };
 
 TEST_F(SiteMonitorTest, EachLostGatewayStartsOneSpare) {
@@ -83,6 +85,25 @@ TEST_F(SiteMonitorTest, StaleMasterOnThisHostDoesNotHideMissedEnd) {
   for (int index = 0; index < 2100; ++index)
     monitor_.AdvanceTime(now_ += SiteMonitor::kUpdateInterval, false);
   EXPECT_TRUE(monitor_.DescribeLossOfRun());
+}
+
+TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
+  const auto has_lost_run = [](std::initializer_list<RunState> states) {
+    TimePoint now;
+    SiteMonitor monitor(MakeJob(), 0, "g0", now);
+    for (const RunState& state : states) {
+      monitor.HandleRunState(0, state);
+      for (const TimePoint end_time = now + 21min; now < end_time;)
+        monitor.AdvanceTime(now += SiteMonitor::kUpdateInterval);
+    }
+    return monitor.DescribeLossOfRun().has_value();
+  };
+  const RunState connected{.has_master = true, .has_remote_client = true};
+  EXPECT_TRUE(has_lost_run({connected, {}}));
+  EXPECT_TRUE(has_lost_run({RunState()})) << "it has started after the end";
+  EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}}));
+  EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}, {}})) << "the others die during a cut";
+  EXPECT_FALSE(has_lost_run({connected, {.has_master = true}, {}})) << "the others die before a cut";
 }
 
 TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {

@@ -191,11 +191,16 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   }
 
   const HostList public_addresses = ParseHosts(table, "public_addresses");
-  if (public_addresses.size() > 1 && public_addresses.size() != site.gateway_count) {
+  if (public_addresses.size() > 1 &&
+      (public_addresses.size() < site.gateway_count ||
+       public_addresses.size() > site.gateway_count + kMaximumSpareGatewayCount)) {
     table.RejectKey("public_addresses",
-                    fmt::format("needs 1 address or {}, one per gateway", site.gateway_count));
+                    fmt::format("needs 1 address or {}, one per gateway, and then up to {} for the spares",
+                                site.gateway_count, kMaximumSpareGatewayCount));
   }
-  if (!public_addresses.empty()) site.public_addresses = SelectHosts(public_addresses, site.gateway_count);
+  site.public_addresses = public_addresses;
+  if (public_addresses.size() == 1)
+    site.public_addresses.resize(site.gateway_count + kMaximumSpareGatewayCount, public_addresses.front());
   const uint16_t default_port =
       site.launcher == LauncherKind::kLocal ? 0 : kDefaultFirstPort + index * kPortCountPerSite;
   site.first_port = table.GetInteger("first_port", default_port, 1, UINT16_MAX - kPortCountPerSite);
@@ -339,8 +344,6 @@ JobDescription ParseSettings(const ConfigTable& root) {
 
 // Spares take the other hosts of the site that have fixed addresses, which those of an allocation have not.
 void SelectSpareGatewayHosts(SiteConfig& site, const HostList& replica_hosts) {
-  // Other sites could not dial them.
-  if (!site.public_addresses.empty()) return;
   HostList candidates = site.hosts;
   if (site.launcher == LauncherKind::kSlurm)
     candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};

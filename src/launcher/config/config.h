@@ -57,7 +57,7 @@ struct SiteConfig {
   std::vector<std::string> gateway_hosts;  // One per gateway; empty for a local site.
   bool has_named_gateway_hosts = false;    // The file has gateway_hosts.
   std::vector<std::string> spare_gateway_hosts;
-  std::vector<std::string> public_addresses;  // Where other sites dial each gateway; empty for its host.
+  std::vector<std::string> public_addresses;  // Where other sites dial each gateway; by default, its host.
   std::string link_listen_address;  // Where its gateways listen for other sites; empty for their host.
   uint16_t first_port = 0;          // 0 selects free ports.
   bool is_dial_only = false;        // Its gateways accept no connections from other sites.

@@ -136,7 +136,7 @@ TEST(ConfigTest, SpareGatewaysTakeTheOtherFixedHostsOfTheSite) {
   const std::string ssh = "launcher = 'ssh'\nhosts = ['n[1-9]']\n";
   EXPECT_THAT(list_spares("", ssh), ElementsAre("n3", "n4", "n5"));
   EXPECT_THAT(list_spares("", ssh + "gateway_hosts = ['head', 'n2']"), ElementsAre("n1", "n3", "n4"));
-  EXPECT_THAT(list_spares("", ssh + "public_addresses = ['nat']"), ElementsAre());
+  EXPECT_THAT(list_spares("", ssh + "public_addresses = ['nat']"), ElementsAre("n3", "n4", "n5"));
   const std::string slurm = "launcher = 'slurm'\nslurm.submit_host = 'login'\n";
   EXPECT_THAT(list_spares("", slurm + "gateway_hosts = ['g1', 'g2']"), ElementsAre("login"));
   EXPECT_THAT(list_spares("replica_hosts = ['r[1-3]']\n", slurm), ElementsAre("r2", "r3"));

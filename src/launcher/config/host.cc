@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "base/error.h"
 #include "base/files/status_file.h"
 #include "base/system/blocking_write.h"
@@ -82,6 +84,14 @@ void RaiseDescriptorLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
+  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();
+       std::this_thread::sleep_for(10ms)) {
+    if (GetMonotonicTime() > deadline) return false;
+  }
+  return true;
 }
 
 }  // namespace metacomm

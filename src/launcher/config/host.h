@@ -5,10 +5,12 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "base/files/file_system.h"
 #include "base/files/pinned_directory.h"
 #include "base/files/process_lock.h"
@@ -57,5 +59,8 @@ void RaiseDescriptorLimit();
 
 // Returns the canonical form of `path`, or of its nearest ancestor that exists. An empty `path` means ".".
 Path FindExistingAncestor(const Path& path);
+
+// Polls `condition`, and returns false if it does not hold within `timeout`.
+bool WaitUntil(Duration timeout, const std::function<bool()>& condition);
 
 }  // namespace metacomm

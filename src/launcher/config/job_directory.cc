@@ -65,7 +65,7 @@ void DescribeLink(const Config& config, const LinkConfig& link, PortReservation&
   for (size_t index = 0; index < gateways.size(); ++index) {
     const GatewayDescription& gateway = gateways[index];
     description.dial_addresses.push_back(
-        {site.public_addresses.empty() ? gateway.site_address.host : site.public_addresses[index],
+        {index < site.public_addresses.size() ? site.public_addresses[index] : gateway.site_address.host,
          gateway.link_address.port});
   }
   if (link.emulation) {
@@ -112,6 +112,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   JobDescription& job = prepared.job;
   job.job_id = job_id;
   job.master_site = config.master_site;
+  job.metacomm_path = config.sites[config.master_site].metacomm_path;
   job.replica_hosts = config.replica_hosts;
   job.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
   DescribeNewSites(config, reservation, prepared, given_sites);

@@ -143,6 +143,7 @@ Config LoadStoredConfig(const Path& job_directory) {
   KeepStoredIndices(job, config);
   if (config.sites[config.master_site].launcher != LauncherKind::kLocal) config.replica_hosts = replica_hosts;
   config.replica_count = job.replicas.size();
+  if (!job.metacomm_path.empty()) config.sites[config.master_site].metacomm_path = job.metacomm_path;
   return config;
 }
 

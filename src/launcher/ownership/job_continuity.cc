@@ -37,10 +37,24 @@ bool IsOtherDirectoryOfRun(const Path& candidate, const Path& output_directory) 
              ReadJobDescription(output_directory / kJobDirectory).job_id;
 }
 
+// Only a launch in an output directory begins a revision. So if the replicas have a later one, and no launch
+// here was cut short, this directory is a backup, and a master would replace its results.
+bool IsBackupOfEarlierRevision(const Path& output_directory, const HeldRun& run,
+                               const JobDescription& held_job) {
+  const uint32_t revision = run.revision > 1 ? ReadLogRevision(output_directory / kResultLogDirectory) : 0;
+  if (revision == 0 || revision >= run.revision) return false;
+  const auto accepts_changes = [](const SteeringCommand& command) {
+    return command.kind == SteeringCommand::Kind::kLaunch && (command.value != 0 || command.recomputes);
+  };
+  const LogDirectory log = GetLogDirectory(output_directory);
+  return std::ranges::none_of(log.ListCommands(), accepts_changes) &&
+         (log.IsKnownLatest() || held_job.origin_inode != ReadInode(output_directory));
+}
+
 // The directory that has used the replicas last is the original. It may be on another host, or removed.
-// `location` is that of `output_directory`.
-std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const std::string& location,
-                                           const Config& stored) {
+std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const Config& stored,
+                                           Config& config) {
+  const std::string location = config.settings.GetOriginLocation();
   const SiteConfig& site = stored.sites[stored.master_site];
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
   if (site.launcher == LauncherKind::kManual || !run_file || !HasStartedRun(output_directory))
@@ -48,8 +62,10 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const s
   // A plain resume must soon have a master, whose status names the hosts that do not answer.
   const Duration timeout = IsRelocated(output_directory) ? kHolderQueryTimeout : 12s;
   std::optional<JobDescription> other_job;
-  for (const HeldRun& run :
-       QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout).runs) {
+  const HolderAnswer answer =
+      QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout);
+  config.settings.is_origin_unchecked = answer.runs.empty() && !answer.error.empty();
+  for (const HeldRun& run : answer.runs) {
     if (run.stored.run.id != run_file->run.id) continue;
     JobDescription job = ParseJobDescription(run.job_files.at(kJobFile));
     std::string held_location = job.GetOriginLocation();
@@ -58,6 +74,14 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const s
     if ((!is_own || ReadOriginDirectory(output_directory) != output_directory) &&
         IsOtherDirectoryOfRun(run.origin_directory, output_directory))
       return run.origin_directory;
+    if (is_own && IsBackupOfEarlierRevision(output_directory, run, job)) {
+      if (ReadRequestedSteering(output_directory).is_recovery_requested) return held_location;
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("the replicas of {0} have the later revision {1}. Add --adopt to replace the results "
+                      "of {0} with theirs, or use `metacomm recover {0}` to go on without them",
+                      output_directory.string(), run.revision));
+    }
     if (!is_own) other_job = std::move(job);
   }
   if (!other_job) return std::nullopt;
@@ -194,6 +218,7 @@ std::optional<Path> FindOriginalDirectory(const Path& output_directory) {
 void ContinueJob(const Path& output_directory, const Path& job_directory, bool adopts_run, Config& config) {
   const Path own_directory = output_directory / kJobDirectory;
   config.settings.origin_directory = output_directory;
+  config.settings.origin_inode = ReadInode(output_directory);
   config.settings.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
   if (!HasJob(output_directory) || !fs::exists(own_directory / kConfigFile)) {
     // The job directory may have been lost, and other hosts accept only the run's job id.
@@ -202,15 +227,21 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
       KeepStoredIndices(ReadJobDescription(job_directory.empty() ? own_directory : job_directory), config);
     return;
   }
-  const Config stored = LoadStoredConfig(own_directory);
+  Config stored = LoadStoredConfig(own_directory);
+  // The stored hosts are reached as they are now, and with this release.
+  SiteConfig& stored_site = stored.sites[stored.master_site];
+  if (const auto site = std::ranges::find(config.sites, stored_site.name, &SiteConfig::name);
+      site != config.sites.end() && site->launcher == stored_site.launcher) {
+    stored_site.metacomm_path = site->metacomm_path;
+    stored_site.ssh_command = site->ssh_command;
+  }
   const bool has_other_job_directory =
       !job_directory.empty() && !fs::equivalent(job_directory, own_directory);
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
   if (!original && !adopts_run) {
-    original = stored.replica_hosts.empty()
-                   ? AskGatewaysForOriginal(output_directory, stored, config)
-                   : AskReplicasForOriginal(output_directory, config.settings.GetOriginLocation(), stored);
+    original = stored.replica_hosts.empty() ? AskGatewaysForOriginal(output_directory, stored, config)
+                                            : AskReplicasForOriginal(output_directory, stored, config);
   }
   if (original && !adopts_run) {
     if (has_other_job_directory || has_manual_site) {

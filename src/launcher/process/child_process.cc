@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/system/executable.h"
@@ -113,6 +114,13 @@ pid_t SpawnProcess(const SpawnOptions& options) {
                 fmt::format("cannot execute {}: {}", options.command.front(), std::strerror(exec_error)));
   }
   return pid;
+}
+
+std::string ReadMetacommCommand(pid_t pid) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
+  std::string executable, command;
+  std::getline(std::getline(words, executable, '\0'), command, '\0');
+  return executable == GetExecutablePath() ? command : "";
 }
 
 void SetVariables(const CommandLine& assignments) {

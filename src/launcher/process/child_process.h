@@ -72,6 +72,9 @@ class SignalHandler {
   int stop_signal_ = 0;
 };
 
+// Returns the first argument of a process that runs this executable, and otherwise an empty string.
+std::string ReadMetacommCommand(pid_t pid);
+
 // Closes every descriptor above standard error.
 void CloseInheritedDescriptors();
 

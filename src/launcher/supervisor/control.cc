@@ -81,7 +81,10 @@ bool SubmitThroughReplicas(const Path& output_directory, uint64_t id, Duration t
                            const DeferredSignals& signals) {
   ReplicaSession session(output_directory);
   const CommandTransfer transfer{ListReplicaCommands(output_directory), id};
+  // The replicas may be those of its original. If it was moved instead, its next run reads its own queue.
+  const bool may_be_copy = MayBeCopy(output_directory);
   if (session.HasActiveHolder()) {
+    if (may_be_copy) return false;
     session.SendTransfer(transfer);
     WaitUntil(timeout, [&] {
       return signals.HasPendingSignal() || !session.SendTransfer({.awaited_id = id}) ||
@@ -91,7 +94,7 @@ bool SubmitThroughReplicas(const Path& output_directory, uint64_t id, Duration t
     return session.is_committed();
   }
   if (!session.IsJobStopped() && !GetLogDirectory(output_directory).IsKnownLatest()) return false;
-  if (session.SendTransfer(transfer) || SendCommandsOverSsh(output_directory)) return true;
+  if (may_be_copy || session.SendTransfer(transfer) || SendCommandsOverSsh(output_directory)) return true;
   WriteAll(
       STDERR_FILENO,
       "metacomm: warning: the log's other holders have not confirmed this change; it is queued here, and "
@@ -113,14 +116,6 @@ void CheckJobHasStopped(const Path& directory) {
 }
 
 }  // namespace
-
-bool WaitUntil(Duration timeout, const std::function<bool()>& condition) {
-  for (const TimePoint deadline = GetMonotonicTime() + timeout; !condition();
-       std::this_thread::sleep_for(10ms)) {
-    if (GetMonotonicTime() > deadline) return false;
-  }
-  return true;
-}
 
 void CheckOutputDirectory(const Path& path) {
   if (!std::filesystem::exists(path / kJobDirectory / kJobFile)) {
@@ -177,6 +172,12 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
   // Otherwise it could undo a command that another holder confirms later.
   log.RemoveCommands([id](const SteeringCommand& queued) { return queued.id == id; });
   if (is_in_time && is_replica) throw Error(refusal);
+  if (!is_replica && MayBeCopy(holder_directory)) {
+    throw Error(
+        ErrorCode::kSystem,
+        holder_directory.string() +
+            " was copied or moved, and its job may be running on a replica's host; give this command there");
+  }
   throw Error(ErrorCode::kSystem,
               fmt::format("no master has committed this command within {}, so it may or may not take effect; "
                           "repeat it when `metacomm status` no longer shows a stalled or starting job, and "
@@ -209,7 +210,8 @@ bool CancelJob(const Path& output_directory) {
   if (has_stopped()) {
     if (!FindLivePlan(output_directory) && !JoinLiveRun(output_directory)) {
       CheckJobHasStopped(output_directory);
-      if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory))
+      if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory) &&
+          !MayBeCopy(output_directory))
         ReleaseRunOverSsh(output_directory);
       return false;
     }

@@ -5,9 +5,6 @@
 
 namespace metacomm {
 
-// Polls `condition`, and returns false if it does not hold within `timeout`.
-bool WaitUntil(Duration timeout, const std::function<bool()>& condition);
-
 // Throws kInvalidArgument if `path` is not the output directory of a job.
 void CheckOutputDirectory(const Path& path);
 

@@ -15,6 +15,7 @@
 #include "launcher/config/port_reservation.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/process/output_pipe.h"
+#include "launcher/slurm/allocation_release.h"
 #include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run_extension.h"
@@ -106,7 +107,7 @@ class Supervisor {
     status_writer_.WaitForNotifications();
     if (is_superseded_) return std::nullopt;
     if (!monitor_.outcome()) return kExitInterrupted;
-    if (signals_) KillChildren(role_.IsStandby() ? IsDaemonProcess : nullptr);
+    if (signals_) KillChildren(role_.IsStandby() ? IsDaemonProcess : IsAllocationRelease);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
     if (lock_.IsHeld()) status_writer_.WriteFinalStatus(monitor_);
@@ -352,6 +353,9 @@ class Supervisor {
       link.stream->Send(AgentMessageType::kOutputPosition, link.output_position);
     } else if (type == AgentMessageType::kOutputPosition) {
       link.output_position = Deserialize<uint64_t>(body);
+    } else if (type == AgentMessageType::kRefusal) {
+      monitor_.EndJob({kExitInvalidUsage, Deserialize<std::string>(body)});
+      link.is_stopped = true;
     }
   }
 

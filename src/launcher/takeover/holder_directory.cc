@@ -1,6 +1,7 @@
 #include "launcher/takeover/holder_directory.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "launcher/config/job_files.h"
 #include "launcher/takeover/command_queue.h"
@@ -88,6 +89,16 @@ bool IsRelocated(const Path& output_directory) {
   return origin && !FindLockHolder(output_directory / kSupervisorLock) &&
          (origin->origin_host != GetHostName() ||
           !fs::equivalent(origin->output_directory, output_directory, is_missing));
+}
+
+bool MayBeCopy(const Path& output_directory) {
+  return IsRelocated(output_directory) &&
+         ReadJobDescription(output_directory / kJobDirectory).origin_inode != ReadInode(output_directory);
+}
+
+uint64_t ReadInode(const Path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback) {

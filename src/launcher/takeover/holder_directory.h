@@ -51,6 +51,10 @@ std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
 Path ReadOriginDirectory(const Path& holder_directory);
 // Whether the directory has no supervisor, and its latest launch had another host or path.
 bool IsRelocated(const Path& output_directory);
+// Whether it is relocated, and not merely renamed or seen from another host of a shared file system.
+bool MayBeCopy(const Path& output_directory);
+// Returns 0 if the path does not exist.
+uint64_t ReadInode(const Path& path);
 // Returns `fallback` if the file is missing or invalid, as in an output directory without takeover.
 HolderState ReadHolderState(const Path& holder_directory, const HolderState& fallback = {});
 void WriteHolderState(const Path& holder_directory, const HolderState& state);

@@ -32,8 +32,9 @@ struct HeldRun {
   // The run has gone on or has stopped without its output directory, which may so lack saved results.
   bool awaits_origin = false;
   std::map<std::string, std::string> call_files;  // By name, if the query has reads_call_files.
-  METACOMM_FIELDS(stored, job_id, job_files, origin_directory, master_command, is_live, awaits_origin,
-                  call_files)
+  uint32_t revision = 0;  // 0 unless the query has its job_id, and its log is readable.
+  METACOMM_FIELDS(stored, revision, job_id, job_files, origin_directory, master_command, is_live,
+                  awaits_origin, call_files)
 };
 
 struct HolderAnswer {
@@ -47,6 +48,9 @@ struct HolderAnswer {
   std::string error;         // Why a host has not answered.
   bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
 };
+
+// Returns the current revision of a log, or 0 if it is missing or damaged.
+uint32_t ReadLogRevision(const Path& log_directory);
 
 constexpr Duration kHolderQueryTimeout = 60s;
 

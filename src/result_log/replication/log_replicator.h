@@ -161,6 +161,7 @@ class LogReplicator {
   uint64_t idle_position_ = 0;  // The log has ended here since idle_time_.
   TimePoint idle_time_;
   const bool has_latest_marker_ = store_.directory().HasLatestMarker();
+  const bool had_ended_ = store_.state().steering.end.has_value();  // The epoch record clears the end.
   bool is_unproven_ =
       store_.state().end_position == 0;  // This disk was empty, and has committed nothing since.
   bool has_new_commands_ = true;

@@ -102,7 +102,7 @@ bool LogReplicator::MayBeOutvotedByEmptyDisks(const HolderSet& holder_set) const
   }
   // Only then can no other master have run since this disk's.
   const bool is_latest = !is_unproven_ && (is_ready_ || has_latest_marker_ || !options_.has_takeover ||
-                                           store_.state().steering.end);
+                                           had_ended_ || store_.state().steering.end);
   return !is_latest || !HaveAllAnswered(false);
 }
 

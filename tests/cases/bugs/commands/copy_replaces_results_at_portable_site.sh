@@ -4,7 +4,6 @@
 # --recompute. Later the original command is repeated on ./out.
 # Expected: ./out keeps its results.
 # CONTROL=1 gives the site an installed metacomm.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

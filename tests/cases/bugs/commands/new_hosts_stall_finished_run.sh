@@ -3,7 +3,6 @@
 # replaces both hosts of its site, and appends rows.
 # Expected: all 8 members are saved.
 # CONTROL=1 replaces only one host.
-# Expected failure: race
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 mkdir -p disks/127.0.0.5/home

@@ -3,7 +3,6 @@
 # --recompute. To go back, the user renames ./out to ./trial and ./backup to ./out, and repeats the original command.
 # Expected: ./out keeps its results, of which it has the only copy. The command may be refused.
 # CONTROL=1 repeats the command on ./backup without renaming it.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site
@@ -23,5 +22,8 @@ run_table $directory 1
 exit_status=$?
 kept_count=$(count_saved_rows "$origin_home/$directory" '$3 == $4')
 summary="the original command has exit status $exit_status, and ./$directory exports $kept_count of its 6 results"
-((kept_count == 6)) && report_pass "$summary"
-report_failure "$summary"
+((kept_count == 6)) || report_failure "$summary"
+((exit_status == 0)) || { run_on_origin metacomm recover $directory && run_table $directory 1; } ||
+  report_failure "$summary, but it does not resume after recover"
+(($(count_saved_rows "$origin_home/$directory" '$3 == $4') == 6)) || report_failure "$summary, until recover"
+report_pass "$summary"

@@ -3,7 +3,6 @@
 # cluster, and gives `metacomm retry` for four units of the copy. Later the original command is repeated on ./out.
 # Expected: ./out keeps its results.
 # CONTROL=1 makes the copy on the original's host.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

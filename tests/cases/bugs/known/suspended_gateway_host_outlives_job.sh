@@ -3,7 +3,6 @@
 # reissue_timeout is 1.5 s.
 # Expected: its command exits within 70 s, which is over 40 times reissue_timeout.
 # CONTROL=1 suspends a host that has only a worker.
-# Expected failure: open
 source "$(dirname "$0")/hosts_common.sh"
 
 compile_scaled_model

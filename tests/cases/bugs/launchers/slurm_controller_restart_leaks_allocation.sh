@@ -2,7 +2,6 @@
 # slurmctld is restarted, and is down for 20 s, in which the last members end. The submit host stays up. With CONTROL=1,
 # the controller is back before they end.
 # Expected: soon after the controller is back, the allocation is released.
-# Expected failure: open
 source "$(dirname "$0")/../../clusters/common.sh"
 
 has_controller() { scontrol ping 2> /dev/null | grep -q 'is UP'; }
