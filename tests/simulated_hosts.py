@@ -8,7 +8,7 @@ import signal
 import socket
 
 import psutil
-from harness import Job, wait_until, wait_until_stopped
+from harness import TEST_ID_VARIABLE, Job, wait_until, wait_until_stopped
 from launcher_support import assign_ports
 
 HOST_VARIABLE = "END_TO_END_TEST_HOST"
@@ -19,8 +19,9 @@ MOCK_SSH = f"""#!/bin/sh
 for word; do host=$command; command=$word; done
 test -e "$(dirname "$0")/down-$host" && {{ echo "ssh: $host: No route to host" >&2; exit 255; }}
 mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" || exit 255
-export {HOST_VARIABLE}=$host
-exec sh -c "$command"
+# As with a real sshd, the caller's variables do not arrive. The others stand for the host's configuration.
+exec env -i PATH="$PATH" HOME="$HOME" ${{SLURM_CONF:+SLURM_CONF="$SLURM_CONF"}} \\
+  {TEST_ID_VARIABLE}="${TEST_ID_VARIABLE}" {HOST_VARIABLE}="$host" sh -c "$command"
 """
 
 
@@ -58,7 +59,7 @@ def stop_processes(find_processes):
 class SimulatedHosts:
     """One job whose master starts on ORIGIN. `launcher` is ssh, slurm or manual."""
 
-    def __init__(self, workspace, launcher, program, options=(), site=None, **settings):
+    def __init__(self, workspace, launcher, program, options=(), site=None, other_sites=(), **settings):
         self.workspace = workspace
         self.launcher = launcher
         self.program = program
@@ -69,7 +70,7 @@ class SimulatedHosts:
         if launcher != "manual":
             site["ssh_command"] = [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)]
         settings = {"reissue_timeout": "3s", "master_host": ORIGIN} | settings
-        self.configuration = workspace.write_configuration(assign_ports([site]), **settings)
+        self.configuration = workspace.write_configuration(assign_ports([site, *other_sites]), **settings)
         if launcher == "manual":
             workspace.run_metacomm("init", "--config", self.configuration, "--job", "job")
 
@@ -92,7 +93,7 @@ class SimulatedHosts:
     def get_job(self, host):
         return Job(self.workspace, self.get_output_directory(host), self.commands.get(host))
 
-    def start_command(self, host, output_directory=None):
+    def start_command(self, host, output_directory=None, options=()):
         """Runs the user's command on a host, and returns its Job."""
         (self.workspace.directory / f"hosts/down-{host}").unlink(missing_ok=True)
         if self.launcher == "manual":
@@ -100,7 +101,7 @@ class SimulatedHosts:
         else:
             arguments = ["run", "--config", self.configuration, *self.options]
         output_directory = output_directory or self.get_output_directory(host)
-        arguments += ["--output", output_directory, "--", *self.program]
+        arguments += ["--output", output_directory, *options, "--", *self.program]
         self.commands[host] = self.workspace.start_command(
             "metacomm", *arguments, environment={HOST_VARIABLE: host}
         )

@@ -70,6 +70,13 @@ def test_takeover_history_keeps_every_promise(workspace, compile_program, seed):
     assert_no_violations(TakeoverScenario(workspace, client, seed, int(DURATION) // 2).run(), TAKEOVER_CHECKS)
 
 
+@pytest.mark.parametrize("seed", [1, 2], ids=["reboot", "empty_disk"])
+def test_takeover_history_whose_origin_returns_after_the_end(workspace, compile_program, seed):
+    client = compile_program("history/ensemble_client.c")
+    scenario = TakeoverScenario(workspace, client, seed, 1, returns_after_end=True)
+    assert_no_violations(scenario.run(), TAKEOVER_CHECKS)
+
+
 @pytest.mark.parametrize("seed", SEEDS[::3])
 def test_no_foreign_checkpoint_reaches_a_result(workspace, compile_program, seed):
     clients = [compile_program("history/checkpoint_client.c", f"-DVERSION={version}") for version in (1, 2)]

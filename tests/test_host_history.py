@@ -19,16 +19,34 @@ NAMESPACE_COMMAND = [
 ]
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 4])
-def test_host_history_keeps_every_promise(workspace, seed):
+def run_history(workspace, seed, fault_count, *fault_names):
     if subprocess.run(NAMESPACE_COMMAND).returncode != 0:
         pytest.skip("this user cannot create namespaces")
-    options = ["--prefix", workspace.prefix, "--directory", workspace.directory, "--fault-count", 2]
+    options = ["--prefix", workspace.prefix, "--directory", workspace.directory, "--fault-count", fault_count]
+    options += ["--faults", *fault_names]
     workspace.run_command(
         *[sys.executable, "-m", "history.hosts", *options, "--first-seed", seed, "--seed-count", 1],
         environment={"PYTHONPATH": checks.__file__.removesuffix("history/hosts/checks.py")},
         timeout=700,
     )
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_host_history_keeps_every_promise(workspace, seed):
+    run_history(workspace, seed, 2)
+
+
+@pytest.mark.parametrize("seed", [0, 11], ids=["program", "table"])
+def test_results_outlive_a_takeover_changed_sites_and_commands_on_a_copy(workspace, seed):
+    run_history(workspace, seed, 4, "move_master", "add_host", "remove_site", "steer_copy")
+
+
+@pytest.mark.parametrize("seed", [2, 10], ids=["ssh", "manual"])
+@pytest.mark.parametrize(
+    "fault_name", ["replace_disk_until_end", "cut_off_until_end", "cut_off_until_end@127.0.0.2"]
+)
+def test_host_that_returns_after_the_end_exits(workspace, seed, fault_name):
+    run_history(workspace, seed, 1, fault_name)
 
 
 def add_timeout(history):

@@ -1,11 +1,14 @@
 """Gateways and agents are replaced, and every host learns of the end of the run."""
 
+import contextlib
 import signal
+import socket
+import tomllib
 
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
-from launcher_support import find_processes_named
+from launcher_support import find_processes_named, finish_job
 from notify_support import get_notify_command, wait_for_event
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, send_signals, stop_processes
 from test_takeover import find_survivor, start_held_job, wait_for_end
@@ -40,15 +43,28 @@ def test_spares_replace_the_configured_gateway_hosts(workspace, program, launche
 
 
 def test_site_without_gateways_is_stalled_and_notifies(workspace, program):
-    # A site with public_addresses has no spares.
-    site = {"gateway_hosts": HOSTS[:1], "public_addresses": HOSTS[:1]}
-    options = {"site": site, "notify": get_notify_command(workspace)}
+    options = {"site": {"gateway_hosts": HOSTS[:1]}, "notify": get_notify_command(workspace)}
     hosts, hold_path = start_held_job(workspace, "ssh", program, **options)
-    hosts.kill_host(HOSTS[0])
-    assert "no gateway of site x86 answers" in wait_for_event(workspace, "stalled")["message"]
+    first_port = tomllib.loads(hosts.configuration.read_text())["site"][0]["first_port"]
+    with contextlib.ExitStack() as stack:
+        # The spares cannot start while their ports are in use.
+        for index, host in enumerate(HOSTS[1:], 2):
+            stack.enter_context(socket.create_server((host, first_port + index)))
+        hosts.kill_host(HOSTS[0])
+        assert "no gateway of site x86 answers" in wait_for_event(workspace, "stalled")["message"]
     hosts.thaw_host(HOSTS[0])
     hold_path.unlink()
     wait_for_end(hosts, ORIGIN)
+
+
+def test_spare_of_a_site_with_public_addresses_serves_another_site(workspace, program):
+    site = {"gateway_hosts": HOSTS[:1], "public_addresses": ["127.0.0.9"], "link_listen_address": "127.0.0.9"}
+    other_sites = [{"name": "away", "workers": 2, "dial_only": True}]
+    hosts, hold_path = start_held_job(
+        workspace, "ssh", program, site=site | {"workers": 0}, other_sites=other_sites
+    )
+    hosts.kill_host(HOSTS[0])
+    finish_job(hosts.get_job(ORIGIN), hold_path)
 
 
 def test_last_holder_notifies_that_no_master_can_be_elected(workspace, program):

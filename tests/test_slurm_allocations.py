@@ -128,3 +128,17 @@ def test_allocation_avoids_excluded_nodes_until_the_exclusion_is_undone(workspac
     wait_until(lambda: not list_nodes())
     workspace.run_metacomm("exclude", "output", "--undo", first_node)
     finish_job(job, hold_path)
+
+
+def test_allocation_that_is_excluded_during_its_first_units_is_replaced(workspace, cluster):
+    hold_path = workspace.write_file("hold", "")
+    script = f"while test -e {hold_path}; do sleep 0.1; done"
+    configuration = write_configuration(workspace, nodes=1, idle_timeout="1s")
+    job = start_table(workspace, format_numbered_table(50), "sh", "-c", script, configuration=configuration)
+    host = job.wait_for_status(lambda status: len(status["running_units"]) == 2)["running_units"][0]["host"]
+    workspace.run_metacomm("exclude", "output", host)
+    logs_directory = job.output_directory / "logs"
+    wait_until(
+        lambda: any("releasing the allocation" in path.read_text() for path in logs_directory.iterdir())
+    )
+    finish_job(job, hold_path)

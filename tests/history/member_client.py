@@ -21,8 +21,6 @@ def run_member(history_directory, unit, scale, rain, terrain):
     with (Path(history_directory) / f"{os.getpid()}.jsonl").open("a") as file:
         print(json.dumps(event), file=file)
     time.sleep(UNIT_SECONDS)
-    while (Path(history_directory) / f"hold-{unit}").exists():
-        time.sleep(UNIT_SECONDS)
     return {"execution": execution, "flow": compute_flow(scale, rain, terrain)}
 
 

@@ -5,7 +5,7 @@ import json
 import random
 import sys
 
-from harness import SOURCE_DIRECTORY, Job, wait_until
+from harness import SOURCE_DIRECTORY, Job
 from simulated_hosts import HOST_VARIABLE, HOSTS, ORIGIN, SimulatedHosts
 
 from history.fault_injector import FaultInjector
@@ -149,16 +149,12 @@ class MemberScenario:
             hosts.thaw_host(ORIGIN)
             return self.start_job(hosts.configuration, output_directory, {HOST_VARIABLE: ORIGIN})
 
-        # An empty output directory joins only a live run, so the last unit waits until it has joined.
-        hold_path = self.workspace.write_file(f"history/hold-{self.unit_count - 1}", "")
         job = start_job()
         hosts.wait_for_takeover_availability(ORIGIN)
         job.wait_for_saved_count(20)
         self.retry_saved_units(output_directory)
         fault = self.generator.choice(["freeze", "reboot", "empty_disk"])
         self.record_event("fault", action=fault)
-        if fault != "empty_disk":
-            hold_path.unlink()
         if fault == "freeze":
             hosts.freeze_host(ORIGIN)
         else:
@@ -169,8 +165,6 @@ class MemberScenario:
             hosts.thaw_host(ORIGIN)
         else:
             job = start_job()
-            wait_until((output_directory / "run_id.json").exists, description="the run's id")
-            hold_path.unlink(missing_ok=True)
         return self.finish_run(job, start_job)
 
 

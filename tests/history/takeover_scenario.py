@@ -9,6 +9,7 @@ import random
 import shutil
 import time
 
+from harness import DEFAULT_TIMEOUT, wait_until
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 
 from history.ensemble_checks import (
@@ -27,7 +28,10 @@ FAULTS = ["freeze", "reboot", "empty_disk", "rollback", "outage"]
 
 
 class TakeoverScenario:
-    def __init__(self, workspace, client, seed, fault_count):
+    def __init__(self, workspace, client, seed, fault_count, returns_after_end=False):
+        self.returns_after_end = returns_after_end
+        self.may_origin_miss_end = False
+        self.last_fault = None
         self.workspace = workspace
         self.client = client
         self.generator = random.Random(seed)
@@ -83,10 +87,14 @@ class TakeoverScenario:
             self.restore_snapshot(*snapshot)
         if self.generator.random() < 0.7:
             self.hosts.wait_for_status(witness, lambda status: status["master_host"] != host)
+        if self.returns_after_end:
+            wait_until(self.have_other_hosts_exited, description="the end of the job")
         if fault == "freeze":
             self.hosts.thaw_host(host)
         else:
             self.hosts.start_command(host)
+        self.last_fault = fault
+        self.may_origin_miss_end = host == ORIGIN and not self.wait_for_return_of_origin(witness)
 
     def stop_all_hosts(self, master_host):
         for host in [ORIGIN, *HOSTS]:
@@ -112,22 +120,54 @@ class TakeoverScenario:
         status = self.hosts.wait_for_status(ORIGIN, is_ready)
         return status["master_host"] if status["saved_count"] < 0.6 * self.unit_count else None
 
+    def have_other_hosts_exited(self):
+        return all(self.hosts.commands[host].poll() is not None for host in HOSTS)
+
+    def finish_job(self):
+        """An origin that has returned after the end needs the commands repeated, as documented."""
+        job = self.hosts.get_job(ORIGIN)
+        wait_until(lambda: job.process.poll() is not None or self.have_other_hosts_exited(), timeout=300)
+        if self.may_origin_miss_end and job.process.poll() != 0:
+            has_given_up = job.process.poll() == 3 and "the run has" in job.read_output()
+            assert has_given_up or job.process.returncode in (None, 0), job.read_output()
+            assert [self.hosts.commands[host].wait(DEFAULT_TIMEOUT) for host in HOSTS] == [0] * len(HOSTS)
+            self.hosts.kill_host(ORIGIN, loses_disk=self.last_fault == "empty_disk")
+            for host in HOSTS:
+                self.hosts.start_command(host)
+            job = self.hosts.start_command(ORIGIN, options=["--adopt"] * (self.last_fault == "empty_disk"))
+        job.wait_for_exit(timeout=300)
+        return job
+
+    def wait_for_return_of_origin(self, witness):
+        """Returns False if the job has ended first."""
+
+        def has_origin(status):
+            holders = status["takeover"]["holders"]
+            is_current = status["takeover"]["updated_at"] > start_time and status["state"] == "running"
+            return is_current and holders and holders[0]["role"] in ("master", "voter")
+
+        start_time = time.time() + 3  # Until then, the witness may not have noticed the loss.
+        status = self.hosts.wait_for_status(
+            witness, lambda status: status["state"] == "complete" or has_origin(status)
+        )
+        return status["state"] != "complete"
+
     def run(self):
         self.record_event("scenario", unit_count=self.unit_count)
         self.hosts.start()
         for fault in self.faults:
-            master_host = self.wait_for_full_strength()
+            master_host = None if self.may_origin_miss_end else self.wait_for_full_strength()
             if master_host is None:
                 break
             host = master_host if self.generator.random() < 0.8 else self.generator.choice(HOSTS[-2:])
+            host = ORIGIN if self.returns_after_end else host
             if fault == "outage":
                 self.stop_all_hosts(master_host)
             else:
                 self.lose_host(fault, host)
             self.record_event("fault", action=fault, host=host)
             self.read_logs()
-        job = self.hosts.get_job(ORIGIN)
-        job.wait_for_exit(timeout=300)
+        job = self.finish_job()
         job.verify_results()
         self.read_logs()
         self.workspace.run_command(self.client, "read", job.output_directory)

@@ -137,7 +137,8 @@ def test_script_resumes_on_an_empty_disk_only_with_its_original_inputs(workspace
     assert process.log_path.read_text() == "correct values\n"
 
 
-def test_script_that_finds_every_result_in_its_own_log_ends_the_run(workspace, python):
+@pytest.mark.parametrize("has_live_master", [False, True])
+def test_script_that_finds_every_result_in_its_own_log_ends_the_run(workspace, python, has_live_master):
     script = HeldScript(workspace, python, "pool")
     # The last call has then been made, and the script waits inside the pool.
     path = script.command[1]
@@ -146,16 +147,23 @@ def test_script_that_finds_every_result_in_its_own_log_ends_the_run(workspace, p
     script.start(first_item=200)
     script.hosts.wait_for_takeover_availability(ORIGIN)
     script.hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 52)
-    for host in {ORIGIN, *HOSTS}:
-        script.hosts.freeze_host(host)
-    for host in {ORIGIN, *HOSTS}:
-        script.hosts.kill_host(host)
-    for host in HOSTS:
-        script.hosts.thaw_host(host)
+    if has_live_master:
+        script.hosts.kill_host(ORIGIN)
+        script.hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    else:
+        for change_host in (script.hosts.freeze_host, script.hosts.kill_host):
+            for host in {ORIGIN, *HOSTS}:
+                change_host(host)
+        for host in HOSTS:
+            script.hosts.thaw_host(host)
     script.hold_path.unlink()
     process = script.start(first_item=200)
     assert process.wait(60) == 0, process.log_path.read_text()
-    assert script.hosts.get_status(ORIGIN)["exit_status"] == 0
+    if has_live_master:
+        script.hosts.wait_for_status(HOSTS[-1], lambda status: status["exit_status"] == 0)
+        wait_until(lambda: not workspace.find_live_processes(), description="the exit of all processes")
+    else:
+        assert script.hosts.get_status(ORIGIN)["exit_status"] == 0
 
 
 def test_submitted_calls_outlive_the_host_of_the_script(workspace, python):

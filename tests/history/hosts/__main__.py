@@ -28,6 +28,13 @@ def parse_arguments():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seed-count", type=int, default=5)
     parser.add_argument("--fault-count", type=int, default=3, help="in each history")
+    parser.add_argument(
+        "--faults",
+        nargs="*",
+        default=[],
+        metavar="NAME[@HOST]",
+        help="the first faults; default host: the master's",
+    )
     parser.add_argument("--job-count", type=int, default=1, help="how many histories run at a time")
     parser.add_argument("--in-namespaces", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -52,7 +59,7 @@ def run_history(arguments):
     workspace.directory.mkdir()
     search_path = f"{program_directory / 'packages'}:{os.environ.get('PYTHONPATH', '')}"
     workspace.environment |= {"PYTHONPATH": search_path, "HISTORY_UNIT_SECONDS": str(UNIT_SECONDS)}
-    scenario = HostScenario(workspace, program_directory, seed, arguments.fault_count)
+    scenario = HostScenario(workspace, program_directory, seed, arguments.fault_count, arguments.faults)
     history = scenario.run()
     has_ended = not history.select("timeout")
     violations = find_violations(history, HOST_CHECKS + list(scenario.workload.checks if has_ended else []))
@@ -84,7 +91,7 @@ def run_in_namespaces(arguments, seed):
         "history.hosts",
     ]
     command += ["--in-namespaces", "--prefix", arguments.prefix, "--directory", arguments.directory]
-    command += ["--first-seed", seed, "--fault-count", arguments.fault_count]
+    command += ["--first-seed", seed, "--fault-count", arguments.fault_count, "--faults", *arguments.faults]
     start_time = time.monotonic()
     completed = subprocess.run(
         list(map(str, command)), cwd=SOURCE_DIRECTORY / "tests", capture_output=True, text=True

@@ -5,9 +5,6 @@ import re
 
 # StallDetector's timeout at the histories' reissue_timeout, and a margin.
 STALL_SECONDS = 20 + 15
-# Each host is a context. If one is lost during its check, a round's end waits for 20 s and eight unit times.
-CONTEXT_CHECK_MESSAGE = "waiting for a worker to reproduce a saved result"
-CONTEXT_CHECK_SECONDS = 20 + 8 * 7 + 15
 
 
 def check_progress(history):
@@ -19,15 +16,13 @@ def check_progress(history):
 
 
 def check_stall_is_reported(history):
-    """No host shows `running` for long while nothing is saved, unless it names the context check."""
+    """No host shows `running` for long while nothing is saved."""
     for host, statuses in history.group_by("host", "status").items():
-        for (state, _, awaits_check), group in itertools.groupby(
-            statuses,
-            lambda status: (status.state, status.saved_count, status.message == CONTEXT_CHECK_MESSAGE),
+        for (state, _), group in itertools.groupby(
+            statuses, lambda status: (status.state, status.saved_count)
         ):
             first, *others = group
-            limit = CONTEXT_CHECK_SECONDS if awaits_check else STALL_SECONDS
-            if state == "running" and others and others[-1].time - first.time > limit:
+            if state == "running" and others and others[-1].time - first.time > STALL_SECONDS:
                 yield f"host {host} showed {first} for {others[-1].time - first.time:.0f} s"
 
 
@@ -48,14 +43,13 @@ def check_steering(history):
 
 
 def check_exit_statuses(history):
-    """Each command that no fault has ended succeeds. A host that lacked the master at the end may give up."""
+    """Each command that no fault has ended succeeds. A host that was away at the end may give up instead."""
     last_faults = history.select("fault")[-1:]
     for command_exit in history.select("exit"):
-        has_given_up = re.search("the run has (probably )?ended", command_exit.output)
-        was_away = any(
-            fault.host == command_exit.host or (fault.action == "cut_off" and fault.host == fault.master_host)
-            for fault in last_faults
+        has_given_up = command_exit.exit_status == 3 and re.search(
+            "the run has (probably )?ended", command_exit.output
         )
+        was_away = any(fault.host == command_exit.host for fault in last_faults)
         if command_exit.exit_status != 0 and not (has_given_up and was_away):
             yield f"unexpected {command_exit}"
     for repetition in history.select("repetition"):

@@ -22,6 +22,7 @@ def freeze(_, host):
 @contextlib.contextmanager
 def reboot(scenario, host):
     scenario.kill_host(host)
+    scenario.rebooted_hosts.add(host)
     yield
     scenario.boot_host(host)
 
@@ -40,9 +41,8 @@ def shut_down(scenario, host):
 def replace_disk(scenario, host):
     with reboot(scenario, host):
         host.remove_files()
+        scenario.emptied_hosts.add(host)
         yield
-        if host is scenario.origin:
-            scenario.keep_run_live()
 
 
 @contextlib.contextmanager
@@ -149,6 +149,52 @@ def replace_two_voters(scenario, _):
     scenario.restart_all_hosts()
     yield
 
+
+@contextlib.contextmanager
+def move_master(scenario, host):
+    with freeze(scenario, host):
+        scenario.wait_for_status(lambda status: status["master_host"] != host.address, "a takeover")
+        yield
+
+
+@contextlib.contextmanager
+def add_host(scenario, _):
+    scenario.restart_all_hosts(scenario.add_host)
+    yield
+
+
+@contextlib.contextmanager
+def remove_site(scenario, _):
+    scenario.restart_all_hosts(scenario.remove_second_site)
+    yield
+
+
+@contextlib.contextmanager
+def steer_copy(scenario, _):
+    """The commands are not recorded, so the checks take any effect on the job for a violation."""
+    origin, copy = scenario.origin, scenario.output_directory.with_name(f"copy-{scenario.command_count}")
+    with freeze(scenario, origin):
+        origin.run_command("cp", "--archive", scenario.output_directory, copy)
+    for name, *arguments in (["retry", "--units", "0-9", "--yes"], ["limit", "10"], ["pause"], ["cancel"]):
+        is_refused = name == "limit" and scenario.workload.round_count > 1
+        origin.run_metacomm(name, copy, *arguments, expected_status=2 if is_refused else 0)
+    yield
+
+
+def extend_until_end(fault):
+    @contextlib.contextmanager
+    def inject_fault(scenario, host):
+        with fault(scenario, host):
+            yield
+            scenario.wait_for_end_without(host)
+
+    inject_fault.__name__ = f"{fault.__name__}_until_end"
+    return inject_fault
+
+
+cut_off_until_end = extend_until_end(cut_off)
+reboot_until_end = extend_until_end(reboot)
+replace_disk_until_end = extend_until_end(replace_disk)
 
 # These also suit the end of a run, and the host of the output directory.
 TRANSIENT_FAULTS = [freeze, reboot, hang_disk, cut_off, cut_one_way, cut_one_pair]

@@ -2,15 +2,14 @@
 
 import contextlib
 import json
-import math
 import random
 import subprocess
 import time
 
 from harness import wait_until
 
-from history.hosts import checks, faults
-from history.hosts.cluster import create_hosts
+from history.hosts import faults
+from history.hosts.cluster import Host, create_hosts
 from history.hosts.workloads import UNIT_SECONDS, WORKLOADS
 from history.record import History, record_event
 from history.scenarios import REISSUE_TIMEOUT
@@ -20,6 +19,8 @@ MASTER_SITE_HOST_COUNT = 6
 PROGRESS_TIMEOUT = 60
 # Includes the time after which a host that has missed the end of the run gives up.
 EXIT_TIMEOUT = 150
+# A manual host that is started after the end waits this much longer.
+LATE_START_SECONDS = 100 * REISSUE_TIMEOUT
 SECONDS_PER_FAULT = 7
 
 
@@ -27,15 +28,13 @@ class WaitTimeoutError(Exception):
     pass
 
 
-class EndWithoutOriginError(Exception):
-    pass
-
-
 class HostScenario:
-    def __init__(self, workspace, program_directory, seed, fault_count):
+    def __init__(self, workspace, program_directory, seed, fault_count, fault_names=()):
+        """`fault_names` replace the first random faults."""
         self.workspace = workspace
         self.program_directory = program_directory
         self.seed = seed
+        self.fault_names = list(fault_names)
         self.fault_count = fault_count
         self.generator = generator = random.Random(seed)
         self.history_directory = workspace.directory / "history"
@@ -47,18 +46,16 @@ class HostScenario:
         self.unit_count = int(fault_count * SECONDS_PER_FAULT * (host_count - 1) / UNIT_SECONDS) // 3 * 3
         self.workload = WORKLOADS[seed % len(WORKLOADS)](self)
         self.launcher = generator.choice(self.workload.launchers)
+        self.sites = self.describe_sites()
         self.configuration = self.write_configuration()
         self.commands = {}  # By host; those that no fault has ended.
-        self.start_times = {}
-        self.last_master_host = self.last_message = None
-        # When a master last reported unsaved units.
-        self.running_time = 0 if self.workload.is_ensemble else math.inf
+        self.rebooted_hosts, self.emptied_hosts = set(), set()  # By the latest fault.
+        self.adopts_run = False
         self.faulty_host = None
-        self.repair_times = {}
         self.is_paused = False
         self.command_count = 0
 
-    def write_configuration(self):
+    def describe_sites(self):
         addresses = [host.address for host in self.hosts]
         sites = [
             {"name": "a", "hosts": addresses[1:MASTER_SITE_HOST_COUNT]},
@@ -69,13 +66,24 @@ class HostScenario:
         common = {"launcher": self.launcher}
         if self.launcher == "ssh":
             common |= {"ssh_command": [self.workspace.directory / "mock_ssh"], "directory": "metacomm"}
-        settings = {"master_host": addresses[0], "reissue_timeout": f"{REISSUE_TIMEOUT}s"}
-        path = self.workspace.write_configuration(
-            [site | common for site in sites if site["hosts"]], **settings, **self.workload.settings
-        )
+        return [site | common for site in sites if site["hosts"]]
+
+    def write_configuration(self):
+        settings = {"master_host": self.origin.address, "reissue_timeout": f"{REISSUE_TIMEOUT}s"}
+        path = self.workspace.write_configuration(self.sites, **settings, **self.workload.settings)
         if self.launcher == "manual":
             self.origin.run_metacomm("init", "--config", path, "--job", "job")
         return path
+
+    def add_host(self):
+        """It is the first of the master's site in the file, so every other host has a new position."""
+        self.hosts.append(Host(self.workspace, f"127.0.0.{100 + len(self.sites[0]['hosts'])}"))
+        self.sites[0]["hosts"].insert(0, self.hosts[-1].address)
+
+    def remove_second_site(self):
+        addresses = [address for site in self.sites[1:] for address in site["hosts"]]
+        self.hosts = [host for host in self.hosts if host.address not in addresses]
+        del self.sites[1:]
 
     def record_event(self, kind, **members):
         record_event(self.history_directory, kind, **members)
@@ -89,13 +97,15 @@ class HostScenario:
         host.thaw()
         if self.launcher == "manual" or host is self.origin:
             self.commands[host] = self.workload.start_job(host)
-            self.start_times[host] = time.time()
 
-    def restart_all_hosts(self):
+    def restart_all_hosts(self, change_sites=None):
         for host in self.hosts:
             host.freeze()
         for host in self.hosts:
             self.kill_host(host)
+        if change_sites:
+            change_sites()
+            self.write_configuration()
         self.start_job()
 
     def start_job(self):
@@ -116,10 +126,6 @@ class HostScenario:
         if completed.returncode != 0:
             return None
         status = json.loads(completed.stdout)
-        if status["saved_count"] < self.unit_count and status["state"] in ("running", "paused"):
-            self.running_time = max(self.running_time, status["updated_at"])
-        self.last_master_host = status["master_host"]
-        self.last_message = status["message"]
         keys = ["state", "message", "saved_count", "master_host", "excluded_hosts", "takeover", "exit_status"]
         self.record_event("status", host=host.address, **{key: status[key] for key in keys})
         return status
@@ -128,8 +134,6 @@ class HostScenario:
         try:
             return wait_until(lambda: time.sleep(0.15) or get_value(), timeout)
         except AssertionError:
-            if self.last_message == checks.CONTEXT_CHECK_MESSAGE and timeout == PROGRESS_TIMEOUT:
-                return self.wait_until(get_value, description, checks.CONTEXT_CHECK_SECONDS)
             self.record_event("timeout", description=description)
             raise WaitTimeoutError from None
 
@@ -202,6 +206,9 @@ class HostScenario:
         self.generator.choice(actions)()
 
     def choose_fault(self, master_host, is_at_end):
+        if self.fault_names:
+            name, _, address = self.fault_names.pop(0).partition("@")
+            return getattr(faults, name), self.get_host(address or master_host)
         is_ensemble = self.workload.is_ensemble
         hosts = self.hosts if is_ensemble else self.hosts[1:]
         host = self.generator.choice(hosts)
@@ -224,6 +231,7 @@ class HostScenario:
             self.wait_until(lambda: self.send_command("pause"), "a confirmed pause")
         self.record_event("fault", action=fault.__name__, host=host.address, master_host=master_host)
         self.faulty_host = host
+        self.rebooted_hosts, self.emptied_hosts = set(), set()
         with fault(self, host):
             time.sleep(generator.uniform(0, 1.5 * REISSUE_TIMEOUT))
             if is_steered:
@@ -234,20 +242,17 @@ class HostScenario:
             elif generator.random() < 0.7:
                 self.wait_for_pause() if is_paused else self.wait_for_progress()
         self.faulty_host = None
-        self.repair_times[host] = time.time()
         self.record_event("repair", host=host.address)
         if self.is_paused and self.wait_for_settled_status():
             self.wait_until(lambda: self.send_command("resume"), "a confirmed resume")
 
-    def keep_run_live(self):
-        """An empty output directory joins only a live run; after the end, its command begins a new one."""
-        status = self.wait_for_status(bool, "a status")
-        if status and (self.is_paused or status["saved_count"] < self.unit_count / 2):
-            return
-        self.is_paused = bool(status) and self.send_command("pause")
-        status = self.wait_for_status(lambda status: status["state"] == "paused", "a paused master")
-        if not status:
-            raise EndWithoutOriginError
+    def wait_for_end_without(self, host):
+        others = [other for other in self.hosts if other is not host]
+        if self.is_paused:
+            self.wait_until(lambda: self.send_command("resume"), "a confirmed resume")
+        while self.wait_for_progress():
+            pass
+        self.wait_for_hosts_to_exit(others)
 
     def wait_for_settled_status(self):
         status = self.wait_for_recovery(needs_all_holders=True)
@@ -258,7 +263,7 @@ class HostScenario:
     def run_ensemble(self):
         for _ in range(self.fault_count):
             status = self.wait_for_progress() and self.wait_for_settled_status()
-            if not status or status["saved_count"] > 0.7 * self.unit_count:
+            if not status or (status["saved_count"] > 0.7 * self.unit_count and not self.fault_names):
                 break
             self.inject_fault(status["master_host"])
         status = self.wait_for_progress() and self.wait_for_settled_status()
@@ -275,27 +280,29 @@ class HostScenario:
         self.wait_for_progress()
         self.workspace.write_file("stop", "")
 
-    def can_learn_of_end(self, host):
-        """At a manual site, a late start looks like an early one, and to a gateway the end like a cut."""
-        has_gateway = host in self.hosts[1:3] + self.hosts[MASTER_SITE_HOST_COUNT:]
-        has_started_late = self.start_times.get(host, 0) > self.running_time - REISSUE_TIMEOUT
-        is_unsupervised = self.launcher == "manual" or host is self.origin
-        was_away = self.repair_times.get(host, 0) > self.running_time - REISSUE_TIMEOUT
-        return not (has_gateway and was_away) and not (is_unsupervised and has_started_late)
+    def wait_for_hosts_to_exit(self, hosts):
+        timeout = EXIT_TIMEOUT + (LATE_START_SECONDS if self.launcher == "manual" else 0)
+        self.wait_until(
+            lambda: not any(host.find_processes() for host in hosts), "the exit of every host", timeout
+        )
 
     def wait_for_exits(self):
-        hosts = [host for host in self.hosts if self.can_learn_of_end(host)]
-        self.wait_until(
-            lambda: not any(host.find_processes() for host in hosts), "the exit of every host", EXIT_TIMEOUT
-        )
-        for host in set(self.hosts) - set(hosts):
-            self.kill_host(host)
+        if self.launcher == "manual" and self.origin in self.rebooted_hosts:
+            # After the end, the origin's command begins a resume, and waits for those of the replicas.
+            self.wait_for_hosts_to_exit(self.hosts[1:])
+            if self.origin.find_processes():
+                self.kill_host(self.origin)
+                # With an empty disk it has begun another run, as documented for a command without --adopt.
+                self.adopts_run = self.origin in self.emptied_hosts
+        self.wait_for_hosts_to_exit(self.hosts)
         for host, process in self.commands.items():
             output = process.log_path.read_text(errors="replace")[-1000:]
             self.record_event("exit", host=host.address, exit_status=process.wait(), output=output)
 
     def repeat_command(self):
         """Completes a retry that came after the end, and brings the results to the output directory."""
+        if self.adopts_run:
+            self.origin.remove_files()
         self.start_job()
         self.wait_until(lambda: self.commands[self.origin].poll() is not None, "the repeated command")
         verification = self.origin.run_metacomm("verify", self.output_directory, expected_status=None)
@@ -308,12 +315,8 @@ class HostScenario:
         self.record_event("scenario", unit_count=self.unit_count, reissue_timeout=REISSUE_TIMEOUT, **names)
         with contextlib.suppress(WaitTimeoutError):
             self.start_job()
-            try:
-                self.run_ensemble() if self.workload.is_ensemble else self.run_mpi_job()
-            except EndWithoutOriginError:
-                self.workload.read_results(self.get_host(self.last_master_host))
-            else:
-                self.wait_for_exits()
-                if self.workload.is_ensemble:
-                    self.repeat_command()
+            self.run_ensemble() if self.workload.is_ensemble else self.run_mpi_job()
+            self.wait_for_exits()
+            if self.workload.is_ensemble:
+                self.repeat_command()
         return History(self.history_directory)

@@ -15,6 +15,7 @@ UNIT_SECONDS = 0.2
 class Workload:
     is_ensemble = True
     launchers = ("ssh",)
+    round_count = 1
 
     def __init__(self, scenario):
         self.scenario = scenario
@@ -25,6 +26,7 @@ class Workload:
         is_manual = scenario.launcher == "manual"
         arguments = ["node", "--job", "job"] if is_manual else ["run", "--config", scenario.configuration]
         output = ["--output", scenario.output_directory]
+        output += ["--adopt"] if scenario.adopts_run and host is scenario.origin else []
         return host.start_command("metacomm", *arguments, *output, "--", *program)
 
     def retry_units(self, host):
