@@ -190,7 +190,10 @@ void StoreMasterVariables(const Path& output_directory, const std::vector<std::s
   for (const std::string_view entry : SplitText(entries, '\0')) {
     if (entry.starts_with("LD_")) continue;  // The dynamic loader's variables name libraries of this host.
     const size_t equals = entry.find('=');
-    if (described.contains('$' + std::string(entry.substr(0, equals))) && equals != std::string_view::npos &&
+    // A Pool's timeout affects no result, but is the master's.
+    const bool is_setting =
+        described.contains('$' + std::string(entry.substr(0, equals))) || entry.starts_with("METACOMM_POOL_IDLE_SECONDS=");
+    if (is_setting && equals != std::string_view::npos &&
         std::ranges::count(host_names, entry.substr(equals + 1)) == 0)
       contents.append(entry).push_back('\0');
   }
