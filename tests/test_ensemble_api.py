@@ -110,6 +110,48 @@ def test_result_after_a_handled_sigterm_is_not_saved(workspace, compile_program,
     assert [row["value"] for row in job.export_rows()] == ["0"] * 3
 
 
+def test_results_of_a_library_that_is_refused_late_are_not_saved(workspace):
+    source = """
+    #include <dlfcn.h>
+    #include <metacomm.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+      static int start_count;
+      const int is_first_rank = atoi(getenv("METACOMM_RANK")) == 1;
+      FILE* starts = fopen(is_first_rank ? "starts-1" : "starts-2", "a");
+      fputs("x", starts);
+      fclose(starts);
+      const char* gate = is_first_rank ? "/proc/self/cwd/gate-1" : "/proc/self/cwd/gate-2";
+      if (start_count++ > 0 || !is_first_rank)
+        while (access(gate, F_OK) != 0) usleep(10000);
+      void* library = dlopen(is_first_rank ? "1/plugin" : "2/plugin", RTLD_NOW);
+      *(int*)result = *(int*)dlsym(library, "value");
+      return 0;
+    }
+    int main(void) {
+      mc_ensemble ensemble = {.unit_count = 200, .result_type = MPI_INT, .compute_result = compute_result};
+      return mc_run_ensemble(&ensemble);
+    }
+    """
+    for rank in (1, 2):
+        path = workspace.write_file(f"{rank}/plugin.c", f"int value = {rank};")
+        workspace.run_command("cc", "-shared", path, "-o", path.with_suffix(""))
+    model = workspace.compile_program(workspace.write_file("model.c", source), "-ldl")
+    starts = workspace.write_file("starts-2", "")
+    job = workspace.start_job(model, options=["--workers", 2])
+    job.wait_for_saved_count(1)
+    job.wait_for_status(lambda status: starts.read_text() and status["sites"][0]["queued_count"] > 2)
+    with job.pause_process("master"):
+        workspace.write_file("gate-2", "")
+        wait_until(lambda: len(starts.read_text()) > 2, description="units before the verdict")
+    wait_until(lambda: "plugin" in (job.output_directory / "logs/local.log").read_text())
+    workspace.write_file("gate-1", "")
+    job.wait_for_exit()
+    assert {row["value"] for row in job.export_rows()} == {"1"}
+
+
 def test_wait_for_the_admission_of_a_library_is_no_timeout(workspace):
     source = """
     #include <dlfcn.h>

@@ -359,6 +359,19 @@ TEST(CopyTest, ManyLeasesOnAStalledPathAreLateOnlyAfterTheSilenceTimeout) {
   EXPECT_TRUE(is_late(11, 11s));
 }
 
+TEST(CopyTest, UnreportedExecutionsAreNotTakenForLateResults) {
+  const SchedulerTimings timings;
+  SiteRecord site(timings);
+  site.session.emplace();
+  site.contact = SiteContact::kConnected;
+  site.leases.SetState({0, 20}, LeaseState::kStarted);
+  for (const uint64_t backlog_count : {10, 20}) {
+    site.load = {.backlog_count = backlog_count, .backlog_delay = 1s};
+    for (const auto& copy : SiteForecast(site, {0.1}, timings, site.contact_time).EstimateCopies(100))
+      EXPECT_EQ(copy.is_running, !copy.units.empty() && backlog_count < 20);
+  }
+}
+
 TEST(CopyTest, TricklingLinkIsBypassed) {
   JobShape shape = MakeShape({{2}, {2, 1, 4000, 0.08}}, 200, {0.04, 8, 80'000});
   JobModel model(shape);

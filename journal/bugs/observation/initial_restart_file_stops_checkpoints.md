@@ -20,8 +20,8 @@ each restart file, and the first rule the restart file after each output (509a44
 
 ## Fix
 
-Open.
+The order of the first writes does not count if either file always grows.
 
 ## Cost
 
-Unknown.
+Such a model's first checkpoint after the initial one is skipped.

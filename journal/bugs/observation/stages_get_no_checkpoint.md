@@ -20,8 +20,8 @@ checkpoint_watcher.cc LacksFile: absent_patterns_ are awaited until some file ha
 
 ## Fix
 
-Open.
+The wait for a match of each pattern is removed. The model can see that a file is missing.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,11 +21,10 @@ loads the same library in main.
 
 ## Fix
 
-Open. The wait no longer counts toward unit_timeout or the hang check, so the finished results are kept
-(test_wait_for_the_admission_of_a_library_is_no_timeout). The workers still idle: only the master can tell whether the
-library belongs to the revision, and a batch does not name its worker's fingerprint, so a result that left earlier could
-not be withdrawn.
+After 3 s without a verdict, the worker goes on with further units, and sends no result until it is admitted. A failure
+still waits for the verdict. `test_results_of_a_library_that_is_refused_late_are_not_saved` covers the refusal.
 
 ## Cost
 
-None.
+Those results are only in the worker's memory. It idles once they fill its buffer of 1.5 MiB, because a gateway could
+not withdraw them.

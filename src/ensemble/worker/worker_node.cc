@@ -469,7 +469,7 @@ void WorkerNode::Flush() {
   if (!needs_flush_) return;
   CutFragments();
   SelectRelay();
-  if (relay_) {
+  if (relay_ && !holds_results_) {
     outbox_.SendBatches(types_, [&](const Message& message, const ResultOutbox::Entry* entry) {
       if (entry != nullptr) {
         progress_.delivered_units.Insert(entry->units.Intersect(undelivered_units_));

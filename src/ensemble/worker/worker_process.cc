@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kMaxFailureMessageSize = size_t{16} << 10;
 // After a unit, at most this often, a worker checks whether the program has loaded a library.
 constexpr Duration kLibraryCheckInterval = 1ms;
+// The site is probably cut off if the verdict on such a library takes longer.
+constexpr Duration kVerdictTimeout = 3s;
 // For a host whose limit has been lifted.
 constexpr Duration kUnlimitedHostTime = 10 * 365 * 24h;
 
@@ -161,6 +163,9 @@ class WorkerProcess : private WorkerEnvironment {
   void Update(Function&& change) {
     FollowHostDeadline();
     change();
+    if (deferred_hash_ != 0 && !admission_.IsRequiredFor(deferred_hash_) &&
+        admission_.pinned_revision() == revision_)
+      node_.SetHoldsResults(false);
     if (node_.is_released()) record_.SetExitReason(ExitReason::kTimeLimit);
     node_.Flush();
     ScheduleTick();
@@ -183,9 +188,16 @@ class WorkerProcess : private WorkerEnvironment {
     return admission_.task() && node_.ensemble().hash != 0 && !node_.is_draining();
   }
 
+  // Only units may precede a deferred verdict. The gateways have it by the time that it is requested again.
+  bool NeedsAdmission() const {
+    const uint64_t hash = node_.ensemble().hash;
+    if (deferred_hash_ == 0) return admission_.IsRequiredFor(hash);
+    return hash != deferred_hash_ || admission_.verdict() || HasContextTask();
+  }
+
   bool HasWorkOrEnd() const {
-    return node_.CanStartUnit() || HasContextTask() || admission_.IsRequiredFor(node_.ensemble().hash) ||
-           node_.is_finished() || node_.IsDrained();
+    return node_.CanStartUnit() || HasContextTask() || NeedsAdmission() || node_.is_finished() ||
+           node_.IsDrained();
   }
 
   [[gnu::hot]] void ScheduleTick() {
@@ -234,24 +246,30 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   // Presents the fingerprint, and returns true once it is admitted, or false if the description has changed
-  // or the worker ends first. Does not return if it is turned away.
+  // or the worker ends first. Does not return if it is turned away. With `may_defer`, a late verdict also
+  // gives true, and no result leaves the worker before its admission.
   bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash,
-                        const Fingerprint& fingerprint) {
+                        const Fingerprint& fingerprint, bool may_defer = false) {
     record_.ClearRunningUnit();
     loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, fingerprint); });
-    is_awaiting_verdict_ = true;
-    work_available_.wait(lock, [&] {
+    const auto is_decided = [&] {
       return admission_.verdict() || node_.ensemble().hash != ensemble_hash || node_.is_finished() ||
              node_.IsDrained();
-    });
+    };
+    is_awaiting_verdict_ = true;
+    const bool is_deferred = may_defer && !work_available_.wait_for(lock, kVerdictTimeout, is_decided);
+    if (!is_deferred) work_available_.wait(lock, is_decided);
     is_awaiting_verdict_ = false;
-    if (!admission_.verdict()) return false;
-    const AdmissionVerdict verdict = *admission_.verdict();
+    deferred_hash_ = is_deferred ? ensemble_hash : 0;
+    if (is_deferred) node_.SetHoldsResults(true);
+    if (!admission_.verdict()) return is_deferred;
+    const AdmissionVerdict verdict = admission_.verdict().value();
     const bool is_admitted = verdict.kind == AdmissionVerdict::Kind::kAdmitted;
     // The program may keep what it has derived from an earlier revision's shared input or files.
     if (is_admitted && (revision_ == 0 || revision_ == verdict.revision || ensemble_.isolates_units)) {
       revision_ = verdict.revision;
       observation_.SetRevision(revision_);
+      node_.SetHoldsResults(false);
       lock.unlock();
       code_.PinFiles(verdict.revision);
       lock.lock();
@@ -376,7 +394,7 @@ class WorkerProcess : private WorkerEnvironment {
         continue;
       }
       const uint64_t ensemble_hash = node_.ensemble().hash;
-      if (admission_.IsRequiredFor(ensemble_hash)) {
+      if (NeedsAdmission()) {
         RequestAdmission(lock, ensemble_hash, code_.fingerprint());
         now = GetMonotonicTime();
         continue;
@@ -401,8 +419,11 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
-      if (has_gained_code) node_.StopTimeouts();
-      if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
+      // A failure may be that of a library which the master will not admit.
+      const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
+      const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);
+      if (needs_verdict) node_.StopTimeouts();
+      if (needs_verdict && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint(), may_defer))
         outcome = {ExecutionOutcome::Kind::kInterruption, "the job changed while the unit was running"};
       DiscardInvalidCheckpoints(outcome);
       ApplyObservation(lock);
@@ -455,6 +476,7 @@ class WorkerProcess : private WorkerEnvironment {
   std::condition_variable work_available_;
   bool is_computing_ = false;
   bool is_awaiting_verdict_ = false;
+  uint64_t deferred_hash_ = 0;  // Of the description for which units run before the verdict.
   EventLoop::TimerId tick_timer_;
   Duration tick_interval_ = Duration::max();  // Of tick_timer_, while it runs.
 };

@@ -169,9 +169,12 @@ std::vector<SiteForecast::CopyEstimate> SiteForecast::EstimateCopies(uint64_t to
   }
   // Results are sent in about the order of their ids.
   const uint64_t total_count = backlog.size();
+  // A site does not report young executions and prefetched units one by one.
+  const bool may_be_running = total_count > site.load.backlog_count;
   while (!backlog.empty()) {
     const double share = static_cast<double>(backlog.size()) / static_cast<double>(total_count);
-    copies.push_back({share * backlog_seconds, backlog.TakeLast(1 + total_count / kBacklogPartCount)});
+    copies.push_back(
+        {share * backlog_seconds, backlog.TakeLast(1 + total_count / kBacklogPartCount), may_be_running});
   }
   return copies;
 }

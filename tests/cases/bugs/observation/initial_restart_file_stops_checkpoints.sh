@@ -3,7 +3,6 @@
 # write the restart file. --checkpoint names both. The worker is killed on day 6.
 # Expected: the member continues after day 3 or later.
 # CONTROL=1 writes no restart file on day 0.
-# Expected failure: open
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 cat > model.sh <<SCRIPT

@@ -3,7 +3,6 @@
 # three. The worker is killed in the last stage, 20 checkpoint intervals after the second has ended.
 # Expected: the first stage runs once.
 # CONTROL=1 names the files with one pattern.
-# Expected failure: open
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 cat > model.sh <<SCRIPT

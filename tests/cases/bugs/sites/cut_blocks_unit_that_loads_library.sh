@@ -2,7 +2,6 @@
 # Units take 4 s, and load a library with dlopen, as some numerical libraries do at their first call. The remote site s1
 # is cut off for 30 s, beginning during its first units.
 # Expected: the two workers of s1 start about 14 units during the cut.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 echo 'int get_value(void) { return 7; }' > plugin.c
