@@ -162,7 +162,7 @@ def test_table_run_gets_a_site_with_its_own_program(workspace):
     for name in ("first", "second"):
         workspace.write_file(name, script.format(workspace.directory, name), 0o755)
     workspace.write_file("table.csv", "x\n" + "".join(f"{number}\n" for number in range(40)))
-    hold_path = hold_unit(workspace)
+    hold_unit(workspace)
     started_path = workspace.write_file("started", "")
     sites = [{"name": "home", "workers": 1}, {"name": "later", "workers": 1, "program": ["./second"]}]
     jobs = []
@@ -180,7 +180,9 @@ def test_table_run_gets_a_site_with_its_own_program(workspace):
     for unit_id in (first_id, second_id):
         workspace.write_file(f"release-{unit_id}", "")
     jobs[0].wait_for_saved_count(2)
-    hold_path.unlink()
+    # Removing hold-0, which saved members have tested, would cause a check.
+    for unit_id in range(40):
+        workspace.write_file(f"release-{unit_id}", "")
     for job in jobs:
         job.wait_for_exit()
     outputs = {row["stdout"] for row in jobs[0].export_rows()}

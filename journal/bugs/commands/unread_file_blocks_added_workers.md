@@ -20,8 +20,9 @@ table_rank.cc FormatTableRankArgument covers every staged file, so IsExtension (
 
 ## Fix
 
-Open.
+A command without new rows leaves out the staged files that the running job lacks, and warns of them. An edited file
+still refuses it, since members may read that.
 
 ## Cost
 
-Unknown.
+None.

@@ -21,8 +21,12 @@ file and shared input, with the table among them. CompareJobAttributes exempts i
 
 ## Fix
 
-Open.
+An append may change the staged table, unless the log shows that a member has read it. The master refuses a later result
+that has read the earlier version (`tools/append_to_table_that_members_read.sh`).
+
+Other changed files still refuse a live append, since the new rows may need them. So does a table that is a large shared
+input.
 
 ## Cost
 
-Unknown.
+None.

@@ -11,6 +11,7 @@
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/input_mirror.h"
+#include "table/member/live_files.h"
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/named_files.h"
 #include "table/member/staging/stored_inputs.h"
@@ -109,16 +110,33 @@ void RefuseChangedRows(const TableJob& job, const TableJob& stored, const Path& 
   }
 }
 
+// A running job keeps its files, so a new one in a staged directory does not make the command another.
+void IgnoreAddedFiles(TableJob& job, const TableJob& stored) {
+  MemberDefinition definition = job.definition;
+  const std::vector<std::string> targets = RemoveAddedFiles(job.definition, stored.definition);
+  if (!IsExtendedTableJob(job, stored)) {
+    job.definition = std::move(definition);
+  } else if (!targets.empty()) {
+    fmt::print(stderr, "metacomm: warning: members of the running job do not get new files, such as {}\n",
+               targets.front());
+  }
+}
+
 // Leaves any difference other than in the rows to RunJob.
-void JoinLiveTableRun(const std::shared_ptr<const TableJob>& job, const CheckpointOptions& checkpoint,
+void JoinLiveTableRun(const std::shared_ptr<TableJob>& job, const CheckpointOptions& checkpoint,
                       bool may_append, RunOptions& options) {
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<LaunchPlan> live_plan = FindLivePlan(directory);
   const std::optional<TableJob> stored = live_plan ? LoadTableJob(directory) : std::nullopt;
   if (!stored) return;
   if (job->definition.command == stored->definition.command) RefuseChangedRows(*job, *stored, directory);
+  if (job->members.row_count() == stored->members.row_count() && !options.accepts_changes) {
+    IgnoreAddedFiles(*job, *stored);
+    options.program = MakeRankProgram(*job, checkpoint);
+  }
   const uint64_t checksum = ComputeProgramChecksum(options.program), row_count = job->members.row_count();
   if (!IsExtendedTableJob(*job, *stored) ||
+      (row_count > stored->members.row_count() && HasReadOtherVersion(*job, directory)) ||
       (live_plan->program_checksum != checksum &&
        live_plan->program_checksum != ComputeProgramChecksum(MakeRankProgram(*stored, checkpoint)))) {
     if (!may_append || row_count <= stored->members.row_count()) return;
@@ -178,14 +196,14 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
   }
   AssignOutputAbis(arguments.output_abis, options.config, definition);
   ApplyEarlierJob(options, request);
-  auto job = std::make_shared<const TableJob>(BuildTableJob(request));
+  auto job = std::make_shared<TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
   // No member gets the standard input, and a calling script may need the rest of it.
   dup2(OpenFile("/dev/null", O_RDONLY).get(), STDIN_FILENO);
 
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = MakeRankProgram(*job, checkpoint);
-  options.prepare = [job, program = options.program, may_append = arguments.may_append,
+  options.prepare = [job, checkpoint, may_append = arguments.may_append,
                      accepts_changes = options.accepts_changes,
                      recomputes = options.recomputes](const Path& directory) {
     InstallTableJob(*job, directory,
@@ -194,7 +212,8 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
                                      !accepts_changes)});
     StoreInputFiles(job->definition, directory);
     // For workers that are started by hand.
-    ReplaceFile(directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));
+    ReplaceFile(directory / kProgramFile,
+                fmt::format("{}\n", fmt::join(MakeRankProgram(*job, checkpoint), " ")));
   };
   options.join_live_run = std::bind_front(JoinLiveTableRun, job, checkpoint, arguments.may_append);
 }

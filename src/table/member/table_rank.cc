@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <charconv>
+#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -83,7 +84,14 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.plan_resume = std::bind_front(PlanTableResume, std::cref(*job), context.output_directory);
   // Appended rows may replace `job` meanwhile.
   ensemble.handle_job_commit = std::bind_front(FinishTableUpdate, job->definition, context.output_directory);
-  ensemble.find_staged_digest = MakeStagedDigestFinder(*job);
+  // After an append, members still get the earlier version of a staged table. A result that has read it is
+  // refused.
+  std::mutex finder_mutex;
+  auto find_digest = MakeStagedDigestFinder(*job);
+  ensemble.find_staged_digest = [&](const std::string& name, bool is_master_site) {
+    const std::scoped_lock lock(finder_mutex);
+    return find_digest(name, is_master_site);
+  };
   ensemble.staged_code = ListStagedCode(*job);
   ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
@@ -116,6 +124,10 @@ int RunTableMaster(const ProcessContext& context) {
       throw Error(ErrorCode::kSystem,
                   "table.bin was replaced by that of another run while rows were appended");
     *job = std::move(*extended_job);
+    {
+      const std::scoped_lock lock(finder_mutex);
+      find_digest = MakeStagedDigestFinder(*job);
+    }
     input_source.emplace(*job, context.output_directory);
     return ExtendedTable{job->members.row_count(), FormatLoggedAttributes(*job),
                          job->definition.member_inputs.empty() ? 0 : ComputeInputVersion(*job),

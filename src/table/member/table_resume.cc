@@ -10,6 +10,7 @@
 #include "ensemble/master/generations/retry_request.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
+#include "table/member/live_files.h"
 #include "table/member/pinning/pinned_files.h"
 #include "table/member/staging/cell_files.h"
 #include "table/member/staging/file_cache.h"
@@ -20,16 +21,6 @@ namespace metacomm {
 namespace {
 
 constexpr std::string_view kSharedInputPrefix = "shared input ";
-
-// A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
-std::optional<LogState> ReadLogState(const std::string& output_directory) {
-  try {
-    const ResultReader reader(output_directory, UnitScope::kAll);
-    return reader.state().job ? std::optional(reader.state()) : std::nullopt;
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
 
 // A start repairs a damaged table.bin.
 std::optional<StoredTable> LoadPreviousTable(const std::string& output_directory,
@@ -191,6 +182,16 @@ TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const L
 
 }  // namespace
 
+// A log that cannot be read is left to the master, which may repair it from a replica and checks the job too.
+std::optional<LogState> ReadLogState(const std::string& output_directory) {
+  try {
+    const ResultReader reader(output_directory, UnitScope::kAll);
+    return reader.state().job ? std::optional(reader.state()) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 Fingerprint DescribeTableCode(const TableJob& job) {
   const MemberDefinition& definition = job.definition;
   Fingerprint fingerprint = DescribeCommandCode(definition.command_files, definition.command, false);
@@ -251,8 +252,8 @@ bool IsExtendedTableJob(const TableJob& job, const TableJob& stored) {
   const auto begins_with = [](const std::vector<uint64_t>& values, const std::vector<uint64_t>& prefix) {
     return std::ranges::mismatch(prefix, values).in1 == prefix.end();
   };
+  MemberDefinition definition = RestoreStagedTable(job, stored);
   // A site that is added to a running job may bring its own program.
-  MemberDefinition definition = job.definition;
   definition.site_programs = stored.definition.site_programs;
   definition.command_files.directory_identity = stored.definition.command_files.directory_identity;
   definition.repeated_inputs = stored.definition.repeated_inputs;

@@ -6,6 +6,7 @@
 #include "base/range_set.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
+#include "result_log/state/log_state.h"
 #include "table/input/logged_table.h"
 
 namespace metacomm {
@@ -19,6 +20,9 @@ ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input);
 std::set<std::string> ListStagedCode(const TableJob& job);
 // Returns EnsembleDefinition::find_staged_digest.
 std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job);
+
+// Returns nullopt if the log has no job, or cannot be read.
+std::optional<LogState> ReadLogState(const std::string& output_directory);
 
 // Whether `job` is `stored`, apart from any rows at its end.
 bool IsExtendedTableJob(const TableJob& job, const TableJob& stored);

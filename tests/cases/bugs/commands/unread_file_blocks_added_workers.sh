@@ -3,7 +3,6 @@
 # the command with more workers.
 # Expected: the workers are added.
 # CONTROL=1 saves no note.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model

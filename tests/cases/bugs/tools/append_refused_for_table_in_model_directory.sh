@@ -4,7 +4,6 @@
 # any other unread file that is added to or edited in a staged directory; that also prevents reattaching.
 # Expected: status 0, and the new rows are saved, as when the job is stopped.
 # CONTROL=1 keeps the table outside the model's directory.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 mkdir catchment

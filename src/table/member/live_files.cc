@@ -1,0 +1,62 @@
+#include "table/member/live_files.h"
+
+#include <algorithm>
+
+#include "ensemble/observer/logged_inputs.h"
+#include "result_log/reader/result_reader.h"
+#include "table/member/table_resume.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+
+std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const MemberDefinition& running) {
+  std::vector<std::string> added_targets;
+  const auto remove_files = [&](std::vector<InputFile>& files, const std::vector<InputFile>& running_files) {
+    std::set<std::string> targets;
+    for (const InputFile& file : running_files) targets.insert(file.target);
+    std::erase_if(files, [&](const InputFile& file) {
+      if (targets.contains(file.target)) return false;
+      added_targets.push_back(file.target);
+      return true;
+    });
+  };
+  remove_files(definition.shared_inputs, running.shared_inputs);
+  remove_files(definition.command_files.staged, running.command_files.staged);
+  definition.shared_directories = running.shared_directories;
+  definition.shared_links = running.shared_links;
+  definition.command_files.directories = running.command_files.directories;
+  definition.command_files.links = running.command_files.links;
+  return added_targets;
+}
+
+MemberDefinition RestoreStagedTable(const TableJob& job, const TableJob& running) {
+  MemberDefinition definition = job.definition;
+  const auto restore_table = [&](InputFile& file, const std::vector<InputFile>& running_files) {
+    if (file.sha256 != job.table_sha256) return;
+    const auto earlier = std::ranges::find(running_files, file.target, &InputFile::target);
+    if (earlier != running_files.end() && earlier->sha256 == running.table_sha256) file = *earlier;
+  };
+  for (InputFile& file : definition.command_files.staged)
+    restore_table(file, running.definition.command_files.staged);
+  // Workers fetch a large shared input from the master, which keeps only one version.
+  for (InputFile& file : definition.shared_inputs) {
+    if (file.is_inline()) restore_table(file, running.definition.shared_inputs);
+  }
+  return definition;
+}
+
+bool HasReadOtherVersion(const TableJob& job, const std::string& output_directory) {
+  LoggedInputs inputs(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory), {});
+  if (const std::optional<LogState> state = ReadLogState(output_directory)) inputs.Refresh(*state);
+  const auto find_digest = MakeStagedDigestFinder(job);
+  bool has_read = false;
+  inputs.ForEachRecord([&](const LoggedObservation& record) {
+    has_read |= std::ranges::any_of(record.files, [&](const ObservedFile& file) {
+      return file.kind == ObservedFile::Kind::kStaged &&
+             find_digest(file.path, record.is_master_site).value_or(file.digest) != file.digest;
+    });
+  });
+  return has_read;
+}
+
+}  // namespace metacomm

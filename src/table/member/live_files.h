@@ -1,0 +1,19 @@
+// The staged files in which a repeated command may differ from the job that is running.
+#pragma once
+
+#include "table/input/table_job.h"
+
+namespace metacomm {
+
+// Removes the staged files, directories and links that `running` lacks. Returns the targets of the files.
+std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const MemberDefinition& running);
+
+// The table may lie in a staged directory. Returns the definition of `job` with the version of `running`
+// there.
+MemberDefinition RestoreStagedTable(const TableJob& job, const TableJob& running);
+
+// Whether the log in `output_directory` shows that a member has read a staged file in another version than
+// `job` has.
+bool HasReadOtherVersion(const TableJob& job, const std::string& output_directory);
+
+}  // namespace metacomm
