@@ -19,8 +19,9 @@ FeedStoredInput: is_overrun needs offset >= kReadAheadSize; same remedy as open_
 
 ## Fix
 
-Open.
+The size of the input no longer decides. A master is refused once it has consumed the stored part, and its main thread or that of
+a descendant has been blocked in a read of it for a second.
 
 ## Cost
 
-Unknown.
+A master that waits in another thread or in `poll`, or whose `/proc/PID/syscall` is hidden, keeps waiting, with a message in the log.

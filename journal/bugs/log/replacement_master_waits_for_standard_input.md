@@ -14,11 +14,9 @@ Only what had been forwarded was stored, and the agent neither had the rest nor 
 
 ## Fix
 
-A regular file is stored at the launch, up to 64 MiB. A master that has consumed all of a stored part of at least 1 MiB,
-whose rest is lost, is killed, and the run ends with status 2. The same command resumes it. A shorter input without an
-end, as from a terminal, stays open.
+A regular file is stored at the launch, up to 64 MiB. A master that waits for more than is stored is killed, and the run ends
+with status 2. The same command resumes it.
 
 ## Cost
 
-Up to 64 MiB are copied at the launch. A takeover is refused if the master reads all of over 1 MiB from a pipe whose
-writer had not closed it.
+Up to 64 MiB are copied at the launch.

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "base/system/orphan_processes.h"
+#include "base/system/process_status.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {
@@ -32,6 +35,19 @@ RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_ino
   };
   return std::ranges::any_of(ListChildren(), is_filter) ? RemainingProcesses::kFilter
                                                         : RemainingProcesses::kOther;
+}
+
+bool IsWaitingForPipe(pid_t pid, int descriptor) {
+  const Path pipe = ReadProcessLink(getpid(), fmt::format("fd/{}", descriptor));
+  const auto is_waiting = [&](pid_t process) {
+    long call_number = 0;
+    unsigned first_argument = 0;
+    std::ifstream call(fmt::format("/proc/{}/syscall", process));
+    return call >> call_number >> std::hex >> first_argument &&
+           (call_number == SYS_read || call_number == SYS_readv) &&
+           ReadProcessLink(process, fmt::format("fd/{}", first_argument)) == pipe;
+  };
+  return is_waiting(pid) || std::ranges::any_of(ListDescendants(pid), is_waiting);
 }
 
 }  // namespace metacomm

@@ -98,7 +98,7 @@ void CopyStandardInput(const Path& directory, FileDescriptor fifo) {
 // launcher store more. A master that needs more than is stored gets no end of the file, which could change
 // results.
 void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const FileDescriptor& output,
-                     std::atomic<bool>& is_overrun) {
+                     std::atomic<bool>& is_consumed) {
   char buffer[65536];
   off_t offset = 0;
   for (bool has_fifo_ended = false, has_warned = false;;) {
@@ -116,10 +116,9 @@ void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const Fi
                       "job and repeat its command",
                       offset));
     }
-    // A short input without an end is that of a terminal or an idle pipe, and the master may need no more.
-    if (int unread_size = 0; offset >= kReadAheadSize && (is_exhausted || !fifo) &&
-                             ioctl(output.get(), FIONREAD, &unread_size) == 0 && unread_size == 0)
-      is_overrun = true;
+    if (int unread_size = 0;
+        (is_exhausted || !fifo) && ioctl(output.get(), FIONREAD, &unread_size) == 0 && unread_size == 0)
+      is_consumed = true;
     std::array<pollfd, 2> events = {{{output.get(), 0, 0}, {is_exhausted ? -1 : fifo.get(), POLLIN, 0}}};
     poll(events.data(), events.size(), kPollMilliseconds);
     if (events[0].revents != 0) return;
@@ -167,18 +166,19 @@ FileDescriptor TakeStandardInput(const Path& output_directory) {
 
 ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo) {
   Pipe pipe;
-  const auto is_overrun = std::make_shared<std::atomic<bool>>(false);
+  const auto is_consumed = std::make_shared<std::atomic<bool>>(false);
   FileDescriptor source(fifo < 0 ? -1 : fcntl(fifo, F_DUPFD_CLOEXEC, 0));
-  std::thread([holder_directory, is_overrun, source = std::move(source), output = std::move(pipe.write_end)] {
+  std::thread([holder_directory, is_consumed, source = std::move(source),
+               output = std::move(pipe.write_end)] {
     try {
-      FeedStoredInput(holder_directory, source, output, *is_overrun);
+      FeedStoredInput(holder_directory, source, output, *is_consumed);
     } catch (const Error& error) {
       LogMessage(error.what());
       pollfd event{output.get(), 0, 0};
       poll(&event, 1, -1);
     }
   }).detach();
-  return {std::move(pipe.read_end), is_overrun};
+  return {std::move(pipe.read_end), is_consumed};
 }
 
 void StoreMasterVariables(const Path& output_directory, const std::vector<std::string>& host_names) {
@@ -191,8 +191,8 @@ void StoreMasterVariables(const Path& output_directory, const std::vector<std::s
     if (entry.starts_with("LD_")) continue;  // The dynamic loader's variables name libraries of this host.
     const size_t equals = entry.find('=');
     // A Pool's timeout affects no result, but is the master's.
-    const bool is_setting =
-        described.contains('$' + std::string(entry.substr(0, equals))) || entry.starts_with("METACOMM_POOL_IDLE_SECONDS=");
+    const bool is_setting = described.contains('$' + std::string(entry.substr(0, equals))) ||
+                            entry.starts_with("METACOMM_POOL_IDLE_SECONDS=");
     if (is_setting && equals != std::string_view::npos &&
         std::ranges::count(host_names, entry.substr(equals + 1)) == 0)
       contents.append(entry).push_back('\0');

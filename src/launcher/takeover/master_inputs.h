@@ -27,7 +27,7 @@ FileDescriptor TakeStandardInput(const Path& output_directory);
 struct ReplayedInput {
   FileDescriptor descriptor;  // Yields the standard input from its beginning.
   // Set once the reader has consumed the stored part of an input whose rest is lost.
-  std::shared_ptr<const std::atomic<bool>> is_overrun;
+  std::shared_ptr<const std::atomic<bool>> is_consumed;
 };
 // `fifo` is the result of TakeStandardInput, or -1.
 ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo);

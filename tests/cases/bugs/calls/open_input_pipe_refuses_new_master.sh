@@ -3,7 +3,6 @@
 # subprocess.Popen does. The host of the master is lost after the master has read everything.
 # Expected: the new master gets the stored input, which is all that it needs, and the job completes.
 # CONTROL=1 closes the pipe.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 cat > model.c <<'C'

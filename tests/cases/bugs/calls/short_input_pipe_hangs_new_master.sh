@@ -3,7 +3,6 @@
 # last line has been written.
 # Expected: status 2, as takeover.md promises for the unread rest of a pipe, or a complete job.
 # CONTROL=1 loses no host.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 cat > model.c <<'C'
