@@ -113,8 +113,7 @@ sites from 5% to 21%, so it waits for two waves.
 
 A unit as long as the job that starts at a slow site in the first wave still doubles the makespan. In rounds with a slow site the
 fast sites end with units of medium length. We guessed that shares count units instead of seconds, but forecasting each site with the
-mean prediction of its own queue moved the shares by only -1.5 to +2.7 points, and was dropped. `preflight` learns only from the
-first rows, so it extrapolates badly for a sorted table, and it learns nothing from members of minutes.
+mean prediction of its own queue moved the shares by only -1.5 to +2.7 points, and was dropped. `preflight` learns nothing from members of minutes.
 
 ## A prefix
 

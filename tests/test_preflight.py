@@ -79,11 +79,21 @@ def test_blocked_link_is_named(workspace, program):
     assert "the gateways of site away have not reached those of site home (ports from" in report
 
 
+def test_projection_represents_a_sorted_table(workspace):
+    # The whole table gives at most 37 units/s, and its first rows give up to 333.
+    table = workspace.write_file("members.csv", "time\n" + "0.03\n" * 500 + "0.3\n" * 4500)
+    configuration = workspace.write_configuration([{"name": "home", "workers": 10}])
+    report = run_preflight(
+        workspace, configuration, "--wait", "1h", "--table", table, "--", "sleep", "{time}"
+    )
+    assert float(re.search(r"at (\S+) units/s", report)[1]) < 40
+
+
 def test_projection_uses_the_durations_that_the_inputs_predict(workspace):
-    # The rows that the trial runs would give 58 units/s.
+    # The first rows would give 58 units/s.
     durations = [0.03, 0.03, 0.03, 0.6] * 100 + [0.6] * 3000
     table = workspace.write_file("members.csv", "time\n" + "".join(f"{value}\n" for value in durations))
     configuration = workspace.write_configuration([{"name": "home", "workers": 10}])
     report = run_preflight(workspace, configuration, "--table", table, "--", "sleep", "{time}")
-    assert "predicted from their inputs" in report
+    assert "predicted from a sample" in report
     assert float(re.search(r"at (\S+) units/s", report)[1]) < 35

@@ -21,7 +21,8 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     // Slurm, and the batch systems under which `metacomm node` may run.
     "SLURM*", "SBATCH_*", "SRUN_*", "SALLOC_*", "PMI_*", "PMIX_*", "ENVIRONMENT", "*_VISIBLE_DEVICES",
     "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "LSB_*", "LSF_*", "LS_JOBPID", "LS_SUBCWD",
-    "LS_EXEC_T", "JOB_ID", "SGE_*", "_CONDOR_*", "OAR_*", "FLUX_JOB_*", "FLUX_URI",
+    "LS_EXEC_T", "LS_LICENSE_SERVER_*", "BSUB_*",
+    "JOB_ID", "SGE_*", "_CONDOR_*", "OAR_*", "FLUX_JOB_*", "FLUX_URI",
     // ssh, a login session, its terminal and its shell.
     "SSH_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "HOME", "USER", "LOGNAME", "MAIL", "MOTD_SHOWN", "HOST",
     "HOSTNAME", "TMPDIR", "TMP", "TEMP", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*", "TERMCAP", "COLORTERM",

@@ -15,6 +15,7 @@
 #include "launcher/takeover/command_queue.h"
 #include "result_log/reader/result_reader.h"
 #include "wire/directory_layout.h"
+#include "wire/trial_units.h"
 
 namespace metacomm {
 namespace {
@@ -25,9 +26,9 @@ constexpr Duration kConnectionTimeout = 5s;
 constexpr Duration kPausedTrialTimeout = 20s;
 // A remote site retains its results this long (BandwidthProbe), which does not count toward --wait.
 constexpr Duration kLinkMeasurementTime = 5s;
-// The durations of this many units let the master predict the others. A trial awaits them if they take at
+// The durations of this many units stand for the others. A trial awaits them if they take at
 // most its timeout over kPredictionTimeDivisor.
-constexpr uint64_t kPredictionSampleCount = 48;
+constexpr uint64_t kPredictionSampleCount = kTrialUnitCount;
 constexpr int kPredictionTimeDivisor = 10;
 // Limit the results from which the compression is estimated.
 constexpr size_t kMaxSampleCount = 200, kMaxSampleSize = size_t{16} << 20;
@@ -66,10 +67,19 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   trial.result = result.bytes;
   trial.result_type = ParseType(state.types.at(result.type_id));
   trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
+  if (const RangeSet units = SelectTrialUnits(trial.status.unit_count);
+      units.Subtract(state.saved_units).empty()) {
+    double total_seconds = 0;
+    reader.ScanResults(
+        units, [&](uint64_t, const StoredResult& other) { total_seconds += ToSeconds(other.cost.duration); });
+    if (total_seconds > 0)
+      trial.status.sites[trial.site].predicted_unit_seconds =
+          total_seconds / static_cast<double>(units.size());
+  }
   if (!is_remote) return;
   std::vector<SharedBytes> sample;
   size_t sample_size = 0;
-  state.saved_units.Intersect({0, kMaxSampleCount}).ForEach([&](uint64_t unit_id) {
+  RangeSet(state.saved_units).TakeFirst(kMaxSampleCount).ForEach([&](uint64_t unit_id) {
     if (sample_size >= kMaxSampleSize) return;
     const StoredResult other = reader.ReadResult(unit_id);
     if (other.type_id == result.type_id) sample_size += sample.emplace_back(other.bytes).size();
@@ -176,7 +186,7 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
   if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
-    text += fmt::format("  the other units, predicted from their inputs: {}\n", FormatSeconds(*seconds));
+    text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
   if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
   if (const uint64_t count = trial.status.conversion_refusal_count) {
     text += fmt::format(

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "wire/trial_units.h"
+
 namespace metacomm {
 
 namespace {
@@ -435,6 +437,10 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }
     RangeSet leasable_units = unleased_units_.Subtract(SelectUnrunnableUnits());
+    if (job_.measures_links) {
+      const RangeSet trial_units = SelectWithoutOutcome(SelectTrialUnits(open_unit_count_));
+      if (!trial_units.empty()) leasable_units = leasable_units.Intersect(trial_units);
+    }
     std::vector<RangeSet> health_check_units;
     health_check_units.reserve(sites_.size());
     for (const SiteRecord& site : sites_)
