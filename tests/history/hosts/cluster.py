@@ -13,7 +13,7 @@ from simulated_hosts import send_signals, stop_processes
 from history.hosts import mock_ssh
 
 ENTER_HOST = """#!/bin/sh
-export HISTORY_HOST=$1 HISTORY_HUNG_DISK_FLAG={root}/flags/hung-$1 HOME={root}/home LD_PRELOAD={shim}
+export HISTORY_HOST=$1 HISTORY_FLAG_DIRECTORY={root}/flags HOME={root}/home LD_PRELOAD={shim}
 shift
 exec unshare --mount --uts sh -c '
   hostname "$HISTORY_HOST" && mount --bind "{root}/disks/$HISTORY_HOST/home" "$HOME" &&

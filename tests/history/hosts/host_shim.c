@@ -1,9 +1,10 @@
 /* Preloaded into every process of a simulated host.
    Outgoing connections come from the loopback address HISTORY_HOST, so that routing rules can cut hosts off.
-   Syncs block while the file HISTORY_HUNG_DISK_FLAG exists. */
+   Syncs block while HISTORY_FLAG_DIRECTORY has the file hung-HISTORY_HOST. */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -20,9 +21,12 @@ int connect(int descriptor, const struct sockaddr* address, socklen_t length) {
 }
 
 static void WaitForDisk(void) {
-  const char* flag_path = getenv("HISTORY_HUNG_DISK_FLAG");
+  const char *directory = getenv("HISTORY_FLAG_DIRECTORY"), *host = getenv("HISTORY_HOST");
+  if (directory == NULL || host == NULL) return;
+  char flag_path[1024];
+  snprintf(flag_path, sizeof flag_path, "%s/hung-%s", directory, host);
   const int saved_errno = errno;
-  while (flag_path != NULL && access(flag_path, F_OK) == 0) usleep(20000);
+  while (access(flag_path, F_OK) == 0) usleep(20000);
   errno = saved_errno;
 }
 
