@@ -81,3 +81,9 @@ and mpi4py.futures (4) equal to serial loops.
 One misuse is not detected. A set-up message that has a task's tag and that the worker acknowledges is an answered task
 by the table, so it is cut from the replay; up to 48 of 90 answers were wrong. `preflight` refuses such a table. Always
 replaying the first exchange would cover only the first such message, and would cost every restart one task's time.
+
+## Repeated for 0.4.0
+
+With 8 ranks on the three stand-in sites, once each: Ostrich's ParticleSwarm equals its run on one host, and the four ULFM
+variants give the answers above. With three kills each, schwimmbad, mpi4py.futures and `hmmbuild` equal their serial runs.
+`hmmbuild` is refused without `result_tolerance = inf`, as in 0.3.0. mHM, `hmmsearch` and Boost.MPI were not repeated.

@@ -151,10 +151,11 @@ def test_memory_does_not_grow_with_tasks_or_generations(start_job):
     start_job("many", "generations", table=PERSISTENT).wait_for_exit(0)
 
 
-def test_results_wait_for_a_slow_master(workspace, compile_program):
+@pytest.mark.parametrize("arguments", [[], ["barrier"]])
+def test_results_wait_for_a_slow_master(workspace, compile_program, arguments):
     configuration = workspace.write_configuration([{"name": "home", "workers": 2}], mpi_reissue=TABLE)
     program = compile_program("programs/mpi/large_results.c")
-    workspace.start_job(program, configuration=configuration).wait_for_exit(0)
+    workspace.start_job(program, *arguments, configuration=configuration).wait_for_exit(0)
 
 
 def test_silent_worker_is_replaced(start_job):

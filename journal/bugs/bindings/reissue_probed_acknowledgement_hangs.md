@@ -23,8 +23,7 @@ reissue_acknowledgement_overtakes_task covers only blocking receives).
 
 ## Fix
 
-A message is also a reply if the worker has waited or polled in vain for its tag since its result, and has not looked
-for a task.
+That of mpi/reissue_wildcard_reply_is_taken_for_task.
 
 ## Cost
 

@@ -20,8 +20,10 @@ dfdc4ba9: SendWindows blocks both directions; MasterEndpoint knows both, but nei
 
 ## Fix
 
-Open.
+Rank 0 doubles the limit if the sends to and from a worker are both blocked, or if nothing is received from a full window
+for 15 s (`test_results_wait_for_a_slow_master`). It also forgets the blocked sends of a dead process.
 
 ## Cost
 
-Unknown.
+The limit of K50 holds only while the receiver takes a message every 15 s. A program that depends on buffering in one
+direction waits 15 s for each doubling.

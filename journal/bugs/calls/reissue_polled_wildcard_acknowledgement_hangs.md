@@ -19,8 +19,8 @@ Replay::RecordLookup takes MPI_ANY_TAG for a lookup of a task; other form of rei
 
 ## Fix
 
-Open.
+That of mpi/reissue_wildcard_reply_is_taken_for_task.
 
 ## Cost
 
-Unknown.
+As there.

@@ -14,12 +14,12 @@ Observed: Requests, optional results and acknowledgements: a kill gives 'its ans
 
 ## Cause
 
-not traced; probably the replay under takes_replies (replay.cc).
+Only a gap of one task was restored before an acknowledgement, and tasks without a result make longer gaps.
 
 ## Fix
 
-Open.
+That of mpi/reissue_wildcard_reply_is_taken_for_task.
 
 ## Cost
 
-Unknown.
+As there.

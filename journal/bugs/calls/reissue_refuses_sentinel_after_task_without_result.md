@@ -18,7 +18,9 @@ dfdc4ba9: WorkerLog::MayBeSentinel takes the first unanswered task for the senti
 
 ## Fix
 
-Open.
+Open: a sentinel and a task without a result give the same messages. Keeping the first such value and its repetitions was
+tried, and misses this form. Keeping them all would make a search with rare results log and repeat nearly all its tasks.
+To avoid it: end a generation with a tag of its own, or with a barrier.
 
 ## Cost
 

@@ -16,7 +16,9 @@ A packed buffer does not record the origin of its bytes, so the process has one 
 
 ## Fix
 
-Open. A program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Pack
+Open (K58): a program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Two designs
+were rejected without being built. A mark in the buffer doubles packed bytes, which overflows buffers that are sized
+without MPI_Pack_size. A table of address ranges misses a memcpy, and then accepts foreign bytes. To avoid it: pack
 MPI_UNSIGNED_CHAR instead, or set `portable_bytes`.
 
 ## Cost

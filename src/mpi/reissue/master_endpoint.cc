@@ -27,6 +27,9 @@ constexpr size_t kWarningLogSize = 10'000;
 constexpr size_t kSpillingLogSize = 64;
 // Rank 0 is taken to be blocked if it still waits or polls this long after the latest message.
 constexpr Duration kIdleTimeout = 1s;
+// A full send window from which nothing is received for this long is taken for a deadlock.
+constexpr Duration kWindowStallTimeout = 15s;
+constexpr Duration kWindowCheckInterval = 500ms;
 // Ends a job whose task takes down every host that runs it.
 constexpr uint32_t kHostLossesPerAttempt = 10;
 
@@ -70,6 +73,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   bool Send(Envelope envelope, const Block& block, bool is_standard) override {
     if (is_standard && input_windows_.IsFull(envelope.peer)) {
       input_windows_.AddBlockedSend(envelope.peer, envelope.transfer_id);
+      StartWindowTimer();
     } else if (is_standard) {
       envelope.transfer_id = 0;
     }
@@ -174,6 +178,31 @@ class MasterEndpoint final : public ReissueEndpoint {
     return input.envelope.peer == kMasterRank && GetLane(input.envelope.address) == Lane::kPointToPoint;
   }
 
+  void StartWindowTimer() {
+    if (std::exchange(has_window_timer_, true)) return;
+    environment_.messenger.StartTimer(kWindowCheckInterval, [this] {
+      has_window_timer_ = false;
+      for (const Worker& worker : workers_) ResolveWindowDeadlock(worker.rank);
+      environment_.messenger.NotifyWaiters();
+    });
+  }
+
+  // A program may receive only after its sends have completed.
+  void ResolveWindowDeadlock(Rank rank) {
+    const bool is_mutual = input_windows_.HasBlockedSends(rank) && output_windows_.HasBlockedSends(rank);
+    for (SendWindows* windows : {&input_windows_, &output_windows_}) {
+      if (!windows->HasBlockedSends(rank)) continue;
+      StartWindowTimer();
+      const bool is_input = windows == &input_windows_;
+      if (windows->AddStallDuration(rank, kWindowCheckInterval) < kWindowStallTimeout &&
+          !(is_mutual && is_input))
+        continue;
+      windows->RaiseLimit();
+      for (const uint64_t id : windows->TakeBlockedSends(rank))
+        is_input ? environment_.handle_acceptance(rank, id) : SendAcceptance(rank, id);
+    }
+  }
+
   void AddInput(Rank sender, Envelope envelope, Block block) {
     Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
     const Step& input = worker.log.AddInput(envelope, std::move(block));
@@ -261,7 +290,6 @@ class MasterEndpoint final : public ReissueEndpoint {
   }
 
   void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
-    if (header.takes_replies) worker.log.RecordReplies();
     for (const uint64_t id : header.consumed_ids) {
       const Step* const input = worker.log.FindUnconsumedInput(id);
       if (input != nullptr && trial_) trial_->RecordMessage(worker.rank, true, input->envelope);
@@ -314,6 +342,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     }
     if (header.is_standard && output_windows_.IsFull(worker.rank)) {
       output_windows_.AddBlockedSend(worker.rank, envelope.transfer_id);
+      StartWindowTimer();
     } else if (header.is_standard) {
       SendAcceptance(worker.rank, std::exchange(envelope.transfer_id, 0));
     }
@@ -356,6 +385,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   // If another agent has restarted the rank, its host was lost, and its task is hardly to blame.
   void HandleDeath(Worker& worker, bool is_host_loss) {
     restarted_ranks_.insert(worker.rank);
+    output_windows_.TakeBlockedSends(worker.rank);  // The new process reuses their ids.
     const Step* const task = worker.log.FindCurrentTask();
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
@@ -389,6 +419,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   size_t finalized_count_ = 0;
   TimePoint message_time_;       // Of the latest output since a restart.
   TimePoint notification_time_;  // When a blocked call next reports its stall.
+  bool has_window_timer_ = false;
   bool has_warned_ = false;
   std::optional<TrialRecorder> trial_;
 };

@@ -28,11 +28,10 @@ struct WorkerHeader {
   TypeReference type;
   uint64_t checksum = 0;               // In kHello, the incarnation.
   bool has_stopped_at_result = false;  // As in Replay.
-  bool takes_replies = false;          // Some Replay::Consumption has been a reply.
   std::string agent_name;              // In kHello. It is unique to one run of an agent.
   bool is_standard = false;            // As in ReissueEndpoint::Send.
-  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result, takes_replies,
-                  agent_name, is_standard)
+  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result, agent_name,
+                  is_standard)
 };
 
 // Where one copy of a broadcast belongs.

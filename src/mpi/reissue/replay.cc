@@ -147,11 +147,8 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   const bool is_collective = (receipt & kIsCollective) != 0;
   poll_counts_.clear();
   may_have_asked_for_task_ |= is_task || !(is_collective || is_specific);
-  has_looked_for_task_ |= is_task;
-  const bool is_awaited = !may_have_asked_for_task_ || (has_awaited_other_tag_ && !has_looked_for_task_);
-  const bool is_reply = is_awaited && !is_collective && result_count_ > 0;
   // The loop has asked for a task after its last filler too, and this is the reply to the surplus request.
-  if (is_in_filler_ && has_open_task_ && is_latest_result_request_ && id != kFillerId)
+  if (is_in_filler_ && has_open_task_ && has_requested_next_task_ && id != kFillerId)
     has_surplus_request_ = false;
   // As in WorkerLog, those messages were no tasks.
   if (is_collective && has_unanswered_task()) missing_result_count_ = 0;
@@ -162,19 +159,17 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
     has_open_task_ = false;
   }
   CompletePrerequisite(id);
-  return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task, is_reply};
+  return {(receipt & kIsReplayed) != 0 ? std::nullopt : std::optional(id), is_task};
 }
 
-void Replay::RecordLookup(Stall::Kind kind, int tag, bool is_awaited) {
+void Replay::RecordLookup(Stall::Kind kind, int tag) {
   const bool is_for_task = tag == MPI_ANY_TAG || Envelope{.tag = tag}.HasDeclaredTag(rules_.task_tags);
-  has_looked_for_task_ |= is_for_task;
-  has_awaited_other_tag_ |= is_awaited && !is_for_task;
   has_polled_since_task_ |= is_for_task && kind == Stall::Kind::kPoll;
 }
 
 // What follows may be the reply to that message, and so no part of the latest answer.
 void Replay::HandleProbe(Stall::Kind kind, int tag) {
-  RecordLookup(kind, tag, kind != Stall::Kind::kPoll);
+  RecordLookup(kind, tag);
   may_have_asked_for_task_ = true;
   if (result_count_ > 0 && rules_.result_message_count == 0) has_open_task_ = false;
 }
@@ -191,8 +186,7 @@ bool Replay::DeliverFiller(const Stall& stall) {
   uint64_t& count = uses_earlier_count ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
   // The loop then ends with a filler, and its last real task should have had no request for another.
-  if (has_open_task_ && latest_task_id_ >= fillers_.front().id && is_latest_result_request_)
-    has_surplus_request_ = true;
+  if (has_requested_next_task_ && latest_task_id_ >= fillers_.front().id) has_surplus_request_ = true;
   count -= std::min<uint64_t>(count, fillers_.size());
   for (const Step& filler : fillers_) deliver_(filler, MakeReceipt(kFillerId, true, true));
   return true;
@@ -235,7 +229,7 @@ void Replay::HandleStall(const Stall& stall) {
   may_have_asked_for_task_ |= GetLane(stall.address) == Lane::kPointToPoint &&
                               (stall.kind != Stall::Kind::kExclusive || stall.tag == MPI_ANY_TAG ||
                                awaited.HasDeclaredTag(rules_.task_tags));
-  if (GetLane(stall.address) == Lane::kPointToPoint) RecordLookup(stall.kind, stall.tag, true);
+  if (GetLane(stall.address) == Lane::kPointToPoint) RecordLookup(stall.kind, stall.tag);
   if (stall.kind == Stall::Kind::kExclusive && withheld_steps_.empty()) CheckAnswerLength();
   if ((prerequisites_.empty() && !awaited_result_key_) ||
       (stall.kind == Stall::Kind::kPoll &&
@@ -350,8 +344,8 @@ bool Replay::CheckOutput(MessageRole role, const Envelope& envelope, const Block
   if (is_result) {
     owed_result_count_ -= std::min<uint64_t>(owed_result_count_, 1);
     missing_result_count_ -= std::min<uint64_t>(missing_result_count_, 1);
-    may_have_asked_for_task_ = has_looked_for_task_ = has_awaited_other_tag_ = false;
-    is_latest_result_request_ = IsRequest(role, checksum);
+    may_have_asked_for_task_ = false;
+    has_requested_next_task_ = has_open_task_ && IsRequest(role, checksum);
   }
   if (!is_new) return false;
   ++sent_count_;

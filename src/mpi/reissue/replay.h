@@ -31,8 +31,6 @@ class Replay {
   struct Consumption {
     std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.
     bool is_task = false;
-    bool is_reply =
-        false;  // No task, but the program has awaited it after a result, before asking for a task.
   };
 
   // `deliver` may call HandleMatch.
@@ -86,7 +84,7 @@ class Replay {
   void CompletePrerequisite(uint64_t key);
   void OpenTask(bool is_filler, bool is_replayed);
   void CheckAnswerLength() const;
-  void RecordLookup(Stall::Kind kind, int tag, bool is_awaited);
+  void RecordLookup(Stall::Kind kind, int tag);
   bool AwaitsWithheldTask(const Stall& stall) const;
   bool DeliverFiller(const Stall& stall);
   bool OvertakePrerequisites(const Stall& stall);
@@ -129,12 +127,10 @@ class Replay {
   uint64_t replayed_task_count_ = 0;  // The messages of earlier processes' tasks that are yet to be consumed.
   bool has_matched_since_task_ = false;     // A prerequisite.
   bool may_have_asked_for_task_ = false;    // Since the latest result.
-  bool has_looked_for_task_ = false;        // Since then, by its tag or MPI_ANY_TAG.
-  bool has_awaited_other_tag_ = false;      // Since then.
   bool has_polled_since_task_ = false;      // For another task.
   std::optional<bool> polls_during_tasks_;  // Unknown until it has answered one.
-  bool is_latest_result_request_ = false;
-  bool has_surplus_request_ = false;  // It stands for the first request of the next generation.
+  bool has_requested_next_task_ = false;    // Its latest result is a request, and directly follows a task.
+  bool has_surplus_request_ = false;        // It stands for the first request of the next generation.
   bool has_taken_task_ = false;
   bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;

@@ -83,9 +83,12 @@ TEST_F(ReplayTest, LastAnswerMustBeReproducedWithinTheTolerance) {
 TEST_F(ReplayTest, FillerMayHaveAnyNumberOfResults) {
   LogTask({10, 11});
   LogTask({20, 21});
+  LogTask({25});
   log_.RecordConsumption(LogInput(kOtherTag));
   LogTask({});
   Restart();
+  TakeTask();
+  EXPECT_FALSE(SendResult(25));
   TakeTask();
   for (const uint64_t checksum : {1, 2, 3}) EXPECT_FALSE(SendResult(checksum));
   TakeTask();
@@ -123,11 +126,13 @@ TEST_F(ReplayTest, OmitsTasksOfTwoMessagesOnceTheirCountsAgreeAgain) {
 TEST_F(ReplayTest, FillsTasksThatWereOmittedBeforeAnEarlierMessage) {
   constexpr int kParameterTag = 4;
   rules_.result_message_count = 1;
-  for (const uint64_t checksum : {10, 20}) LogTask({checksum});
+  for (const uint64_t checksum : {5, 10, 20}) LogTask({checksum});
   log_.RecordConsumption(LogInput(kOtherTag));
   LogInput(kParameterTag);
   LogInput(kTaskTag);
   Restart();
+  TakeTask();
+  EXPECT_FALSE(SendResult(20));
   replay_->HandleConsumption(receipts_[kOtherTag].at(0));
   replay_->HandleMatch(receipts_[kParameterTag].at(0));
   for (int count = 0; count < 2; ++count) {
@@ -202,6 +207,40 @@ TEST_F(ReplayTest, RequestThatPrecedesAGapIsNoSurplus) {
   EXPECT_FALSE(SendResult(20));
   replay_->HandleConsumption(receipts_[kOtherTag].at(1));
   EXPECT_TRUE(SendResult(kRequest));
+}
+
+TEST_F(ReplayTest, MessageBeforeAFillerDoesNotDuplicateARequest) {
+  constexpr uint64_t kRequest = 7;
+  constexpr int kParameterTag = 4;
+  const Envelope barrier{.address = MakeAddress(0, Lane::kCollective)};
+  log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, {}, kRequest);
+  LogTask({10, kRequest});
+  LogTask({20});
+  log_.RecordOutput(MessageRole::kBarrier, barrier, {}, 0);
+  log_.RecordOutput(MessageRole::kResult, {.tag = kResultTag}, {}, kRequest);
+  LogInput(kParameterTag);
+  LogInput(kTaskTag);
+  Restart(0);
+  EXPECT_FALSE(SendResult(kRequest));
+  TakeTask();
+  for (const uint64_t checksum : {uint64_t{20}, kRequest}) EXPECT_FALSE(SendResult(checksum));
+  replay_->HandleConsumption(receipts_[kParameterTag].at(0));
+  TakeTask();
+  EXPECT_FALSE(SendResult(20));
+  EXPECT_FALSE(replay_->CheckOutput(MessageRole::kBarrier, barrier, {}, 0));
+  EXPECT_FALSE(SendResult(kRequest));
+}
+
+TEST_F(ReplayTest, PossibleReplyFollowsTheResultThatPrecededIt) {
+  for (const uint64_t checksum : {10, 20}) LogTask({checksum});
+  log_.RecordConsumption(LogInput(kOtherTag));
+  LogTask({30});
+  LogTask({});
+  Restart();
+  EXPECT_TRUE(receipts_[kOtherTag].empty());
+  TakeTask();
+  EXPECT_FALSE(SendResult(20));
+  EXPECT_EQ(receipts_[kOtherTag].size(), 1U);
 }
 
 TEST_F(ReplayTest, TaskAfterAStopValueOvertakesItsParameters) {

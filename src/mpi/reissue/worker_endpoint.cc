@@ -59,8 +59,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
   void HandleConsumption(Receipt receipt, bool is_specific) override {
-    const auto [id, is_task, is_reply] = replay_->HandleConsumption(receipt, is_specific);
-    takes_replies_ |= is_reply;
+    const auto [id, is_task] = replay_->HandleConsumption(receipt, is_specific);
     if (id) consumed_ids_.push_back(*id);
     bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
     if (is_task) {
@@ -126,7 +125,6 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
   void SendHeader(WorkerHeader header, const Block& block = {}) {
-    header.takes_replies = takes_replies_;
     has_partial_answer_ = header.kind == WorkerHeader::Kind::kPartialOutput;
     has_held_answer_ = false;
     poll_count_ = 0;
@@ -161,7 +159,6 @@ class WorkerEndpoint final : public ReissueEndpoint {
                 sent_types_.Encode(block.type),
                 checksum,
                 replay_->has_stopped_at_result(),
-                false,
                 {},
                 is_standard && envelope.transfer_id != 0},
                block);
@@ -239,7 +236,6 @@ class WorkerEndpoint final : public ReissueEndpoint {
   uint32_t poll_count_ = 0;  // Since its latest part.
   bool has_been_idle_ = false;
   bool has_polled_ = false;
-  bool takes_replies_ = false;
 };
 
 }  // namespace

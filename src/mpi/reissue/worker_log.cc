@@ -127,6 +127,7 @@ void WorkerLog::DropSupersededSteps() {
   for (auto gap = std::find_if(trace_.begin(), latest, is_gap); gap != latest && gap + 1 != latest;) {
     const auto next_gap = std::find_if(gap + 1, latest, is_gap);
     if (std::equal(gap + 1, next_gap, latest, trace_.end(), are_alike)) {
+      for (Entry& entry : std::span(next_gap, latest)) entry.follows_dropped_step = true;
       trace_.erase(gap + 1, next_gap + 1);
       has_dropped_persistent_messages_ = true;
       return;
@@ -196,18 +197,38 @@ const Step* WorkerLog::FindCurrentTask() const {
   return task == nullptr && open_tasks_ ? &trace_[open_tasks_->first_index].step : task;
 }
 
+// The message after a gap may be a reply to its last result, such as an acknowledgement. Without that task, a
+// wildcard receive would take the reply for a task.
+bool WorkerLog::MayPrecedeReply(size_t gap_index) const {
+  const Entry& gap = trace_[gap_index];
+  if (gap.follows_dropped_step) return false;
+  const auto may_be_reply = [](const Step& step) {
+    return step.kind == Step::Kind::kInput && step.role != MessageRole::kTask &&
+           GetLane(step.envelope.address) == Lane::kPointToPoint;
+  };
+  const auto following = std::span(trace_).subspan(gap_index + 1);
+  // One message between several tasks and a collective operation has ended the generation.
+  if (gap.step.count > CountInputs(gap.last_task) && following.size() > 1 &&
+      GetLane(following[1].step.envelope.address) == Lane::kCollective)
+    return false;
+  for (const Entry& entry : following) {
+    if (entry.step.kind != Step::Kind::kOutput) return may_be_reply(entry.step);
+  }
+  return unconsumed_inputs_.empty() || std::ranges::any_of(unconsumed_inputs_, [&](const auto& input) {
+           return may_be_reply(input.second);
+         });
+}
+
 std::vector<WorkerLog::Entry> WorkerLog::RestoreCutTasks(bool repeats_answered_task) const {
   const auto is_gap = [](const Entry& entry) { return entry.step.kind == Step::Kind::kGap; };
   const auto last_gap = std::find_if(trace_.rbegin(), trace_.rend(), is_gap);
-  // The worker may have died before it could report its first reply.
-  const bool may_take_replies = takes_replies_ || (answer_count_ == 1 && !open_tasks_);
   std::vector<Entry> trace;
   for (const Entry& entry : trace_) {
     const size_t index = trace.size();
     trace.push_back(entry);
     if (!is_gap(entry)) continue;
-    const bool is_restored = (repeats_answered_task && &entry == &*last_gap) ||
-                             (may_take_replies && entry.step.count == CountInputs(entry.last_task));
+    const bool is_restored =
+        (repeats_answered_task && &entry == &*last_gap) || MayPrecedeReply(&entry - trace_.data());
     if (!is_restored) continue;
     for (const std::vector<Step>* task : {&entry.nonzero_task, &entry.last_task}) {
       trace[index].step.count -= CountInputs(*task);
@@ -240,7 +261,7 @@ std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
     }
   };
   bool follows_omitted_tasks = false;
-  for (const auto& [step, last_task, nonzero_task] : trace) {
+  for (const auto& [step, last_task, nonzero_task, follows_dropped_step] : trace) {
     for (const Step& filler : last_task) {
       if (filler.kind == Step::Kind::kInput) steps.emplace_back(filler).kind = Step::Kind::kFiller;
     }

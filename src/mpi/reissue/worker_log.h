@@ -33,10 +33,6 @@ class WorkerLog {
   // `block` must own its bytes. It is kept while it is a part of the latest answer.
   void RecordOutput(MessageRole role, const Envelope& envelope, Block block, uint64_t checksum);
 
-  // The program awaits a message after some results. A replay that lacked such a task would give that
-  // message to the receive of a task, so it restores each gap of one task.
-  void RecordReplies() { takes_replies_ = true; }
-
   // The steps for a new process, unconsumed inputs included. With `repeats_answered_task`, the latest gap
   // ends before its last task and Entry::nonzero_task, so that the process must reproduce those answers.
   std::vector<Step> MakeReplay(bool repeats_answered_task) const;
@@ -59,6 +55,7 @@ class WorkerLog {
     std::vector<Step> last_task;  // Of a gap: the inputs, which are its fillers, and the results.
     // If those results are all zero, as they may be whatever the worker's state: the last task with others.
     std::vector<Step> nonzero_task;
+    bool follows_dropped_step = false;  // So its tasks may have other results in a replay.
   };
   // The tasks that the worker has taken since it last had none.
   struct OpenTasks {
@@ -76,6 +73,7 @@ class WorkerLog {
   void CutTasksIfAnswered();
   bool MayBeSentinel(const Step& input);
   void CutOpenTasks();
+  bool MayPrecedeReply(size_t gap_index) const;
   std::vector<Entry> RestoreCutTasks(bool repeats_answered_task) const;
   void AppendOtherStep(Step step);
   void DropSupersededSteps();
@@ -94,7 +92,6 @@ class WorkerLog {
   bool has_had_answer_ = false;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;
-  bool takes_replies_ = false;
   bool have_counts_agreed_ = false;  // For several tasks at once.
   bool has_dropped_persistent_messages_ = false;
 };

@@ -3,7 +3,6 @@
 # is killed. Release 0.3.0 documents that standard sends are buffered without a limit under [mpi_reissue].
 # Expected: the job ends, with exit status 0 or an error that names the limit.
 # CONTROL=1 sends 50 tasks.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
 

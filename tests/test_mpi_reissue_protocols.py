@@ -1,0 +1,45 @@
+"""Seeded master-worker protocols, in each of which one worker is killed up to three times."""
+
+import random
+
+import pytest
+
+OPTION_CHOICES = [
+    ["", "requests"],
+    ["early_parameter", "late_parameter", "wildcard_parameter", "broadcast_parameter"],
+    ["", "", "acknowledgement", "wildcard_acknowledgement"],
+    ["stop_tag", "stop_value", "counted"],
+    ["", "probe", "iprobe", "test"],
+    ["", "", "synchronous"],
+    ["", "barrier"],
+]
+
+
+def make_protocol(seed):
+    """Returns the program's arguments and the configuration."""
+    generator = random.Random(seed)
+    options = list(filter(None, map(generator.choice, OPTION_CHOICES)))
+    task_count = generator.randint(1, 4)
+    result_count = 1 + ("requests" in options)
+    crashes = generator.sample(range(3 * task_count * (1 + result_count)), generator.randint(1, 3))
+    configuration = f"""
+        max_attempts = 4
+        site = [{{ name = "home", workers = 2 }}]
+        [mpi_reissue]
+        task_tags = [1]
+        result_tags = [2, 3]
+        result_messages = {generator.choice([result_count, "any"])!r}
+    """
+    return [*options, f"task_count={task_count}", *(f"crash={number}" for number in crashes)], configuration
+
+
+@pytest.mark.parametrize("seed", range(32))
+def test_random_protocol_gives_correct_answers(workspace, compile_program, seed):
+    arguments, configuration = make_protocol(seed)
+    workspace.write_file("sites.toml", configuration)
+    program = compile_program("programs/mpi/configurable_farm.c")
+    completed = workspace.run_command(
+        "metacomm", "run", "--config", "sites.toml", "--output", "output", "--", program, *arguments
+    )
+    assert completed.stdout == "passed\n"
+    assert "rank 1 has died" in completed.stderr
