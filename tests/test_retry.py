@@ -12,8 +12,11 @@ from revision_support import UNIT_COUNT, Probe, export_column
 class ClockProbe(Probe):
     """Each result has the start time of its execution, which identifies it without a change of any input."""
 
-    def __init__(self, workspace, round_count=1):
+    def __init__(self, workspace, round_count=1, observe=True):
         super().__init__(workspace, "clock", round_count)
+        if not observe:
+            sites = [{"name": "local", "workers": 2}]
+            self.options = ["--config", workspace.write_configuration(sites, observe=False)]
         self.phase_start_times = [0]
 
     def start_phase(self):
@@ -71,8 +74,9 @@ def test_retry_of_an_earlier_round_discards_the_later_ones_after_confirmation(wo
     check_results_are_handled_once(job)
 
 
-def test_request_is_applied_once(workspace):
-    probe = ClockProbe(workspace)
+@pytest.mark.parametrize("observe", [False, True])
+def test_request_is_applied_once(workspace, observe):
+    probe = ClockProbe(workspace, observe=observe)
     probe.run()
     workspace.run_metacomm("retry", "output", "--units", 0)
     for _ in range(2):
@@ -84,8 +88,9 @@ def test_request_is_applied_once(workspace):
 
 
 @pytest.mark.parametrize("has_further_request", [False, True])
-def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request):
-    probe = ClockProbe(workspace)
+@pytest.mark.parametrize("observe", [False, True])
+def test_request_that_arrives_after_a_later_one_is_applied_once(workspace, has_further_request, observe):
+    probe = ClockProbe(workspace, observe=observe)
     queue_directory = probe.run().output_directory / "log/commands"
     for unit_id in (0, 1):
         workspace.run_metacomm("retry", "output", "--units", unit_id)

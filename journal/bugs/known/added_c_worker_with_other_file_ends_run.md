@@ -19,10 +19,10 @@ file.
 
 ## Fix
 
-Open: the files of a C or Python unit are known only after it has run.
-
-To avoid it: start added workers in the job's working directory. After the refusal, resume without them.
+If an added worker has another working directory than its site's configured workers, another version of a file is no
+edit. Its batch is discarded, and the added workers in such directories of its host are turned away. The run still ends
+if the added worker is the first to read the file.
 
 ## Cost
 
-Unknown.
+Correct added workers in a third directory of that host are turned away too.

@@ -19,8 +19,10 @@ comparison. The resumed context becomes `kUnchecked`.
 
 ## Fix
 
-Open: repeating a saved unit would overwrite its files, and refusing every changed variable would refuse ordinary
-resumes.
+Open: the log has only digests of the earlier values, which may be credentials, so no execution can have them. Three
+fixes were rejected without a trial. Repeating a saved unit would overwrite its files with wrong numbers. Running a new
+unit without the changed variables would make `rm -r $WORK/$ID` act on other paths. Refusing every changed variable, or
+those that the model's files name, would refuse a resume with another `PATH` or scratch directory.
 
 To avoid it: pass settings as arguments or in files, or resume with the same variables.
 

@@ -138,6 +138,7 @@ Reproduction::Differences Reproduction::MeasureEffectsOfOtherData() const {
   const Differences inverse_differences = MeasureDifferences(first_sample_, reference_);
   for (const auto& [path, difference] : MeasureDifferences(reference_, first_sample_)) {
     const double variation = GetValue(variations_, path);
+    if (path == kStandardOutputField && first_sample_.size() > 1) continue;  // It is a log.
     if (variation > kMaxRoundingVariation && variation <= kMaxComparableVariation && !IsDiscrete(path) &&
         std::max(difference, GetValue(inverse_differences, path)) >
             std::max(kMaxRunTimeDifference, kFailingEffectRatio * variation))

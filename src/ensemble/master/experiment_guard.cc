@@ -227,7 +227,9 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   AdmissionVerdict verdict =
       revisions_.CheckWorker(site, *request, files_.CompareStagedComponents(site, request->fingerprint));
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
-    verdict.message = contexts().checker().AdmitContext(site, *request).value_or("");
+    verdict.message = worker_directories_.AdmitWorker(site, *request);
+    if (verdict.message.empty())
+      verdict.message = contexts().checker().AdmitContext(site, *request).value_or("");
     if (!verdict.message.empty())
       verdict.kind =
           request->is_added ? AdmissionVerdict::Kind::kRejected : AdmissionVerdict::Kind::kExcluded;
@@ -274,6 +276,16 @@ BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
     }
     const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
     if (!comparison.differences.empty()) {
+      const std::string rejection =
+          fmt::format("an added worker on host {} was turned away, because it differs from the job in: {}",
+                      batch.host, comparison.differences.front());
+      if (!comparison.is_accepted && std::cmp_greater_equal(batch.rank, context_.job.GetWorldSize()) &&
+          worker_directories_.RejectDirectories(batch.site, batch.host, rejection)) {
+        LogMessage(rejection);
+        // Its workers then ask for admission again.
+        BeginGeneration({.revision = log_.state().generations.GetRevision()});
+        return BatchDecision::kDiscard;
+      }
       HandleChangedFiles(comparison);
       break;
     }

@@ -8,6 +8,7 @@
 #include "ensemble/master/generations/input_hasher.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "ensemble/master/generations/revision_checker.h"
+#include "ensemble/master/generations/worker_directories.h"
 #include "ensemble/master/input_file_guard.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/master/run_stopped.h"
@@ -101,6 +102,7 @@ class ExperimentGuard {
       ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
   InputFileGuard files_;
+  WorkerDirectories worker_directories_;
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;

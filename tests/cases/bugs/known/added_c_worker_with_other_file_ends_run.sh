@@ -3,7 +3,6 @@
 # Nothing that the job started with has changed.
 # Expected: the added worker is turned away, and every unit is saved.
 # CONTROL=1 gives the added worker an equal copy.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 cat > model.c <<'C'
