@@ -267,6 +267,8 @@ bool ContextChecker::ContinueAttempt(const ContextHistory::Context& context, Che
     if (is_cut_off) check.absence_time = check.absence_time.value_or(progress_.now);
     const Duration absence = progress_.now - check.absence_time.value_or(progress_.now);
     if (absence > kReversalTimeout && CanReverseCheck(context, check)) return false;
+    // Another site may have a result for it, which is held too.
+    if (absence > kAbsentSiteTimeout && is_cut_off && check.uses_held_unit) return false;
     const bool has_doubtful_results =
         task.stage != ReproductionStage::kFirst && (was_finished_ || !context.units.empty());
     // A site that was cut off meanwhile may still be running the task.

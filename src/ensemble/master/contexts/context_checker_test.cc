@@ -347,6 +347,17 @@ TEST_F(ContextCheckerTest, SilentPeerDoesNotBlockTheHeldUnit) {
   EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
 }
 
+TEST_F(ContextCheckerTest, LostSiteDoesNotBlockTheHeldUnit) {
+  site_view_ = {SessionId(), 2, 1h, true};
+  StartBothSites("2");
+  Update();
+  site_view_.session.reset();
+  Update();
+  now_ += 16s;
+  Update();
+  EXPECT_EQ(Save(kHome, "1", {0, 1}, GetGeneration()), RangeSet(0, 1));
+}
+
 TEST_F(ContextCheckerTest, NewMasterWaitsForTheRunningTaskOfAHeldUnit) {
   site_view_.has_side_effects = true;
   StartBothSites("2");
