@@ -7,10 +7,10 @@ import sys
 from typing import Any
 
 from ._function.definitions import WorkerObject
-from ._function.digests import References
+from ._function.lazy_attributes import compute_state_digest
 from ._function.loading import DefinitionUnpickler, get_namespace, load_pickle
 from ._function.modules import source_finder
-from ._function.unit_variables import compute_value_digest, list_unit_variables
+from ._function.unit_variables import list_unit_variables
 from ._library import ComputeFunction, check_status, library
 from ._pickling import ValuePickler
 
@@ -27,7 +27,9 @@ def pickle_checkpoint(value: Any) -> bytes:
             return indices.get(id(item))
 
     CheckpointPickler(file := io.BytesIO(), source_finder.sources).dump(value)
-    digests = [(variable.module_name, variable.name, variable.digest) for variable in variables]
+    digests = [
+        (variable.module_name, variable.name, compute_state_digest(variable.value)) for variable in variables
+    ]
     return pickle.dumps(WorkerObject(unpickle_checkpoint, file.getvalue(), digests))
 
 
@@ -35,7 +37,7 @@ def unpickle_checkpoint(data: bytes, digests: list[tuple[str, str, str | None]])
     """Returns None if a variable differs: it may be the unit's state, or describe the earlier process."""
     values = [get_namespace(module_name).get(name) for module_name, name, _ in digests]
     for value, (_, name, digest) in zip(values, digests, strict=True):
-        if digest is None or compute_value_digest(value, References()) != digest:
+        if digest is None or compute_state_digest(value) != digest:
             print(
                 "metacomm: the unit starts again, because a function in its checkpoint uses the global "
                 f"variable {name!r}, which has changed; keep that value in the checkpoint instead",

@@ -205,3 +205,30 @@ def test_generic_function_and_attribute_of_a_cached_one_reach_the_workers(run_sc
                 simulate.register(int, lambda flow, offset=offset: scale_flow(flow) + offset)
                 assert pool.submit(simulate, [1, 2]).result() == 3 * factor + 2 * offset
     """)
+
+
+def test_checkpoint_digest_changes_with_writes_but_not_with_reads(workspace, run_script):
+    source = "import functools\nclass Basin:\n    area = functools.cached_property(lambda self: 5)\n"
+    workspace.write_file("basin.py", source)
+    run_script("""
+        import functools, pandas, xarray
+        from metacomm._function.lazy_attributes import compute_state_digest
+        from basin import Basin
+        from scipy.interpolate import LinearNDInterpolator
+
+        def make_series():
+            return pandas.Series(range(3), pandas.date_range("2020", periods=3, name="time"))
+
+        for value, read, write in [
+            (Basin(), "value.area", "value.depth = 9"),
+            (LinearNDInterpolator(numpy.eye(3, 2), [1.0, 2, 3]), "value(0.1, 0.1)", "value.values[0] = 9"),
+            (make_series(), "value[value.index[1]], value['2020-01']", "value.iloc[0] = 9"),
+            (make_series().to_frame("rain"), "value.rain, value.loc['2020-01-02']", "value['snow'] = 9"),
+            (make_series().to_xarray(), "value.sel(time='2020-01-02'), value.attrs", "value[0] = 9"),
+        ]:
+            digest = compute_state_digest(value)
+            exec(read)
+            assert compute_state_digest(value) == digest, read
+            exec(write)
+            assert compute_state_digest(value) != digest, write
+    """)

@@ -486,3 +486,15 @@ def test_import_on_a_worker_leaves_the_calls_directory(workspace, run_script):
         "directory, output = os.getcwd(), 'output'\nfrom basin import simulate\nos.chdir(directory)" + RUN
     )
     assert run_script(script).stdout == "[False, False]\n"
+
+
+def test_default_generator_of_a_named_tuple_is_refused_only_if_used(workspace, run_script):
+    source = "import random, typing\nclass Cell(typing.NamedTuple):\n    rng: object = random.Random(1)\n"
+    source += "def simulate(x):\n    return (Cell(random.Random(x)) if x else Cell()).rng.random()\n"
+    workspace.write_file("basin.py", source)
+    run_script("""
+        from basin import simulate
+        with metacomm.Pool(output="output", workers=1) as pool:
+            assert pool.submit(simulate, 2).result() == simulate(2)
+            assert "basin.Cell is a random generator" in str(pool.submit(simulate, 0).exception())
+    """)

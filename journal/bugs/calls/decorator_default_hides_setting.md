@@ -15,13 +15,14 @@ self.limit = 100') loses the script's value: [2, 4] for [2, 3], silently.
 
 ## Cause
 
-closures.py find_changed_keys: setdefault gives ANY_KEY, so the whole dict is private; other form of the bug of
-14959328, whose warning was removed from python.md.
+Of a module's decorators, only the scalars that a setter assigns in a closure travel.
 
 ## Fix
 
-Open.
+Open: it is a form of python/closure_container_setting_does_not_travel, which has the two failed attempts.
+
+To avoid it: keep settings in a variable of the module.
 
 ## Cost
 
-Unknown.
+None.

@@ -14,12 +14,14 @@ Observed: A class decorator's attribute that is a function (reduction = min) kee
 
 ## Cause
 
-definitions.py list_parts skips every callable part.
+Of a module's decorators, only the scalars that a setter assigns in a closure travel.
 
 ## Fix
 
-Open.
+Open: it is a form of python/closure_container_setting_does_not_travel, which has the two failed attempts.
+
+To avoid it: keep settings in a variable of the module.
 
 ## Cost
 
-Unknown.
+None.

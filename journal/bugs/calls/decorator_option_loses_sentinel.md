@@ -19,8 +19,8 @@ applies keep_sentinels only to defaults.
 
 ## Fix
 
-Open.
+The decorator part of 14959328 is undone: each process has its own containers and attributes of a decorator.
 
 ## Cost
 
-Unknown.
+python/closure_container_setting_does_not_travel is open again.

@@ -19,8 +19,8 @@ dfdc4ba9: packing.py find_attribute_arguments stops at the first CALL, that of t
 
 ## Fix
 
-Open.
+The stack depth identifies the call that belongs to `hasattr`. A conditional argument counts as computed.
 
 ## Cost
 
-Unknown.
+None.

@@ -18,8 +18,8 @@ definitions.py list_used_attributes visits no base class that lacks a name in th
 
 ## Fix
 
-Open.
+The generated constructor is looked up among the bases of the class.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,10 @@ each worker lives for 15 of the 20 steps, the unit neither ends nor fails (21 de
 
 ## Fix
 
-Open.
+A checkpoint's digests omit cached properties and the lazy attributes of pandas, SciPy's triangulation and xarray
+(`_function/lazy_attributes.py`). Any other cache still counts: calls/memo_dictionary_discards_checkpoint.
 
 ## Cost
 
-Unknown.
+The variables are hashed twice for each checkpoint. A unit's assignment to a cached property of a global object is not
+noticed.

@@ -14,12 +14,14 @@ Of the closures of a module's functions, only scalars that a setter assigns trav
 
 ## Fix
 
-A closure's variable travels if code outside the call can reach it, apart from the items that a call changes and no
-setter with a parameter does: those are caches, flags and counters (`_function/closures.py`). The worker changes its
-object in place, so `cache_clear = cache.clear` still works. The attributes of a wrapper function and of a decorator
-class had the same fault; `tests/python/test_python_decorators.py` has nine forms.
+Open: a dict of settings cannot be told from a cache or a counter. Two attempts broke more common programs, and were
+undone. The first sent all plain data in closures (interfaces/decorator_cache_cannot_be_cleared). The second, 14959328,
+read the decorator's source, and sent what a setter changes or a call does not. But a cache has setters too
+(calls/cache_with_invalidation_skips_worker_setup), calls change state through helpers and aliases
+(calls/decorator_statistics_refuse_resume), and a copy loses identity (calls/decorator_option_loses_sentinel).
+
+To avoid it: keep settings in a variable of the module.
 
 ## Cost
 
-A cache with a setter, such as `cache_set(key, value)`, travels and has a digest, like one in a module's variable. A
-setting that cannot be pickled is left to the script's check.
+None.

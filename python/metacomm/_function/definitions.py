@@ -1,10 +1,12 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
+import contextlib
 import dis
 import enum
 import functools
 import importlib.machinery
 import inspect
+import numbers
 import re
 import sys
 import types
@@ -12,10 +14,23 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from .closures import ANY_KEY, find_cell_usage, find_private_attributes, list_callee_names, list_cells
-from .digests import CACHED_FUNCTION_TYPE, DigestPickler, References, is_script_function
+from .digests import (
+    CACHED_FUNCTION_TYPE,
+    DigestPickler,
+    References,
+    find_global_generator,
+    is_random_generator,
+    is_script_function,
+)
 from .modules import ModuleSet
-from .unpacking import DEFAULTS_NAMES, DecoratorParts, get_cell, list_wrappers, unwrap_function
+from .unpacking import (
+    DEFAULTS_NAMES,
+    RefusedGenerator,
+    get_cell,
+    get_tuple_constructor,
+    list_wrappers,
+    unwrap_function,
+)
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
@@ -93,11 +108,17 @@ def find_source_function(
     return function if is_constructor or path == modules.sources[function.__module__][0] else None
 
 
-def is_indirect_method(owner: Any, name: str) -> bool:
-    """Whether it is a property, or the constructor of a named tuple."""
-    return isinstance(vars(owner)[name], property) or (
-        name == "__new__" and hasattr(owner, "_field_defaults")
+def get_tuple_defaults(description: str, tuple_type: type) -> Variable:
+    """Of a named tuple. A default that is a random generator is refused only when a unit uses it."""
+    constructor = get_tuple_constructor(tuple_type)
+    defaults = tuple(
+        RefusedGenerator(description)
+        if is_random_generator(value) and not find_global_generator(value)
+        else value
+        for value in constructor.__defaults__ or ()
     )
+    owner, name = WorkerObject(get_tuple_constructor, tuple_type), DEFAULTS_NAMES[0]
+    return Variable(f"{description}.__new__.{name}", owner, id(constructor), name, defaults)
 
 
 def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
@@ -125,14 +146,14 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
-        elif is_named and is_indirect_method(owner, name) and not references.is_legacy:
+        elif is_definition and is_named and get_tuple_constructor(value) and not references.is_legacy:
+            yield get_tuple_defaults(description, value)
+        elif is_named and isinstance(value, property) and not references.is_legacy:
             if defaults := getattr(method := unwrap_function(owner, name), key := DEFAULTS_NAMES[0], None):
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(method), key, defaults)
-        is_function = isinstance(value, FUNCTION_TYPES) or is_own_instance(modules, value)
-        if is_definition and is_function and not references.is_legacy:
-            settings = list_decorator_settings(modules, references, owner, name)
-            yield from (setting for setting in settings if can_be_sent(setting.value))
+        if is_definition and isinstance(value, FUNCTION_TYPES) and not references.is_legacy:
+            yield from list_closure_settings(modules, owner, name)
 
 
 @functools.cache
@@ -143,59 +164,37 @@ def find_nonlocal_names(code: types.CodeType) -> frozenset[str]:
     return frozenset(names.intersection(code.co_freevars))
 
 
-def is_own_instance(modules: ModuleSet, value: Any) -> bool:
-    return not isinstance(value, type) and type(value).__module__ in modules.sources
+def list_cells(function: Any) -> Iterator[tuple[int, types.CellType, Any]]:
+    """Yields the index, the cell and the value of each variable of a closure."""
+    for index, cell in enumerate(getattr(function, "__closure__", None) or ()):
+        with contextlib.suppress(ValueError):  # The cell is empty.
+            yield index, cell, cell.cell_contents
 
 
-def is_mutable_data(modules: ModuleSet, value: Any) -> bool:
-    is_container = isinstance(value, (dict, list, set, types.SimpleNamespace))
-    return is_container or type(value).__name__ == "ndarray" or is_own_instance(modules, value)
+def list_closure_settings(modules: ModuleSet, owner: Any, name: str) -> Iterator[Variable]:
+    """Yields the scalars in the closures of a function and its decorators that only a setter assigns.
 
-
-def can_be_sent(value: Any) -> bool:
-    try:
-        return bool(DigestPickler(References()).compute_digest(value))
-    except Exception:
-        return False
-
-
-def list_decorator_settings(
-    modules: ModuleSet, references: References, owner: Any, name: str
-) -> Iterator[Variable]:
-    """Yields what the script can set in the closures of a function, and in its decorators' attributes."""
+    What a call of the function itself changes, such as a counter, a flag or a cache, belongs to one process.
+    """
     wrappers = list_wrappers(vars(owner)[name])
-    callee_names = list_callee_names(wrappers)
-
-    def list_parts(
-        prefix: str, value: Any, private_keys: frozenset[str], *location: int
-    ) -> Iterator[Variable]:
-        parts = value if isinstance(value, dict) else getattr(value, "__dict__", {})
-        for key, part in () if ANY_KEY in private_keys else parts.items():
-            is_used = isinstance(key, str) and (parts is value or key in references.used_names)
-            if is_used and key not in private_keys and not key.startswith("__") and not callable(part):
-                worker_parts = WorkerObject(DecoratorParts, owner, name, *location)
-                yield Variable(f"{prefix}.{key}", worker_parts, id(value), key, part)
-
+    callees = [function for function in wrappers if isinstance(function, types.FunctionType)]
+    for function in callees:
+        values = [value for _, _, value in list_cells(function) if isinstance(value, types.FunctionType)]
+        callees += [value for value in values if value not in callees]
     for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
-        description = f"{owner.__name__}.{name}"
-        if is_own_instance(modules, function):
-            private_keys = find_private_attributes(modules, function, ())
-            yield from list_parts(description, function, private_keys, depth)
-        if not (source := modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))):
-            continue
+        source = modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))
         for index, cell, value in list_cells(function):
-            code, key = function.__code__, function.__code__.co_freevars[index]
-            is_rebound = any(key in find_nonlocal_names(other) for other in list_source_code(*source))
-            is_wrapper = any(value is wrapper for wrapper in wrappers)
-            if not (value is function if is_wrapper else is_rebound or is_mutable_data(modules, value)):
-                continue
-            is_settable, private_keys = find_cell_usage(source[1], code, key, callee_names)
-            private_keys |= find_private_attributes(modules, value, code.co_names)
-            if is_settable and (private_keys or is_wrapper):
-                yield from list_parts(f"{description}.{key}", value, private_keys, depth, index)
-            elif is_settable:
+            key = function.__code__.co_freevars[index]
+            if (
+                source
+                and isinstance(value, (numbers.Number, str, types.NoneType))
+                and any(key in find_nonlocal_names(code) for code in list_source_code(*source))
+                and not any(key in find_nonlocal_names(callee.__code__) for callee in callees)
+            ):
                 worker_cell = WorkerObject(get_cell, owner, name, depth, index)
-                yield Variable(f"{description}.{key}", worker_cell, id(cell), "cell_contents", value)
+                yield Variable(
+                    f"{owner.__name__}.{name}.{key}", worker_cell, id(cell), "cell_contents", value
+                )
 
 
 @functools.cache

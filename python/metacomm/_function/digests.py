@@ -99,6 +99,10 @@ class SequenceStateError(TypeError):
     """A function advances a random generator or an iterator, of which each worker would have a copy."""
 
 
+def is_random_generator(value: Any) -> bool:
+    return (get_package_name(value), type(value).__name__) in RANDOM_GENERATOR_TYPES
+
+
 def find_global_generator(value: Any) -> str | None:
     """Returns the module whose functions draw from the generator `value`. Each worker has its own."""
     for name in RANDOM_MODULE_NAMES:
@@ -168,7 +172,7 @@ class DigestPickler(cloudpickle.CloudPickler):
                 f"the function depends on an iterator of the type {type_name}, whose copies would give all "
                 "workers the same items; make them a column of the table"
             )
-        if (package_name, type_name) in RANDOM_GENERATOR_TYPES:
+        if is_random_generator(value):
             if module_name := find_global_generator(value):
                 return module_name
             raise SequenceStateError(

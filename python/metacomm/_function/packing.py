@@ -57,23 +57,35 @@ def get_function_name(function: Any) -> str:
     return " ".join((name, *function.__code__.co_names)) if name == "<lambda>" else name
 
 
+def find_call_strings(instructions: list[dis.Instruction]) -> set[str | None]:
+    """`instructions` follow the load of a function. The result has None if its last argument is computed."""
+    operands: list[str | None] = [None]
+    stack_depth = 0
+    for item in instructions:
+        if "JUMP" in item.opname:
+            break
+        stack_depth += dis.stack_effect(item.opcode, item.arg)
+        if item.opname.startswith("CALL") and stack_depth <= 0:
+            return {*filter(None, operands), operands[-1]}
+        if item.opname != "PRECALL":
+            operands.append(
+                item.argval if item.opname == "LOAD_CONST" and isinstance(item.argval, str) else None
+            )
+    return {None}
+
+
 @functools.cache
 def find_attribute_arguments(code: types.CodeType) -> frozenset[str | None]:
     """Returns the strings that `code` passes to ATTRIBUTE_FUNCTION_NAMES, with None for a computed one."""
-    instructions = [item for item in dis.get_instructions(code) if item.opname != "PRECALL"]
+    instructions = list(dis.get_instructions(code))
     arguments: set[str | None] = set()
-    start_index = None
     for index, item in enumerate(instructions):
-        if item.opcode in dis.hasname and item.argval in ATTRIBUTE_FUNCTION_NAMES:
-            start_index = index
-        elif item.opname.startswith("CALL") and start_index is not None:
-            operands = [
-                other.argval if other.opname == "LOAD_CONST" else None
-                for other in instructions[start_index:index]
-            ]
-            arguments.update(operand for operand in operands if isinstance(operand, str))
-            arguments.update([] if isinstance(operands[-1], str) else [None])
-            start_index = None
+        if (
+            item.opcode in dis.hasname
+            and item.opname.startswith("LOAD")
+            and item.argval in ATTRIBUTE_FUNCTION_NAMES
+        ):
+            arguments |= find_call_strings(instructions[index + 1 :])
     nested_code = [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
     return frozenset(arguments.union(*map(find_attribute_arguments, nested_code)))
 

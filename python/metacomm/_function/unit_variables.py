@@ -5,9 +5,9 @@ import types
 from typing import Any, NamedTuple
 
 from . import loading
-from .closures import is_changed_by
 from .digests import DEFINITION_TYPES, DigestPickler, References, find_names
 from .modules import source_finder
+from .mutations import is_changed_by
 
 
 class UnitVariable(NamedTuple):
@@ -28,9 +28,11 @@ def get_call_value(module_name: str, name: str) -> Any:
     return loading.call_variables.get(module_name, {}).get(name, object())
 
 
-def compute_value_digest(value: Any, references: References) -> str | None:
+def compute_value_digest(
+    value: Any, references: References, pickler_type: type[DigestPickler] = DigestPickler
+) -> str | None:
     try:
-        return DigestPickler(references, allows_iterators=True).compute_digest(value)
+        return pickler_type(references, allows_iterators=True).compute_digest(value)
     except Exception:
         return None
 

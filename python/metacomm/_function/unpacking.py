@@ -110,16 +110,25 @@ def get_cell(owner: Any, name: str, depth: int, index: int) -> types.CellType:
         return types.CellType(None)
 
 
-class DecoratorParts:
-    """Has the attributes of a decorator or, with `index`, the items or attributes of that cell's value."""
+def get_tuple_constructor(value: Any) -> Any:
+    """Returns the generated __new__ if `value` is a named tuple's class or a subclass, or else None."""
+    classes = value.__mro__ if isinstance(value, type) and tuple in value.__mro__ else ()
+    return next((base.__new__ for base in classes if "_field_defaults" in vars(base)), None)
 
-    def __init__(self, owner: Any, name: str, depth: int, index: int | None = None) -> None:
-        with contextlib.suppress(LookupError, TypeError):  # The imported function has no such one.
-            if index is None:
-                value = list_wrappers(vars(owner)[name])[depth]
-            else:
-                value = get_cell(owner, name, depth, index).cell_contents
-            self.__dict__ = value if isinstance(value, dict) else vars(value)
+
+class RefusedGenerator:
+    """Replaces a random generator among the defaults of the named tuple `class_name`."""
+
+    def __init__(self, class_name: str) -> None:
+        self.class_name = class_name
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        raise TypeError(
+            f"a default of {self.class_name} is a random generator, whose copies would give all workers the "
+            "same numbers; create one inside the function, with a seed from the table"
+        )
 
 
 def keep_sentinels(imported: Any, defaults: Any, replaced_ids: set[int]) -> Any:
@@ -147,21 +156,6 @@ def copy_container(target: Any, source: Any) -> bool:
         target.clear()
         target.update(source)
     return True
-
-
-def copy_state(target: Any, source: Any) -> bool:
-    """Returns whether `target` could be changed in place."""
-    kind: Any = type(target)
-    if kind is type(source) and kind.__new__ is object.__new__ and not hasattr(kind, "__slots__"):
-        return copy_container(getattr(target, "__dict__", {}), getattr(source, "__dict__", {}))
-    if kind is type(source) and kind.__name__ == "ndarray":
-        if is_alike := target.flags.writeable and (target.shape, target.dtype) == (
-            source.shape,
-            source.dtype,
-        ):
-            target[...] = source
-        return bool(is_alike)
-    return copy_container(target, source)
 
 
 def assign_variable(owner: Any, name: str, value: Any) -> None:
@@ -244,18 +238,8 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     get_namespace().update(script_variables)
     matches: dict[tuple[str, int], Any] = {}
     replaced_ids = {id(get_variable(owner, name)) for owner, name, _ in assignments}
-    decorator_types = types.CellType, DecoratorParts
-    variables = [assignment for assignment in assignments if not isinstance(assignment[0], decorator_types)]
-    shared_ids = {id(item) for owner, name, value in variables for item in (get_variable(owner, name), value)}
     for owner, name, value in assignments:
         imported = get_variable(owner, name)
-        # A decorator keeps its own object, since it may have exported that or a method of it.
-        is_own_object = isinstance(owner, decorator_types) and shared_ids.isdisjoint(
-            (id(imported), id(value))
-        )
-        if is_own_object and matches.setdefault(("copy", id(imported)), value) is value:
-            if copy_state(imported, value):
-                continue
         value = merge_value(imported, value, matches)
         assign_variable(
             owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value

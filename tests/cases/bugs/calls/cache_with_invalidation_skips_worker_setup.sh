@@ -3,7 +3,6 @@
 # model once before metacomm.map.
 # Expected: [1, 2], as in a serial loop, or a refusal.
 # CONTROL=1 omits the call in the script.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

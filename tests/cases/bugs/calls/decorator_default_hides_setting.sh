@@ -1,7 +1,7 @@
 #!/bin/bash
 # A decorator reads its exported option with dict.setdefault. The script sets that option, which affects only the second row.
 # Expected: [2, 3], as in a serial loop, or a refusal.
-# CONTROL=1 reads the option with dict.get.
+# CONTROL=1 has that option in the source of the module already.
 # Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
@@ -27,6 +27,6 @@ import metacomm, model
 model.simulate.options["limit"] = 3
 print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
-[ "${CONTROL:-0}" = 0 ] || sed -i s/setdefault/get/ model.py
+[ "${CONTROL:-0}" = 0 ] || sed -i s/100/3/ model.py
 run_script
 report_script_outcome "[2, 3]" "units with a changed option"

@@ -2,7 +2,6 @@
 # A decorator marks an unset option with a sentinel object of its closure. The script changes nothing.
 # Expected: [2, 4], as in a serial loop.
 # CONTROL=1 uses None as the sentinel.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # twice, unchanged.
 # Expected: the second run returns the saved values.
 # CONTROL=1 omits the call in the script.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # affects only the second row.
 # Expected: [1, 20], as in a serial loop, or a refusal.
 # CONTROL=1 takes the module from sys.modules.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

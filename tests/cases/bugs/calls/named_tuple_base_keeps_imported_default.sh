@@ -2,7 +2,6 @@
 # A module constant is a default of namedtuple(...), which is the base of a class with methods.
 # Expected: [10, 25], as in a serial loop, or a refusal.
 # CONTROL=1 passes the constant explicitly.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -2,7 +2,6 @@
 # A checkpoint has a lambda that only reads a global pandas Series by date. The worker is killed once, on day 19 of 20.
 # Expected: the unit continues from a checkpoint.
 # CONTROL=1 reads the Series by position.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'
