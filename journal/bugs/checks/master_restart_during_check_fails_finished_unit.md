@@ -1,0 +1,28 @@
+# Master restart during check fails finished unit
+
+Class: lost data. Found by: tester, site checks and histories.
+Test: `tests/cases/bugs/checks/master_restart_during_check_fails_finished_unit.sh`.
+
+## Symptom
+
+Each member creates its own output directory, and fails if that exists. The second site has another variable, so one
+finished member is repeated for its check. The master is killed meanwhile.
+
+Expected: all 60 members are saved, as in release 0.3.0.
+
+Observed: A member that refuses to replace its output (mkdir) has finished and is repeated for a check; the master
+restarts: its result is discarded, the last run fails, status 1 with 59 of 60 (5 of 5). Without the restart, and in snap
+and 0.3.0, all are saved.
+
+## Cause
+
+context_checker_attempts.cc, ProbeInheritedTasks calls ReleaseHeldUnit, which discards the executions (41c66a98);
+FailAttempt's exemption does not apply.
+
+## Fix
+
+Open.
+
+## Cost
+
+Unknown.
