@@ -20,8 +20,8 @@ the test for hidden files.
 
 ## Fix
 
-Open.
+Only a directory that an `--input` gives as a whole keeps such a link.
 
 ## Cost
 
-Unknown.
+None.

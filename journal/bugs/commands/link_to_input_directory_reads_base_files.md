@@ -20,7 +20,7 @@ scratch_directory.cc AddLinks: is_needed looks for link.destination in own_files
 
 ## Fix
 
-A link also stays a link if the member has files of its own below the destination.
+A link also stays a link if it leads to a directory that an `--input` gives to the member.
 
 ## Cost
 

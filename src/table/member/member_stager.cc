@@ -139,7 +139,8 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
       scratch.AddDirectoryEntry(file.target, contents, file.is_executable);
     }
   }
-  for (const InputLinks* links : {&definition_.shared_links, &files.links}) scratch.AddLinks(*links, targets);
+  for (const InputLinks* links : {&definition_.shared_links, &files.links})
+    scratch.AddLinks(*links, targets, input.directories);
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
     for (const InputFile& file : *common_files)
       scratch.AddInputFile(file, sharing_.targets.contains(file.target));

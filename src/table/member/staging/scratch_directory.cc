@@ -99,12 +99,11 @@ bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
   });
 }
 
-void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets) {
+void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets,
+                                const std::set<std::string>& own_directories) {
   for (const auto& [target, link] : links) {
     const fs::path destination = link.destination;
-    const auto file_below = own_files_.lower_bound(link.destination + '/');
-    const bool is_own_directory =
-        file_below != own_files_.end() && file_below->starts_with(link.destination + '/');
+    const bool is_own_directory = own_directories.contains(link.destination);
     std::error_code error;
     const bool is_needed = link.is_internal || own_files_.contains(link.destination) ||
                            outputs_.contains(link.destination) || is_own_directory ||

@@ -27,7 +27,9 @@ class ScratchDirectory {
   // Call after adding the member's own files, and before the files to which the links lead. A link is left
   // out if an earlier file or an output is at or below its target. One that is not internal must lead to such
   // a file. It is also left out if it would hide one of `targets`, the files that are yet to be added.
-  void AddLinks(const InputLinks& links, const std::set<std::string>& targets);
+  // A link to one of `own_directories`, which --input has given to the member, is kept.
+  void AddLinks(const InputLinks& links, const std::set<std::string>& targets,
+                const std::set<std::string>& own_directories = {});
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
   // With `may_share`, the file is a link to the cache's copy. `file` must outlive this object.

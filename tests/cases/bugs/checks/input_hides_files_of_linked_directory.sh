@@ -3,7 +3,6 @@
 # default. --input gives each member one further file, data/storm.txt.
 # Expected: the member finds model/data/roughness.txt, as in a serial run; or a refusal.
 # CONTROL=1 stages the storm outside ./data.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../../serial_common.sh"
 
