@@ -14,7 +14,11 @@ echo $(is_control && echo 10 || echo 1) > away_project/scale.txt
 start_job --config sites.toml --table table.csv -- sh model.sh scale.txt {x} "$PWD/reports"
 wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
 sed -i '1a exit 255' mock_ssh
-kill -KILL $(list_pids out "process['site'] == 'away'") 2> /dev/null
+read -ra site_pids <<< "$(list_pids out "process['site'] == 'away'")"
+# Their agent would restart them.
+agent_pid=$(ps -o ppid= -p "${site_pids[-1]}")
+[[ $(ps -o args= -p $agent_pid) == *metacomm* ]] || report_setup_error "site away has no agent"
+kill -KILL $agent_pid "${site_pids[@]}" 2> /dev/null
 release_barrier
 wait_for_job
 report_job_outcome '$4 == 10 * $3' "come from the other site's scale.txt"
