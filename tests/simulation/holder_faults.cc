@@ -256,12 +256,18 @@ size_t HolderFaults::FinishJob(Duration work_time) {
   REQUIRE(hosts_.final_exit_status, "the run has ended before the master's program");
   HolderIndex latest_index = 0;
   for (HolderIndex index = 0; index < hosts_.size(); ++index) {
-    const std::optional<JobOutcome>& outcome = hosts_[index].agent->leadership().outcome();
-    REQUIRE(index == failed_index || index == kOriginHolder ||
-                outcome.value().exit_status == hosts_.final_exit_status,
-            "holder {} has the exit status {}", index, outcome->exit_status);
     if (hosts_.GetDirectory(index).ReadCommitPoint() > hosts_.GetDirectory(latest_index).ReadCommitPoint())
       latest_index = index;
+  }
+  for (HolderIndex index = 0; index < hosts_.size(); ++index) {
+    if (index == failed_index) continue;
+    const JobOutcome& outcome = hosts_[index].agent->leadership().outcome().value();
+    // `metacomm run` then resumes the job to copy the results.
+    const bool lacks_results =
+        index == kOriginHolder && outcome.message == kMissingResultsMessage &&
+        hosts_.GetDirectory(index).ReadCommitPoint() < hosts_.GetDirectory(latest_index).ReadCommitPoint();
+    REQUIRE(lacks_results || outcome.exit_status == hosts_.final_exit_status,
+            "holder {} has the exit status {}", index, outcome.exit_status);
   }
   const ResultReader reader(hosts_.GetNode(latest_index).disk, "log");
   REQUIRE(hosts_.final_exit_status == (reader.state().failed_units.empty() ? kExitSuccess : kExitFailure),
