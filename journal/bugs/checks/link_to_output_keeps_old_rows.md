@@ -19,8 +19,10 @@ src/table/member/staging/scratch_directory.cc, AddLinks and ClaimInputTarget (af
 
 ## Fix
 
-Open.
+A member fails if such an output has grown and still begins with its old contents, unless the observer has seen it
+truncated. The message says to remove the file or the link. Leaving the old output out instead would give a cold start
+in member_files/link_to_old_output_dangles.
 
 ## Cost
 
-Unknown.
+Such an output is read up to twice more for each member.

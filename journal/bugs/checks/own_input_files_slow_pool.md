@@ -19,8 +19,8 @@ retained_inputs.cc, ForgetChangedFiles (afb1797e): checks up to 2,048 files, not
 
 ## Fix
 
-Open.
+The worker checks its files only after it has waited for work, or every 10 ms. It drops its caches after 256 files.
 
 ## Cost
 
-Unknown.
+The script's modules are imported again after each 256 files.

@@ -24,6 +24,6 @@ beyond 2,000 stops already counted as read.
 
 ## Cost
 
-A Python worker whose units read their own files imports the script's modules again after each 2,048 files. Files that
+A Python worker whose units read their own files imports the script's modules again after each 256 files. Files that
 wait at a worker's last batch are still not reported, and a path that the master has evicted is compared only by a
 resume.

@@ -18,6 +18,7 @@ class AttemptObservation {
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation(CheckpointInputs& checkpoint_inputs);
   void SetRevision(uint32_t revision) { revision_ = revision; }
+  void RecordIdleWait() { retained_inputs_.RecordIdleWait(); }
   void BeginAttempt(uint64_t unit_id) {
     // The units with which a job begins run in any order, so none of them can depend on another.
     const bool is_added =

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/system/process_status.h"
 #include "ensemble/observer/host_files.h"
@@ -14,15 +15,13 @@ namespace {
 using Kind = ObservedFile::Kind;
 
 constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
-// Beyond those of one unit. Forgetting them makes Python import the script's modules again.
-constexpr size_t kMaxForgettableInputCount = 2048;
 // A client that has waited for this worker's results finds it idle. Busy workers check less often.
-constexpr Duration kMinIdleTime = 100us, kBusyCheckInterval = 10ms;
+constexpr Duration kBusyCheckInterval = 10ms;
 
 }  // namespace
 
 void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
-  max_report_size_ = std::max(max_report_size_, files.size());
+  size_t data_count = 0;
   std::optional<std::set<std::string>> open_files;
   const auto is_open = [&](const std::string& path) {
     if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
@@ -32,6 +31,7 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   for (const ObservedFile& file : files) {
     if (file.kind == Kind::kOutput && inputs_.erase(file.path) > 0) open_paths_.erase(file.path);
     if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
+    max_report_size_ = std::max(max_report_size_, ++data_count);
     if (const auto input = inputs_.find(file.path); input != inputs_.end()) {
       if (input->second.digest == file.digest) input->second.stamp = file.stamp;
     } else {
@@ -43,7 +43,6 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
     std::erase_if(open_paths_,
                   [&](const std::string& path) { return !is_open(path) && inputs_.erase(path) > 0; });
-  if (!inputs_.empty()) report_time_ = GetMonotonicTime();
 }
 
 // Closing a second descriptor would release the process's locks on the file.
@@ -59,10 +58,9 @@ void RetainedInputs::ReopenEditedFiles() const {
 bool RetainedInputs::ForgetChangedFiles() {
   if (inputs_.empty()) return false;
   const TimePoint now = GetMonotonicTime();
-  const Duration interval = kBusyCheckInterval * static_cast<int>(1 + inputs_.size() / kMaxInputCount);
-  if (now - report_time_ < kMinIdleTime && now - check_time_ < interval) return false;
+  if (!std::exchange(was_idle_, false) && now - check_time_ < kBusyCheckInterval) return false;
   check_time_ = now;
-  const bool has_changed = inputs_.size() > kMaxForgettableInputCount + max_report_size_ ||
+  const bool has_changed = inputs_.size() > kMaxInputCount + max_report_size_ ||
                            std::ranges::any_of(inputs_, [](const auto& input) {
                              const uint64_t stamp = ReadFileState(input.first, true).stamp;
                              return stamp != 0 && stamp != input.second.stamp;

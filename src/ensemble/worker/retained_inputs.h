@@ -20,6 +20,7 @@ class RetainedInputs {
   // Returns whether any file has changed, or there are too many to check, and then forgets them all. Call it
   // before a unit.
   bool ForgetChangedFiles();
+  void RecordIdleWait() { was_idle_ = true; }
   bool empty() const { return inputs_.empty(); }
 
  private:
@@ -31,7 +32,8 @@ class RetainedInputs {
   std::set<std::string> open_paths_;
   bool can_forget_;
   size_t max_report_size_ = 0;
-  TimePoint report_time_, check_time_;
+  bool was_idle_ = false;
+  TimePoint check_time_;
 };
 
 }  // namespace metacomm

@@ -226,6 +226,12 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     for (const std::string& target : targets) stager_.StopSharing(target);
     return std::nullopt;
   }
+  for (const std::string& target : scratch.ListExtendedOutputs()) {
+    if (result.kind == Kind::kSuccess && !report_.private_overwrites.contains(scratch_prefix_ + target))
+      result = {Kind::kFailure,
+                "the model has appended to the old " + target +
+                    ", which is staged because a link leads to it; remove that file or the link"};
+  }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));
   if (!WasObserved()) presumed_inputs_.ReportFiles(process, start_time, report_.files);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
+
 namespace metacomm {
 namespace {
 
@@ -55,7 +57,20 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   const std::string path = path_ + '/' + target;
   if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
-  output_matches_[target] = ReadFileVersion(path);
+  const FileVersion& version = output_matches_[target] = ReadFileVersion(path);
+  if (IsReserved(target) && version.size > 0) old_output_checksums_[target] = ComputeChecksum(MapFile(path));
+}
+
+std::vector<std::string> ScratchDirectory::ListExtendedOutputs() const {
+  std::vector<std::string> targets;
+  for (const auto& [target, checksum] : old_output_checksums_) {
+    const std::string path = path_ + '/' + target;
+    const FileVersion staged = output_matches_.at(target), current = ReadFileVersion(path);
+    if (current.inode_number == staged.inode_number && current.size > staged.size &&
+        ComputeChecksum(MapFile(path).view().first(staged.size)) == checksum)
+      targets.push_back(target);
+  }
+  return targets;
 }
 
 std::set<std::string> ScratchDirectory::ListUnchangedOutputs() const {

@@ -61,6 +61,8 @@ class ScratchDirectory {
   bool IsOutput(const std::filesystem::path& path) const;
   // Returns the added files that match the glob of an output, unless the member has written them.
   std::set<std::string> ListUnchangedOutputs() const;
+  // Returns the old outputs behind links that still begin with their old contents, and have grown.
+  std::vector<std::string> ListExtendedOutputs() const;
   // Returns the targets of the shared inodes that this or another member has modified. The attempt may then
   // have read wrong data.
   std::vector<std::string> ListModifiedFiles() const;
@@ -89,6 +91,7 @@ class ScratchDirectory {
   std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
   // The outputs to which targets lead. A member may read the old version through a link, or the new one.
   std::map<std::string, std::string> linked_outputs_;
+  std::map<std::string, uint64_t> old_output_checksums_;  // Of those outputs.
   std::vector<std::string> output_globs_;
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.

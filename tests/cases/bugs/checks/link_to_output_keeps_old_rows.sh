@@ -3,7 +3,6 @@
 # directory, which is the shared input and has the link latest.txt -> flow.txt. Nothing reads the link.
 # Expected: the old flow.txt is left out (docs/table-members.md), so each total is that of the member's own days.
 # CONTROL=1 leaves out the link.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir model

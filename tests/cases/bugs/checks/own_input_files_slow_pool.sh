@@ -2,7 +2,6 @@
 # Each unit of a Pool reads one small file of its own.
 # Expected: units 900 to 999 take at most 5 times the worker's processor time of units 10 to 109.
 # CONTROL=1 lets all units read one file.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 mkdir gauges
