@@ -38,6 +38,12 @@ def test_ensemble_history_keeps_every_promise(workspace, compile_program, seed):
     assert_no_violations(run_ensemble_scenario(workspace, client, seed, DURATION), ENSEMBLE_CHECKS)
 
 
+@pytest.mark.parametrize(("seed", "duration"), [(520, 4), (834010, 6)])
+def test_history_that_has_repeated_units_keeps_every_promise(workspace, compile_program, seed, duration):
+    client = compile_program("history/ensemble_client.c")
+    assert_no_violations(run_ensemble_scenario(workspace, client, seed, duration), ENSEMBLE_CHECKS)
+
+
 @pytest.mark.parametrize("seed", SEEDS[::3])
 def test_message_history_keeps_every_promise(workspace, compile_program, seed):
     client = compile_program("history/message_client.c")

@@ -19,6 +19,10 @@ rule is that of 0.3.0, and the race shows in 16 of 300 modelled runs.
 The master copies no running unit, and a dispatcher starts no copy, while a worker may still return prefetched units.
 None of the 300 modelled runs fails.
 
+Real runs showed two more paths. Young executions passed for late results
+(`CopyTest.UnreportedExecutionsAreNotTakenForLateResults`), and units that a site was about to start were copied while a
+third site had a queue (`LeasePlannerTest.BrieflySilentSiteIsNotCopiedWhileAnotherHasAQueue`).
+
 ## Cost
 
 A copy starts up to 1.5 s later after units of under 100 ms.

@@ -532,10 +532,20 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
 
   for (Candidate& candidate : candidates) {
     const bool skips_running_units = count_idle(candidate) > 0 && !may_copy_running(candidate);
+    // A late lease or site may yet start its units. Those in a queue are recalled once they are late.
+    const bool awaits_recall =
+        skips_running_units && std::ranges::any_of(candidates, [&](const Candidate& other) {
+          return &other != &candidate && other.forecast.IsResponsive() &&
+                 !other.site->leases[LeaseState::kQueued]
+                      .Intersect(unstarted_units)
+                      .Subtract(candidate.excluded_units)
+                      .empty();
+        });
     RangeSet units;
     for (auto copy = late_copies.rbegin(); copy != late_copies.rend() && units.size() < count_idle(candidate);
          ++copy) {
       if (copy->units.empty() || (copy->is_running && skips_running_units)) continue;
+      if (awaits_recall && std::isfinite(copy->save_seconds)) break;
       const uint64_t sooner_count = SubtractOrZero(
           candidate.forecast.CountSavedWithin(copy->save_seconds - allowance), candidate.unstarted_count);
       const uint64_t count = SubtractOrZero(std::min(sooner_count, count_idle(candidate)), units.size());

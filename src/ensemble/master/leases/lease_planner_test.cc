@@ -49,6 +49,28 @@ TEST(LeasePlannerTest, SecondIdleSiteGetsNoCopyWhileTheFirstHasUnstartedUnits) {
   }
 }
 
+TEST(LeasePlannerTest, BrieflySilentSiteIsNotCopiedWhileAnotherHasAQueue) {
+  for (const bool has_queue : {false, true}) {
+    const SchedulerTimings timings;
+    const TimePoint now = TimePoint() + 1h;
+    std::vector<SiteRecord> sites(3, SiteRecord(timings));
+    DurationPredictor predictor(sites.size());
+    LeasePlanner planner(sites, predictor, timings, false);
+    planner.RecordInputs(1000, 8000, 100us);
+    for (SiteIndex index = 0; index < 3; ++index) {
+      sites[index].session = SessionId{};
+      sites[index].contact = SiteContact::kConnected;
+      sites[index].contact_time = index == 0 ? now - 3s : now;
+      sites[index].load = {.worker_count = 10, .usable_count = 10, .input_capacity = 1 << 30};
+      planner.RecordExecutions(index, 10, 50ms);
+    }
+    sites[0].leases.SetState({0, 10}, LeaseState::kStarted);
+    if (has_queue) sites[1].leases.SetState({10, 11}, LeaseState::kQueued);
+    sites[1].load.round_trip_time = 160ms;
+    EXPECT_EQ(planner.PlanLeases({}, {}, 1h, now)[2].leased_units.empty(), has_queue);
+  }
+}
+
 TEST(LeasePlannerTest, UnitIsAsLateAsItsEarliestCopy) {
   for (const Duration copy_age : {1s, 60s}) {
     const SchedulerTimings timings;
