@@ -33,7 +33,8 @@ def make_protocol(seed):
     return [*options, f"task_count={task_count}", *(f"crash={number}" for number in crashes)], configuration
 
 
-@pytest.mark.parametrize("seed", range(32))
+# In the single seeds, a wildcard receive can take an acknowledgement for a task.
+@pytest.mark.parametrize("seed", [*range(32), 70, 111, 166, 191])
 def test_random_protocol_gives_correct_answers(workspace, compile_program, seed):
     arguments, configuration = make_protocol(seed)
     workspace.write_file("sites.toml", configuration)
