@@ -19,8 +19,12 @@ checkpoint_history.cc, IsOutdated: exempts a file that has always grown (2740108
 
 ## Fix
 
-Open.
+Open: a correct model that writes an initial restart file, and then appends to its output before each further one, makes
+the same writes. Taking the order of the first writes as that of a version was tried, and left that model without
+checkpoints (`initial_restart_file_stops_checkpoints`).
+
+To avoid it: append to the output immediately before writing the restart file.
 
 ## Cost
 
-Unknown.
+None.

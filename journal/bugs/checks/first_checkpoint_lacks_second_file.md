@@ -20,8 +20,11 @@ conflicts with stages_get_no_checkpoint).
 
 ## Fix
 
-Open.
+Open: a wrapper whose stages each leave one file makes the same writes, and needs this checkpoint. Waiting for a match
+of each pattern was tried, and undone (`stages_get_no_checkpoint`).
+
+To avoid it: let the model start from the beginning unless all its restart files exist.
 
 ## Cost
 
-Unknown.
+None.

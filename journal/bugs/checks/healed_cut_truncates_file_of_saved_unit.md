@@ -22,7 +22,10 @@ earlier result is still accepted.
 
 ## Fix
 
-Open.
+Open: the units of a site that seems lost must run again, and `SiteDispatcher::CheckWorker` and the end of the job both
+stop an execution whose unit is saved. Both would have to wait for one with side effects. No fix has been tried.
+
+To avoid it: write the file under a temporary name and rename it, or use `--output-file`.
 
 ## Cost
 

@@ -20,8 +20,9 @@ limit that the program has set.
 
 ## Fix
 
-Open.
+The kernel's SIGXCPU counts as the unit's own signal, as in 0.3.0. One that a process sends from outside still discards
+the attempt.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,8 @@ src/ensemble/worker/drain_signal.cc, IsFromUnit and RequestDrain (7422ce39): tes
 
 ## Fix
 
-Open.
+A signal from any descendant of the worker is the unit's own.
 
 ## Cost
 
-Unknown.
+A helper that has been reaped before the handler runs still counts as outside, and costs that attempt.

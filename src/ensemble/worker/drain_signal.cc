@@ -1,5 +1,6 @@
 #include "ensemble/worker/drain_signal.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
@@ -7,7 +8,9 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
+#include <cstring>
 
 #include "base/error.h"
 #include "wire/process_record.h"
@@ -30,15 +33,34 @@ bool IsProgramHandler(const struct sigaction& action) {
   return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN && action.sa_handler != CountWarning;
 }
 
-// A unit's own processes are in the worker's process group, which a script's `kill 0` signals.
+// Returns 0 for a process that has ended. Async-signal-safe.
+pid_t ReadParentId(pid_t process_id) {
+  char path[32] = "/proc/", text[128] = "";
+  std::memcpy(std::to_chars(path + 6, path + 20, process_id).ptr, "/stat", 6);
+  const int descriptor = open(path, O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  const ssize_t size = read(descriptor, text, sizeof text - 1);
+  close(descriptor);
+  const char* name_end = size > 0 ? std::strrchr(text, ')') : nullptr;  // ") STATE PARENT_ID" follows.
+  pid_t parent_id = 0;
+  if (name_end != nullptr) std::from_chars(name_end + 4, text + size, parent_id);
+  return parent_id;
+}
+
+// A unit's own processes descend from the worker, or are in the worker's process group, which a script's
+// `kill 0` signals.
 bool IsFromUnit(const siginfo_t& information) {
   const int code = information.si_code;
-  if (code != SI_USER && code != SI_QUEUE && code != SI_TKILL) return code != SI_KERNEL;
-  const pid_t sender_id = information.si_pid;
+  // The kernel's SIGXCPU reports the unit's own use of the processor.
+  if (code == SI_KERNEL) return information.si_signo == SIGXCPU;
+  if (code != SI_USER && code != SI_QUEUE && code != SI_TKILL) return true;
+  pid_t sender_id = information.si_pid;
   // A wrapper script may lead the group. Its signals are from outside.
   const pid_t group_id = information.si_signo == SIGTERM ? worker_process_id : getpgrp();
-  return sender_id == worker_process_id ||
-         (sender_id > 0 && sender_id != getppid() && sender_id != group_id && getpgid(sender_id) == group_id);
+  if (sender_id > 0 && sender_id != getppid() && sender_id != group_id && getpgid(sender_id) == group_id)
+    return true;
+  while (sender_id > 1 && sender_id != worker_process_id) sender_id = ReadParentId(sender_id);
+  return sender_id == worker_process_id;
 }
 
 void RequestDrain(int signal_number, siginfo_t* information, void* context) {

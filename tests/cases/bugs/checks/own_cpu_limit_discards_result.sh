@@ -3,7 +3,6 @@
 # does not converge, and returns -1 after its budget.
 # Expected: the job ends with 6 saved results, and unit 3 runs at most 3 times.
 # CONTROL=1 sets the budget with setitimer, whose signal is SIGPROF.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

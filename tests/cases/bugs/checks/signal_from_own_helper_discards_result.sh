@@ -3,7 +3,6 @@
 # when it is ready, and the unit has a handler for that.
 # Expected: the job ends with 4 saved results.
 # CONTROL=1 leaves out `timeout`.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # that gfortran's runtime gives every program: it prints a backtrace, and raises the signal again.
 # Expected: unit 3 fails after max_attempts executions, and the job ends with status 1.
 # CONTROL=1 leaves out the handler.
-# Expected failure: open
 source "$(dirname "$0")/../known/known_common.sh"
 
 cat > model.c <<'C'
