@@ -20,8 +20,9 @@ covers no warning signal.
 
 ## Fix
 
-Open.
+The observer treats every stop or warning signal from outside as SIGTERM, if the program reads it, or handles it before
+mc_run_ensemble. Without the observer, such a signal is not seen.
 
 ## Cost
 
-Unknown.
+One discarded attempt.

@@ -19,8 +19,9 @@ status 0. SIGTERM is handled.
 
 ## Fix
 
-Open.
+The observer treats every stop or warning signal from outside as SIGTERM, if the program reads it, or handles it before
+mc_run_ensemble. Without the observer, such a signal is not seen.
 
 ## Cost
 
-Unknown.
+One discarded attempt.

@@ -554,7 +554,7 @@ class Tracer {
         siginfo_t signal{};  // If the caller has passed none, the unknown sender counts as outside the job.
         signal.si_signo = result;
         if (*address != 0) ReadTraceeMemory(thread_id, *address, &signal, sizeof signal);
-        RecordSignal(thread_id, tracee, signal);
+        RecordSignal(thread_id, tracee, signal, *address != 0);
       }
       const std::optional<uint64_t> buffer_address = std::exchange(tracee.signal_buffer_address, {});
       if (signalfd_siginfo entry{}; buffer_address && result > 0 &&
@@ -563,7 +563,7 @@ class Tracer {
         signal.si_signo = static_cast<int>(entry.ssi_signo);
         signal.si_code = entry.ssi_code;
         signal.si_pid = static_cast<pid_t>(entry.ssi_pid);
-        RecordSignal(thread_id, tracee, signal);
+        RecordSignal(thread_id, tracee, signal, true);
       }
       if (std::exchange(tracee.is_forking, false) && (result == -EAGAIN || result == -ENOMEM)) {
         interruption_ = fmt::format("{} could not create a process or a thread: {}; see `ulimit -u`",
@@ -658,12 +658,20 @@ class Tracer {
     if (is_known) tracees_[target_id].is_killed_by_job = true;
   }
 
-  void RecordSignal(pid_t thread_id, Tracee& tracee, const siginfo_t& signal) {
+  // A worker chains the program's handlers only once it has entered the ensemble.
+  static bool HasUnchainedHandler(pid_t thread_id, int signal_number) {
+    return ProcessRecord::Attach().GetMode() != ProcessMode::kEnsemble &&
+           (ProcessFile(thread_id, "status").GetNumber("SigCgt", 16) >> (signal_number - 1) & 1) != 0;
+  }
+
+  // `is_read` is whether the program has taken the signal, of a known sender, without a handler.
+  void RecordSignal(pid_t thread_id, Tracee& tracee, const siginfo_t& signal, bool is_read = false) {
     const int number = signal.si_signo;
     if (!IsTerminationSignal(number) && !IsWarningSignal(number)) return;
     const bool is_from_outside = IsFromOutside(thread_id, signal);
     if (IsRankThread(thread_id)) {
-      if (number == SIGTERM && is_from_outside) page_.was_rank_terminated = true;
+      if (is_from_outside && (number == SIGTERM || is_read || HasUnchainedHandler(thread_id, number)))
+        page_.was_rank_terminated = true;
     } else if (is_from_outside) {
       tracee.outside_signal = number;
       if (IsTerminationSignal(number)) page_.outside_signal = number;

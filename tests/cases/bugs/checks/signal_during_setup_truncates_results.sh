@@ -3,7 +3,6 @@
 # SIGUSR1 meanwhile, as from Slurm's --signal=USR1@300.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 sends SIGTERM.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

@@ -3,7 +3,6 @@
 # gets SIGUSR1, as from Slurm's --signal=USR1@300.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 sends SIGTERM.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/known_common.sh"
 
