@@ -119,4 +119,5 @@ for x86-64 with `-O2`, and the second has `-mfma`. Each cell is of 30 runs.
 | The other build, and an error of 10% in a data file | 24 | 5.2 | 30 | 3.0 |
 
 The first measurement refused 7 of SWMM's 60 correct sites, for a run time in its standard output; the table follows that fix.
+Its extra executions include a check at each doubling of a site's results, which was later undone.
 SFINCS and LISFLOOD-FP were not measured again, so the 2 to 4 refusals in 80 of an unstable model remain the best estimate.

@@ -20,8 +20,10 @@ the first of a fresh one, so the draw looks deterministic.
 
 ## Fix
 
-Open.
+The check at each doubling of a site's results is undone. Only the first unit that has read a differing file is
+repeated. If all units read the file, that unit is the first of its process.
 
 ## Cost
 
-Unknown.
+A difference that misses the reference unit and the file's first reader passes (K19). Such a model may still be refused
+if only later units read the differing file; seed each unit from its id.

@@ -19,8 +19,8 @@ settings, is taken for the cause of other words.
 
 ## Fix
 
-Open.
+The rule is undone. Other bytes, words beside numbers and varying fields give at most a warning again.
 
 ## Cost
 
-Unknown.
+../known/site_that_changes_word_beside_number_is_accepted.md is open again.

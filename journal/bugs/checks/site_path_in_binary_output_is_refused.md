@@ -21,8 +21,8 @@ settings, is taken for the cause of other bytes, although the numeric outputs ar
 
 ## Fix
 
-Open.
+The rule is undone. Other bytes, words beside numbers and varying fields give at most a warning again.
 
 ## Cost
 
-Unknown.
+../known/site_that_changes_binary_file_is_accepted.md is open again.

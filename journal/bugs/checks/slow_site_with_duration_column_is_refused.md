@@ -20,8 +20,8 @@ settings, is taken for the cause of a varying field's difference; result_text.cc
 
 ## Fix
 
-Open.
+The rule is undone. Other bytes, words beside numbers and varying fields give at most a warning again.
 
 ## Cost
 
-Unknown.
+../known/site_that_changes_noisy_field_is_accepted.md is open again.

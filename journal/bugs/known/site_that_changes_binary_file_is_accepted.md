@@ -17,10 +17,13 @@ The check of a site compares a binary file by its checksum, and a difference giv
 
 ## Fix
 
-If the sites have the same programs, libraries and operating system, and their units have read one data file with
-different contents, bytes that differ and repeat for 2 s fail the site. Other builds remain open: see
-other_build_that_changes_binary_file_is_accepted.md.
+Open: an attempt failed a site with the same code and a differing data file for bytes that differ and repeat for 2 s. It
+was undone, because a site's own settings are such a file too, so it refused correct sites whose output embeds a date or
+a path (../checks/date_in_binary_output_fails_site.md, ../checks/site_path_in_binary_output_is_refused.md). A checksum
+cannot tell those from other numbers.
+
+To avoid it: save the important numbers as arrays or columns too.
 
 ## Cost
 
-At least four repetitions before a refusal. Such a site is also refused if the file only embeds a host's name or a date.
+None.

@@ -18,10 +18,13 @@ In ensemble/context/reproduction.cc, an element that varies by over 1e-3 between
 
 ## Fix
 
-If the sites have the same programs, libraries and operating system, and their units have read one data file with
-different contents, a varying field fails if it differs by over 30 times its variation, and by over a factor of 5. The
-run time of one program seldom does.
+Open: an attempt failed a site with the same code and a differing data file for a varying field that is off by over 30
+times its variation and a factor of 5. It was undone, because a site's own settings are such a file too, so it refused
+correct sites that report their run time (../checks/slow_site_with_duration_column_is_refused.md). An unlabelled run
+time may differ by any factor.
+
+To avoid it: seed the model from `{seed}` or the unit id.
 
 ## Cost
 
-At least four repetitions before a refusal.
+None.

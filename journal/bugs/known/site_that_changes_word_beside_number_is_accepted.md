@@ -17,9 +17,12 @@ The words of a text can fail a site only if the text is short and has no numbers
 
 ## Fix
 
-If the sites have the same programs, libraries and operating system, and their units have read one data file with
-different contents, the words of a short text that is no log are compared, also beside numbers.
+Open: an attempt failed a site with the same code and a differing data file for other words beside numbers. It was
+undone, because a site's own settings are such a file too, so it refused correct sites whose report echoes a setting
+(../checks/queue_name_in_report_is_refused.md). Nothing tells such a word from an outcome.
+
+To avoid it: save the outcome as a number, or as an output of its own.
 
 ## Cost
 
-At least four repetitions before a refusal.
+None.

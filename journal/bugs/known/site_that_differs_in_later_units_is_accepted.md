@@ -18,13 +18,13 @@ The check of a site repeats one saved unit, which the difference does not affect
 ## Fix
 
 If units at two sites have read one data file with different contents, a checked worker also repeats the site's first
-unit that has read it, and one more unit whenever the number of the site's results has doubled. Such sites are not
+unit that has read it. Such sites are not
 refused outright, since a configuration file or a file in another byte order differs on purpose.
 
-Only repeating every unit would find every difference. One that affects few units, or comes from a build and misses the
-first unit, can still pass (K19).
+Only repeating every unit would find every difference. One that misses the compared units can still pass (K19). A further
+check at each doubling of the site's results was undone: see ../checks/generator_seeded_once_fails_site.md.
 
 ## Cost
 
-For a site with other data, up to 8 executions and one for each doubling: 28 for a million results. Each is another
+For a site with other data, up to 8 executions. Each is another
 chance to refuse an unstable or unseeded model.

@@ -30,12 +30,6 @@ constexpr int kMinNoiseSampleCount = 4;
 constexpr int kMaxRepetitionCount = 32;
 constexpr double kMaxCategoryValue = 10;
 constexpr Duration kMaxRepetitionTime = 5s;
-// A time stamp in a file may change only every second.
-constexpr Duration kMinTimeStampInterval = 2s;
-// The run time of one program differs by less between two hosts.
-constexpr double kMaxRunTimeDifference = 4;
-// A value that varies by more may be near zero by chance.
-constexpr double kMaxComparableVariation = 0.5;
 
 // A field is rounding noise, as a mass balance error is, if the scaling changes it by more than the first of
 // these. So is one below the second, and below the third times the result's largest number, unless it follows
@@ -88,7 +82,6 @@ void Reproduction::AddRepetition(const ValueSample& sample) {
   ++repetition_count_;
   UpdateMaxima(variations_, MeasureDifferences(first_sample_, sample));
   for (const auto& [path, field] : first_sample_) {
-    if (HaveDifferentContents(field, GetField(sample, path))) varying_contents_.insert(path);
     if (field.sketch != GetField(sample, path).sketch) stable_sample_[path].sketch.clear();
     const auto &repeated_values = GetField(sample, path).values,
                &expected_values = GetField(reference_, path).values;
@@ -125,27 +118,6 @@ std::vector<std::string> Reproduction::ListDifferentResultFiles() const {
     return (has_other_result && path == kStandardOutputField) || IsMetadataLabel(path, false);
   });
   return files;
-}
-
-Reproduction::Differences Reproduction::MeasureEffectsOfOtherData() const {
-  Differences differences;
-  for (const std::string& path : ListDifferentResultFiles()) {
-    if (!varying_contents_.contains(path) &&
-        HaveDifferentContents(reference_.at(path), GetField(first_sample_, path)))
-      differences[path] = 1;
-  }
-  // A much smaller value differs by at most 1.
-  const Differences inverse_differences = MeasureDifferences(first_sample_, reference_);
-  for (const auto& [path, difference] : MeasureDifferences(reference_, first_sample_)) {
-    const double variation = GetValue(variations_, path);
-    if (path == kStandardOutputField && first_sample_.size() > 1) continue;  // It is a log.
-    if (variation > kMaxRoundingVariation && variation <= kMaxComparableVariation && !IsDiscrete(path) &&
-        std::max(difference, GetValue(inverse_differences, path)) >
-            std::max(kMaxRunTimeDifference, kFailingEffectRatio * variation))
-      differences[path] = difference;
-  }
-  std::erase_if(differences, [&](const auto& entry) { return entry.second <= tolerance_; });
-  return differences;
 }
 
 Reproduction::Assessment Reproduction::AssessDifferences() const {
@@ -209,10 +181,6 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
       continue;
     assessment.failing[path] = difference;
   }
-  if (!has_other_data_) return assessment;
-  for (const auto& [path, difference] : MeasureEffectsOfOtherData()) {
-    if (!is_metadata(path)) assessment.failing[path] = assessment.unexplained[path] = difference;
-  }
   return assessment;
 }
 
@@ -226,13 +194,7 @@ bool Reproduction::NeedsScaling(const Differences& unexplained) const {
 }
 
 bool Reproduction::NeedsRepetition(const Differences& failing) const {
-  if (failing.empty()) return false;
-  if (repetition_count_ >= kMaxRepetitionCount) {
-    return repetition_time_ < kMinTimeStampInterval &&
-           std::ranges::all_of(
-               failing | std::views::keys,
-               [&](const std::string& path) { return GetField(first_sample_, path).IsBinary(); });
-  }
+  if (failing.empty() || repetition_count_ >= kMaxRepetitionCount) return false;
   const auto varies = [&](const std::string& path) { return GetValue(variations_, path) > kScaleIncrement; };
   const bool has_time = repetition_time_ < kMaxRepetitionTime;
   return std::ranges::all_of(failing | std::views::keys, [&](const std::string& path) {

@@ -1,8 +1,6 @@
 // Decides whether a context reproduces a saved result (docs/internals/contexts.md).
 #pragma once
 
-#include <set>
-
 #include "ensemble/context/value_sample.h"
 
 namespace metacomm {
@@ -26,8 +24,8 @@ class Reproduction {
   Reproduction(ValueSample reference, double tolerance, bool ends_unscaled = false)
       : reference_(std::move(reference)), tolerance_(tolerance), ends_unscaled_(ends_unscaled) {}
 
-  // The results come from the same code and from other data files. Any difference that repeats then fails,
-  // also in bytes or words, and so does one that is far beyond a field's variation.
+  // The results come from the same code and from other data files. A small difference then fails
+  // also in a unit without sensitivity.
   void AttributeDifferencesToData() { has_other_data_ = true; }
 
   ReproductionStage stage() const { return stage_; }
@@ -50,7 +48,6 @@ class Reproduction {
   void AddScaledExecution(const ValueSample& sample);
   bool IsDiscrete(const std::string& path) const;
   Assessment AssessDifferences() const;
-  Differences MeasureEffectsOfOtherData() const;
   std::vector<std::string> ListDifferentResultFiles() const;
   bool NeedsScaling(const Differences& unexplained) const;
   bool NeedsRepetition(const Differences& failing) const;
@@ -64,10 +61,9 @@ class Reproduction {
   ValueSample first_sample_, scaled_sample_;  // The latter is the latest.
   // The first sample, with the reference's values for the elements that have varied widely.
   ValueSample stable_sample_;
-  Differences variations_;                  // The largest between the first execution and a repetition.
-  Differences jumps_;                       // Between the first execution and the first scaled one.
-  Differences effects_;                     // The largest between consecutive scaled executions.
-  std::set<std::string> varying_contents_;  // The fields whose bytes or words have differed in a repetition.
+  Differences variations_;  // The largest between the first execution and a repetition.
+  Differences jumps_;       // Between the first execution and the first scaled one.
+  Differences effects_;     // The largest between consecutive scaled executions.
   int repetition_count_ = 0, scaling_count_ = 0;
   bool can_scale_ = true;
   Duration repetition_time_{};

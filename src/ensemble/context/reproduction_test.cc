@@ -240,18 +240,13 @@ TEST(ReproductionTest, RandomOutcomeThatRepeatsByChanceIsIgnored) {
   EXPECT_EQ(Reproduce({{"has_failed", {0}}}, execute).difference, 0);
 }
 
-TEST(ReproductionTest, TimeStampInABinaryFileIsNoEffectOfOtherData) {
-  const auto make_sample = [](uint64_t checksum) {
-    ValueSample sample;
-    sample["peak.nc"].checksum = checksum;
-    return sample;
-  };
-  for (const bool has_time_stamp : {false, true}) {
-    Reproduction reproduction(make_sample(1), 1e-3);
-    reproduction.AttributeDifferencesToData();
-    for (Duration time{}; reproduction.stage() != ReproductionStage::kEnded; time += 10ms)
-      reproduction.AddExecution(make_sample(2 + (has_time_stamp ? time / 1s : 0)), 10ms);
-    EXPECT_EQ(reproduction.outcome().difference, has_time_stamp ? 0 : 1);
+TEST(ReproductionTest, SmallDifferenceWithoutSensitivityFailsOnlyWithOtherData) {
+  for (const bool has_other_data : {false, true}) {
+    Reproduction reproduction(SampleFields({{"peak", {10.5}}}), 1e-3);
+    if (has_other_data) reproduction.AttributeDifferencesToData();
+    while (reproduction.stage() != ReproductionStage::kEnded)
+      reproduction.AddExecution(SampleFields({{"peak", {10.6}}}), 10ms);
+    EXPECT_EQ(reproduction.outcome().difference > 0, has_other_data);
   }
 }
 

@@ -120,7 +120,7 @@ class FieldSampler {
  private:
   void AddText(std::string_view text) {
     text = text.substr(0, text.find('\0'));
-    if (!std::exchange(sample.is_text, true)) sample.all_words = sample.words.emplace();
+    if (!std::exchange(sample.is_text, true)) sample.words.emplace();
     sample.checksum = ComputeChecksum(AsBytes(text), sample.checksum);
     const auto add_number = [&](double value, bool is_metadata) {
       if (is_metadata && !sample.all_numbers)
@@ -132,10 +132,8 @@ class FieldSampler {
       AddElement(sample, element_count_++, value);
     };
     VisitText(text, add_number, [&](std::string_view word) {
-      for (auto* words : {&sample.words, &sample.all_words}) {
-        if (*words && (*words)->size() == kMaxWordCount) words->reset();
-        if (*words) (*words)->emplace_back(word.substr(0, kMaxWordSize));
-      }
+      if (sample.words && sample.words->size() == kMaxWordCount) sample.words.reset();
+      if (sample.words) sample.words->emplace_back(word.substr(0, kMaxWordSize));
     });
   }
 
@@ -229,11 +227,9 @@ const FieldSample& GetField(const ValueSample& sample, const std::string& path) 
 void MaskName(ValueSample& sample, std::string_view name) {
   const std::string parts = fmt::to_string(fmt::join(SplitLabel(name), " "));
   for (auto& [path, field] : sample) {
-    for (auto* words : {&field.words, &field.all_words}) {
-      if (*words)
-        std::ranges::replace_if(
-            **words, [&](const std::string& word) { return HasLabelPart(word, parts); }, "");
-    }
+    if (field.words)
+      std::ranges::replace_if(
+          *field.words, [&](const std::string& word) { return HasLabelPart(word, parts); }, "");
   }
 }
 
@@ -258,7 +254,7 @@ ValueSample SampleValues(const Type& type, ByteView packed) {
     const bool is_standard_output = path == kStandardOutputField;
     if (is_table_result && sampler.sample.is_text && (is_standard_output || is_log_file(path))) {
       if (has_numeric_field || (has_numeric_text && !is_standard_output)) sampler.sample.values.clear();
-      if (samplers.size() > 1) sampler.sample.words = sampler.sample.all_words = std::nullopt;
+      if (samplers.size() > 1) sampler.sample.words.reset();
     }
     // Beside numbers, a file without any holds messages.
     if (is_table_result && (has_numeric_field || has_numeric_text)) sampler.sample.words.reset();
@@ -287,12 +283,6 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
   }
   if (tolerance) std::erase_if(differences, [&](const auto& entry) { return entry.second <= *tolerance; });
   return differences;
-}
-
-bool HaveDifferentContents(const FieldSample& reference, const FieldSample& sample) {
-  return reference.IsBinary() || sample.IsBinary()
-             ? reference.checksum != sample.checksum
-             : HaveDifferentWords(reference.all_words, sample.all_words);
 }
 
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample) {

@@ -37,10 +37,7 @@ struct FieldSample : ElementSample {
   bool is_text = false;
   // Of a short text without numbers. An empty word, which stands for a name, matches any other.
   std::optional<std::vector<std::string>> words;
-  std::optional<std::vector<std::string>> all_words;  // Likewise, of any short text that is no log.
-  METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words, all_words)
-
-  bool IsBinary() const { return !is_text && checksum != 0; }
+  METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words)
 };
 // By field path without indices, such as "reaches.length". A value that is no record has the path "result".
 using ValueSample = std::map<std::string, FieldSample>;
@@ -62,8 +59,6 @@ void MaskName(ValueSample& sample, std::string_view name);
 // With a `tolerance`, it omits the fields that are within it.
 std::map<std::string, double> MeasureDifferences(const ValueSample& reference, const ValueSample& sample,
                                                  std::optional<double> tolerance = std::nullopt);
-// Whether two binary fields have other bytes, or two texts other `all_words`.
-bool HaveDifferentContents(const FieldSample& reference, const FieldSample& sample);
 // Returns the files that differ, and the texts that differ only outside their numbers.
 std::vector<std::string> ListDifferentFiles(const ValueSample& reference, const ValueSample& sample);
 // Returns "depth by 9.1%, flow by 0.2%" for the largest of `differences`.

@@ -515,9 +515,7 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {
     // The reference's site may have been the second to read a file.
-    if (context.record.verdict == kAgreed && samples_[id].result_count > 0 &&
-        QueueReadersOfOtherData(context.record))
-      BeginSampleCheck(context.record);
+    CheckReadersOfOtherData(context.record);
     if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context);
     if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
     ContextRecord record = context.record;

@@ -104,10 +104,10 @@ class ContextChecker {
   };
   // Of a context whose site may have other data than the reference's.
   struct Samples {
-    RangeSet queued_units;  // To be compared.
-    RangeSet reader_units;  // Those of its DataDifferences that have been queued.
-    uint64_t result_count = 0, next_sample_count = 0;
-    bool has_agreed = false;  // It is pending only for further units, and agrees if none can be compared.
+    RangeSet queued_units;     // To be compared.
+    RangeSet reader_units;     // Those of its DataDifferences that have been queued.
+    bool has_results = false;  // Under this master.
+    bool has_agreed = false;   // It is pending only for further units, and agrees if none can be compared.
   };
   struct Progress {
     RangeSet open_units;  // The current round, whose inputs the program can make.
@@ -176,9 +176,8 @@ class ContextChecker {
   // Returns whether one of them is new.
   bool QueueReadersOfOtherData(const ContextRecord& record);
   void BeginSampleCheck(ContextRecord record);
-  // Begins a check if the batch has read other data, or has doubled the context's results. Returns whether
-  // the batch must be saved, so that a failure of that check leaves a disputed result.
-  bool SampleBatch(const ContextRecord& record, const ResultBatch& batch);
+  // Begins a check of an agreed context if a further data file differs.
+  void CheckReadersOfOtherData(const ContextRecord& record);
   std::string BeginSampleAttempt(const ContextRecord& record, Check& check);
   // Returns a differing file that the peer's execution has not read, although every unit has.
   std::optional<std::string> FindSkippedFile(const ContextRecord& record, const Check& check) const;

@@ -78,7 +78,9 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
     held_units_.erase(held);
     return BatchDecision::kAppend;
   }
-  if (SampleBatch(context->record, batch) || !NeedsHeldUnit(*context)) return BatchDecision::kAppend;
+  samples_[batch.context_id].has_results = true;
+  CheckReadersOfOtherData(context->record);
+  if (!NeedsHeldUnit(*context)) return BatchDecision::kAppend;
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
   if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;
   formerly_held_units_.Insert(units);

@@ -59,22 +59,10 @@ void ContextChecker::BeginSampleCheck(ContextRecord record) {
   AppendRecord(record);
 }
 
-bool ContextChecker::SampleBatch(const ContextRecord& record, const ResultBatch& batch) {
-  if (std::isinf(job_.result_tolerance)) return false;
-  Samples& samples = samples_[record.id];
-  samples.result_count += batch.units.size();
-  if (record.verdict != kAgreed || ListDataDifferences(record).empty()) return false;
-  const RangeSet units = log_.state().SelectAcceptedUnits(batch);
-  if (units.empty()) return false;
-  if (QueueReadersOfOtherData(record)) {
+void ContextChecker::CheckReadersOfOtherData(const ContextRecord& record) {
+  if (std::isfinite(job_.result_tolerance) && record.verdict == kAgreed && samples_[record.id].has_results &&
+      QueueReadersOfOtherData(record))
     BeginSampleCheck(record);
-    return false;
-  }
-  if (samples.result_count < samples.next_sample_count) return false;
-  samples.next_sample_count = 2 * samples.result_count;
-  samples.queued_units.Insert(units.back());
-  BeginSampleCheck(record);
-  return true;
 }
 
 std::string ContextChecker::BeginSampleAttempt(const ContextRecord& record, Check& check) {

@@ -400,7 +400,7 @@ TEST_F(ContextCheckerTest, LostHostsDelayTheEndOnlyBriefly) {
   EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("was not checked")));
 }
 
-TEST_F(ContextCheckerTest, SiteWithOtherDataIsCheckedWheneverItsResultsHaveDoubled) {
+TEST_F(ContextCheckerTest, FirstReaderOfOtherDataIsCheckedOnce) {
   StartBothSites("1");
   ReadFile(kAway, 2, 1);
   ReadFile(kHome, 5, 2);
@@ -409,12 +409,8 @@ TEST_F(ContextCheckerTest, SiteWithOtherDataIsCheckedWheneverItsResultsHaveDoubl
     Save(kAway, "1", RangeSet::Of(unit_id));
     AnswerTasks(100);
   }
-  EXPECT_THAT(executions_,
-              ElementsAre(Pair(kAway, 5), Pair(kHome, 2), Pair(kHome, 10), Pair(kHome, 16), Pair(kHome, 28)));
+  EXPECT_THAT(executions_, ElementsAre(Pair(kAway, 5), Pair(kHome, 2)));
   EXPECT_THAT(Assess().context_warnings, ElementsAre());
-  Save(kAway, "1", {50, 60});
-  AnswerTasks(109);
-  EXPECT_EQ(Assess().disputed_units, RangeSet(50, 60));
 }
 
 TEST_F(ContextCheckerTest, FileThatTheReferenceReadsLaterHasItsReaderChecked) {

@@ -3,7 +3,6 @@
 # own site.cfg, which changes no result.
 # Expected: status 0, as in release 0.3.0.
 # CONTROL=1 gives both sites the same site.cfg.
-# Expected failure: race
 source "$(dirname "$0")/site_settings_common.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # are equal.
 # Expected: status 0, as in release 0.3.0.
 # CONTROL=1 gives both sites the same site.cfg.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model expands its variables.
 source "$(dirname "$0")/site_settings_common.sh"
 
