@@ -21,8 +21,12 @@ truncated the file.
 
 ## Fix
 
-Open.
+After the site's failure, the peer repeats the unit a second time. If that succeeds, the unit can replace its output,
+and has a last run.
+
+If both sites fail, the first result is still saved, since that cannot be told from a unit that refuses to replace its
+output. To protect the file then, write it under another name and rename it.
 
 ## Cost
 
-Unknown.
+One more execution after a failed repetition, and the last run.

@@ -21,8 +21,12 @@ FailAttempt's exemption does not apply.
 
 ## Fix
 
-Open.
+A new master of the same launch holds the batch again when its gateway repeats it, and checks the same unit. If the unit
+refuses to replace its output, its result is saved, as without a restart.
+
+The result is still discarded by a resume, or if the batch has not arrived when the relays have answered. Such a unit
+then fails visibly: remove its output, and retry it.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,12 @@ site_file_index.cc, AddDataFile: compares only equal paths.
 
 ## Fix
 
-Open.
+Open: nothing shows that two paths are copies of one file, and the unit that is compared agrees. Pairing files by name
+would be a guess. Comparing further units was tried for equal paths, and refused a correct site
+(generator_seeded_once_fails_site.md).
+
+To avoid it: give all sites one copy of the data with `--shared-input`, or use the same relative path at each site.
 
 ## Cost
 
-Unknown.
+None.

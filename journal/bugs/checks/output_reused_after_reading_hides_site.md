@@ -20,8 +20,12 @@ did not write.
 
 ## Fix
 
-Open.
+Open: every repetition returns the first execution's output, which metacomm must not remove. A correct site with its own
+settings file shows the same evidence, and an attempt to fail sites by a differing file was undone for that reason
+(queue_name_in_report_is_refused.md).
+
+To avoid it: let the member always replace its output; a resume already skips saved members.
 
 ## Cost
 
-Unknown.
+None.

@@ -19,8 +19,12 @@ context_checker.cc, RecordFailure: has_unlisted_results is not durable, so Refus
 
 ## Fix
 
-Open.
+Before the verdict, the log names the saved unit that the peer has not reproduced. It is disputed until a retry discards
+it.
+
+The site's other earlier results are not listed, so use `retry --site`, as the message says. If the failed comparison
+was of a held unit with side effects, no saved unit is named.
 
 ## Cost
 
-Unknown.
+One log record.

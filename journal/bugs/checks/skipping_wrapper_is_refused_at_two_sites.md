@@ -22,8 +22,9 @@ input.
 
 ## Fix
 
-Open.
+The answer to a check names the job's outputs that the repetition has used, and the master logs them. A known output no
+longer counts as a new input at any site.
 
 ## Cost
 
-Unknown.
+The paths of those outputs in each answer, and once in the log.

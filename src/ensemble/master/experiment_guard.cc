@@ -211,6 +211,16 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   if (envelope == nullptr || envelope->session.index != kAdmissionSessionIndex) return false;
   const Message contents = DecodeMessage(envelope->tail);
   if (const auto* result = std::get_if<ContextResult>(&contents)) {
+    // The unit's last run may read them at a site that has no marks of their writer.
+    if (const auto* context = log_.state().contexts.FindContext(result->context_id);
+        context != nullptr && !result->output_paths.empty()) {
+      const std::filesystem::path directory = context->record.working_directory;
+      std::vector<ObservedFile> outputs;
+      outputs.reserve(result->output_paths.size());
+      for (const std::string& path : result->output_paths)
+        outputs.push_back({ObservedFile::Kind::kOutput, directory / path});
+      CheckMasterFiles(outputs);
+    }
     contexts().checker().HandleResult(*result);
     return true;
   }

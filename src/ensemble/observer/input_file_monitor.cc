@@ -267,7 +267,7 @@ std::optional<PathChange> InputFileMonitor::FindAddedInput(const Site& site,
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     if (file.is_input() && file.change_time > site.start_time && !site.entries.contains(key) &&
-        !output_keys_.contains(key) && directories.contains(std::filesystem::path(file.path).parent_path()))
+        directories.contains(std::filesystem::path(file.path).parent_path()))
       return DescribeNewFile(file, true);
   }
   return std::nullopt;
@@ -302,6 +302,12 @@ void InputFileMonitor::RecordChange(Site& site, const LoggedObservation& record,
 InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record,
                                                          const BatchContext& context) {
   SetRevision(record.revision);
+  std::erase_if(record.files, [&](const ObservedFile& file) {
+    if (!file.is_input() || output_keys_.empty()) return false;
+    const std::string absolute_path = std::filesystem::path(context.working_directory) / file.path;
+    return output_keys_.contains(ComputePathKey(file.path)) ||
+           output_keys_.contains(ComputePathKey(absolute_path));
+  });
   std::map<uint64_t, uint64_t> digests;  // One batch may have two versions.
   std::set<uint64_t> new_output_keys;
   for (const ObservedFile& file : record.files) {
@@ -316,7 +322,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
       comparison.has_changed_listing = true;
       has_other_staged_files |= file.path == kStagedListingPath;
     }
-    if (!file.is_input() || output_keys_.contains(key) || new_output_keys.contains(key)) continue;
+    if (!file.is_input() || new_output_keys.contains(key)) continue;
     if (entry == nullptr) entry = FindSharedEntry(record, file, context);
     // A revision that another change has begun accepts no edit after the command either.
     if (entry == nullptr && options_.acceptance_id != 0 && !IsBeforeAcceptance(file))

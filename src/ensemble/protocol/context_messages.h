@@ -40,7 +40,8 @@ struct ContextResult {
   std::optional<std::set<uint64_t>> input_keys;
   std::optional<ContextActivity> activity;  // Only in the answer to a probe.
   bool is_lost = false;                     // The worker of an exclusive task is gone.
-  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost)
+  std::vector<std::string> output_paths;    // The execution's files of the kind kOutput.
+  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost, output_paths)
 };
 
 }  // namespace metacomm

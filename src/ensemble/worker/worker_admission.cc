@@ -52,6 +52,7 @@ void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sa
     result.input_keys.emplace();
     for (const ObservedFile& file : report->files) {
       if (file.is_input()) result.input_keys->insert(ComputePathKey(file.path));
+      if (file.kind == ObservedFile::Kind::kOutput) result.output_paths.push_back(file.path);
     }
   }
   environment_.Send(task_gateway_index_, result);

@@ -28,7 +28,8 @@ struct ContextRecord {
   bool has_replaced_file = false;  // They do, so it fails unless it reproduces a result.
   bool is_being_checked = false;   // While it is pending, it has no results and the master holds its batches.
   uint64_t min_generation = 0;     // If not 0, its results of earlier generations are stale.
-  // While it is pending: a check may have replaced the files of the unsaved unit whose id is in `difference`.
+  // While it is pending: a check has repeated the unit whose id is in `difference`, and may have replaced its
+  // files. If that unit is saved, it counts among the context's results.
   // Release 0.3.0 has set this only for failed contexts.
   bool has_repeated_unit = false;
   double difference = 0;  // As in Reproduction::Outcome.
@@ -40,6 +41,11 @@ struct ContextRecord {
 
   bool IsTrusted() const {
     return verdict == ContextVerdict::kReference || verdict == ContextVerdict::kAgreed;
+  }
+  std::optional<uint64_t> GetRepeatedUnit() const {
+    if (verdict != ContextVerdict::kPending || !has_repeated_unit || !(difference < 0x1p53))
+      return std::nullopt;
+    return static_cast<uint64_t>(difference);
   }
   bool SharesFiles(const ContextRecord& other) const {
     return host == other.host && working_directory == other.working_directory;

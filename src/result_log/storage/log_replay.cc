@@ -32,6 +32,12 @@ void AddContextResults(const ResultBatch& batch, LogState& state) {
                             round_count > 1 ? state.job->round_ends[round_count - 2] : 0);
 }
 
+void ApplyContext(const ContextRecord& record, LogState& state) {
+  state.contexts.ApplyRecord(record);
+  if (const auto unit_id = record.GetRepeatedUnit(); unit_id && state.saved_units.Contains(*unit_id))
+    state.contexts.AddResults(record.id, RangeSet::Of(*unit_id), 0);
+}
+
 void CountSiteResults(const ResultBatch& batch, LogState& state) {
   state.site_saved_counts[batch.site] += batch.units.size();
   if (const Duration duration = batch.cost.GetTotalDuration(batch.units.size()); duration > 0s)
@@ -241,7 +247,7 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       state.observation_position = record.position;
       return;
     case RecordType::kContext:
-      return state.contexts.ApplyRecord(Deserialize<ContextRecord>(record.body));
+      return ApplyContext(Deserialize<ContextRecord>(record.body), state);
     case RecordType::kSteering: {
       const auto command = Deserialize<SteeringCommand>(record.body);
       if (command.kind == SteeringCommand::Kind::kLaunch && !state.epochs.empty())

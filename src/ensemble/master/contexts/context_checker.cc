@@ -48,9 +48,7 @@ ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Enviro
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
       checked_revision_(log.state().generations.GetRevision()) {
   for (const auto& [id, context] : history().contexts()) {
-    if (context.record.verdict == kPending && context.record.has_repeated_unit &&
-        context.record.difference < 0x1p53)
-      repeated_units_[id] = static_cast<uint64_t>(context.record.difference);
+    if (const auto unit_id = context.record.GetRepeatedUnit()) repeated_units_[id] = *unit_id;
   }
   if (repeated_units_.empty() || log.epoch() == log.state().launch_epoch) return;
   for (const auto& [id, context] : history().contexts()) inherited_context_ids_.insert(id);
@@ -336,7 +334,7 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
                                 ? "has saved a result that a checked worker does not reproduce: that worker "
                                 : "does not reproduce a saved result: it ";
     record.message = DescribeContext(record, predicate + change, check.differences);
-    return RecordFailure(std::move(record));
+    return RecordFailure(std::move(record), check.is_reversed ? std::optional(unit_id) : std::nullopt);
   }
   if (const std::optional<std::string> path = FindSkippedFile(record, check)) {
     record.difference = INFINITY;
@@ -366,7 +364,14 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   AppendRecord(record);
 }
 
-void ContextChecker::RecordFailure(ContextRecord record) {
+void ContextChecker::RecordFailure(ContextRecord record, std::optional<uint64_t> saved_unit_id) {
+  // The log does not list the results that it has saved while it was trusted, apart from a repeated one.
+  const bool has_unlisted_results =
+      std::exchange(samples_[record.id].has_agreed, false) && history().FindContext(record.id)->units.empty();
+  if (saved_unit_id) {
+    RecordRepetition(record.id, saved_unit_id);
+    repeated_units_.erase(record.id);
+  }
   const SiteIndex site = FindSite(record).value();
   environment_.RevokeAdmissions();
   record.verdict = kFailed;
@@ -383,9 +388,6 @@ void ContextChecker::RecordFailure(ContextRecord record) {
   const auto path_change = path_changes_.extract(record.id);
   const bool is_accepted =
       log_.state().steering.acceptance_id != 0 && (!path_change || path_change.mapped().is_acceptable);
-  // The log does not list the results that it has saved while it was trusted.
-  const bool has_unlisted_results =
-      std::exchange(samples_[record.id].has_agreed, false) && history().FindContext(record.id)->units.empty();
   const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers || has_unlisted_results;
   // After an accepted resume, the next master begins a revision.
   is_ending_ = is_refused || record.is_resume;
@@ -436,7 +438,17 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
       checks_.erase(record.id);
       return HasAgreedBefore(record.id);
     }
-    FailAttempt(record.id, check);
+    // The failure may have damaged the held unit's files. The peer, which has computed it once, shows whether
+    // it can replace them.
+    if (const ContextRecord* peer = check.uses_held_unit ? FindPeer(record) : nullptr) {
+      if (IsBusy(peer->id)) return true;
+      check.reproduction.reset();
+      check.task->context_id = peer->id;
+      check.task->stage = ReproductionStage::kFirst;
+      check.tests_replacement = true;
+    } else {
+      FailAttempt(record.id, check);
+    }
   }
   // The unit has been saved meanwhile, or the first side effect has been seen.
   if (check.task && (check.uses_held_unit ? FindHeldUnit(record.id) == nullptr

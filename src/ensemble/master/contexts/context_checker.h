@@ -89,6 +89,7 @@ class ContextChecker {
     bool uses_held_unit = false;
     bool is_reversed = false;  // A peer reproduces a result that the context's site has saved.
     bool has_peer_failed = false;
+    bool tests_replacement = false;  // The task only shows whether the held unit can replace its output.
     std::optional<TimePoint> absence_time;  // Since which the task's context has had no worker.
     std::optional<SessionId> session;       // To which the task was sent.
     TimePoint stage_start_time, resend_time;
@@ -137,6 +138,8 @@ class ContextChecker {
   bool IsAwaitingWorker();
   // Returns why no attempt can begin now, or an empty string if one has begun or is about to.
   std::string BeginAttempt(const ContextHistory::Context& context, Check& check);
+  // A context has one task at a time.
+  bool IsBusy(uint32_t context_id) const;
   std::string BeginPeerAttempt(const ContextRecord& record, Check& check, const RangeSet& units);
   void BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference);
   void FailAttempt(uint32_t context_id, Check& check, bool can_replace_output = false);
@@ -150,7 +153,8 @@ class ContextChecker {
   void CancelTask(uint32_t context_id);
   void RecordAgreement(ContextRecord record);
   void RecordOutcome(ContextRecord record, const Check& check);
-  void RecordFailure(ContextRecord record);
+  // `saved_unit_id` is a result of its site that a peer has not reproduced.
+  void RecordFailure(ContextRecord record, std::optional<uint64_t> saved_unit_id = std::nullopt);
   void RecordUnchecked(ContextRecord record, const Check& check, const std::string& reason);
 
   // context_checker_peers.cc
@@ -158,6 +162,7 @@ class ContextChecker {
   // Returns the running context that computes the expected result for `record`, or null.
   const ContextRecord* FindPeer(const ContextRecord& record) const;
   bool NeedsHeldUnit(const ContextHistory::Context& context) const;
+  void HoldUnits(uint32_t context_id, const RangeSet& units);
   HeldUnit* FindHeldUnit(uint32_t context_id);
   void RecordRepetition(uint32_t context_id, std::optional<uint64_t> unit_id);
   // Discards the executions of a repeated unit, so that its files will be those of the one whose result is

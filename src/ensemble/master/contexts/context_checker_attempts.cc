@@ -44,7 +44,7 @@ void ContextChecker::HandleResult(const ContextResult& result) {
       EndAttempt(id, check);
     } else if (check.reproduction) {
       check.reproduction->AddExecution(result.sample, progress_.now - check.stage_start_time);
-    } else if (check.task->context_id == id) {
+    } else if (check.tests_replacement) {
       FailAttempt(id, check, result.sample.has_value());
     } else if (result.sample) {
       check.peer_input_keys = result.input_keys;
@@ -55,6 +55,7 @@ void ContextChecker::HandleResult(const ContextResult& result) {
       // The peer may have damaged the held unit's files. Its own context shows whether it can replace them.
       if (check.uses_held_unit) {
         check.task->context_id = id;
+        check.tests_replacement = true;
       } else {
         FailAttempt(id, check);
       }
@@ -104,6 +105,12 @@ void ContextChecker::BeginReproduction(const ContextRecord& record, Check& check
   if (DiffersOnlyInData(record)) check.reproduction->AttributeDifferencesToData();
 }
 
+bool ContextChecker::IsBusy(uint32_t context_id) const {
+  return std::ranges::any_of(checks_, [&](const auto& entry) {
+    return entry.second.task && (entry.first == context_id || entry.second.task->context_id == context_id);
+  });
+}
+
 std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check& check,
                                              const RangeSet& units) {
   const ContextRecord* peer = FindPeer(record);
@@ -117,11 +124,7 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
       environment_.LoadInput(units.front());
     }
   }
-  // A context has one task at a time.
-  const bool is_peer_busy = std::ranges::any_of(checks_, [&](const auto& entry) {
-    return entry.second.task && (entry.first == peer->id || entry.second.task->context_id == peer->id);
-  });
-  if (!has_input() || is_peer_busy) return "";
+  if (!has_input() || IsBusy(peer->id)) return "";
   check.task = {
       .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
   if (check.is_reversed) BeginReproduction(record, check, check.peer_input->sample);
@@ -211,6 +214,7 @@ void ContextChecker::EndAttempt(uint32_t context_id, Check& check) {
   if (check.task && check.task->id != 0) CancelTask(check.task->context_id);
   check.task.reset();
   check.reproduction.reset();
+  check.tests_replacement = false;
   if (check.uses_held_unit) ReleaseHeldUnit(context_id);
 }
 

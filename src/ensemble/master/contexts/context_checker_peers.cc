@@ -68,7 +68,12 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
   // A result is not saved without its first fragment.
   if (batch.fragment && batch.fragment->offset != 0) return BatchDecision::kAppend;
   for (const auto& [id, unit_id] : repeated_units_) {
-    if (batch.units.Contains(unit_id)) return BatchDecision::kHold;
+    if (!batch.units.Contains(unit_id)) continue;
+    // A new master checks the same unit again, which shows whether it can have a last run.
+    if (id == batch.context_id && context != nullptr && !inherited_context_ids_.empty() &&
+        std::isfinite(job_.result_tolerance) && log_.state().SelectAcceptedUnits(batch).Contains(unit_id))
+      HoldUnits(id, batch.units.Subtract({0, unit_id}));
+    return BatchDecision::kHold;
   }
   if (context == nullptr || repeated_units_.contains(batch.context_id)) return BatchDecision::kAppend;
   const auto held = held_units_.find(batch.context_id);
@@ -83,10 +88,14 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
   if (!NeedsHeldUnit(*context)) return BatchDecision::kAppend;
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
   if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;
-  formerly_held_units_.Insert(units);
-  held_context_ids_.insert(batch.context_id);
-  held_units_[batch.context_id] = {units};
+  HoldUnits(batch.context_id, units);
   return BatchDecision::kHold;
+}
+
+void ContextChecker::HoldUnits(uint32_t context_id, const RangeSet& units) {
+  formerly_held_units_.Insert(units);
+  held_context_ids_.insert(context_id);
+  held_units_[context_id] = {units};
 }
 
 ContextChecker::HeldUnit* ContextChecker::FindHeldUnit(uint32_t context_id) {
@@ -130,8 +139,8 @@ void ContextChecker::UpdateHeldUnits() {
     if (!held.start_time || (!has_reference && master_view.session && master_view.worker_count > 0))
       held.start_time = progress_.now;
     const bool is_overdue = progress_.now > *held.start_time + 2 * GetStageTimeout(job_.master_site);
-    if (record.verdict != kPending || (!repeated_units_.contains(id) && (lacks_peer || is_overdue)))
-      ReleaseHeldUnit(id);
+    const bool is_repeating = repeated_units_.contains(id) && checks_.contains(id) && checks_.at(id).task;
+    if (record.verdict != kPending || (!is_repeating && (lacks_peer || is_overdue))) ReleaseHeldUnit(id);
   }
 }
 

@@ -373,10 +373,28 @@ TEST_F(ContextCheckerTest, NewMasterWaitsForTheRunningTaskOfAHeldUnit) {
   EXPECT_THAT(executions_, ElementsAre());
   activities_[kAway].has_task = false;
   Update();
-  EXPECT_FALSE(Save(kAway, "2", {0, 1}).Contains(0));
-  Save(kAway, "2", {0, 1}, GetGeneration());
-  Update();
   EXPECT_THAT(executions_, ElementsAre(Pair(kHome, 0)));
+  EXPECT_EQ(GetGeneration(), 0U);
+  AnswerTasks(100);
+  EXPECT_TRUE(Save(kAway, "2", {0, 1}).empty());
+  EXPECT_EQ(Save(kAway, "2", {0, 1}, GetGeneration()), RangeSet(0, 1));
+}
+
+TEST_F(ContextCheckerTest, UnitThatFailsWhenRepeatedHasALastRunOnlyIfThePeerCanRepeatIt) {
+  site_view_.has_side_effects = true;
+  StartBothSites("2");
+  for (const bool can_replace_output : {false, true}) {
+    const RangeSet units = RangeSet::Of(can_replace_output ? 20 : 0);
+    Save(kAway, "2", units);
+    for (const bool is_success : {true, false, can_replace_output}) {
+      Update();
+      const ContextTask task = std::exchange(task_, std::nullopt).value();
+      checker_->HandleResult(
+          {task.id, task.context_id, is_success ? std::optional(MakeSample(100)) : std::nullopt});
+    }
+    EXPECT_THAT(executions_.back(), Pair(kHome, units.front()));
+    EXPECT_EQ(Save(kAway, "2", units).empty(), can_replace_output);
+  }
 }
 
 TEST_F(ContextCheckerTest, ResultOfALostSiteIsRepeatedByAPeer) {
@@ -421,6 +439,8 @@ TEST_F(ContextCheckerTest, FileThatTheReferenceReadsLaterHasItsReaderChecked) {
   AnswerTasks(109);
   EXPECT_THAT(executions_.at(0), Pair(kHome, 2));
   EXPECT_EQ(is_restart_, false);
+  RestartMaster();
+  EXPECT_EQ(Assess().disputed_units, RangeSet::Of(2));
 }
 
 TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {

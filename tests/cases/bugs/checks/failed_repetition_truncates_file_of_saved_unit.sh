@@ -3,7 +3,6 @@
 # its check. That site's repetitions fail after they have opened the file, as in a short outage of a licence server.
 # Expected: the member runs again, so every saved member has a complete file.
 # CONTROL=1 leaves out the failure.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model expands its variables.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

@@ -3,7 +3,6 @@
 # finished member is repeated for its check. The master is killed meanwhile.
 # Expected: all 60 members are saved, as in release 0.3.0.
 # CONTROL=1 does not kill the master.
-# Expected failure: race
 # shellcheck disable=SC2016 # The model expands its variables.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

@@ -3,7 +3,6 @@
 # while the second is in a long member, so the run ends with status 2. The user resumes without the second site.
 # Expected: status 2 until `metacomm retry` has discarded that site's results.
 # CONTROL=1 runs `metacomm retry --site away` before the resume.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

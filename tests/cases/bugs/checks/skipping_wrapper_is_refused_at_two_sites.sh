@@ -3,7 +3,6 @@
 # same data and differ only in a variable, so one member is repeated for the check, and then runs a last time.
 # Expected: status 0 with 60 results, as in release 0.3.0.
 # CONTROL=1 always runs the model.
-# Expected failure: race
 # shellcheck disable=SC2016 # The model and awk expand their variables.
 source "$(dirname "$0")/../known/barrier_common.sh"
 
