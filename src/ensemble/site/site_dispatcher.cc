@@ -226,7 +226,9 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
   const RangeSet units = state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits());
-  state_.RemoveLease(units.Subtract(state_.GetWaitingUnits()));
+  // The result of any other unit may be on its way from the worker, and is still valid.
+  state_.RemoveLease(
+      state_.ensemble().SelectDiscardedUnits(units.Subtract(state_.GetWaitingUnits()), previous_generation));
   ResetSession(true, now);
 }
 

@@ -119,6 +119,21 @@ TEST_F(ReissueTest, RecallTakesAReissuedUnitOnlyAfterRestartTime) {
   EXPECT_TRUE(HasState(UnitState::kReturning));
 }
 
+TEST_F(ReissueTest, NewGenerationEndsTheLeaseOfADeliveredUnitOnlyIfItDiscardsThat) {
+  RequestUnit(2);
+  WorkerProgress progress;
+  progress.delivered_units = RangeSet::Of(kUnitId);
+  dispatcher_.HandleWorkerMessage(2, {.rank = 2}, progress, now_);
+  EnsembleDescription ensemble;
+  for (const uint64_t discarded_id : {kUnitId + 2, kUnitId + 1, kUnitId}) {
+    ensemble.hash = ++ensemble.generation;
+    ensemble.discards.AddGeneration(ensemble.generation, RangeSet::Of(discarded_id));
+    dispatcher_.DispatchUnits(now_ += 200ms);
+    dispatcher_.HandleMasterMessage(session_, ensemble, now_);
+    EXPECT_EQ(HasState(UnitState::kStarted), discarded_id != kUnitId);
+  }
+}
+
 TEST_F(ReissueTest, RecallLeavesTheRunningUnitOfAKilledWorker) {
   RequestUnit(2);
   dispatcher_.HandleWorkerDeath({2, 0}, ExitNotice{.signal = SIGKILL, .running_unit = kUnitId}, now_ += 10s);
