@@ -19,7 +19,9 @@ a staged script is identified by its target path (DescribeStagedFile), which cha
 
 ## Fix
 
-Open.
+Open; not attempted.
+
+To avoid it: add `--accept-changes`.
 
 ## Cost
 

@@ -19,7 +19,9 @@ the master commits the extended job record before it compares the inputs of save
 
 ## Fix
 
-Open.
+Open; not attempted. The audit would have to precede the job's record, and it may read every input file.
+
+To avoid it: restore the file, and run the longer table.
 
 ## Cost
 

@@ -21,7 +21,7 @@ stops the compute thread.
 
 ## Fix
 
-Open.
+Open; not attempted.
 
 ## Cost
 
