@@ -11,7 +11,7 @@ which affects only the second row.
 Expected: [1, 20], as in a serial loop, or a refusal.
 
 Observed: hasattr(importlib.import_module('model'), 'has_snow'): the script's variable is not sent, [1, 2] for [1, 20].
-Correct in snap, wrong in 0.3.0 (minor).
+Correct in an earlier build, wrong in 0.3.0 (minor).
 
 ## Cause
 

@@ -10,7 +10,7 @@ A worker requests each task, some tasks have no result, and rank 0 acknowledges 
 Expected: exit status 0 and correct results.
 
 Observed: Requests, optional results and acknowledgements: a kill gives 'its answer differs' at 8 of 12 kill points
-(0.3.0: 2). With MPI_Iprobe it regressed since snap. preflight refuses the program (minor).
+(0.3.0: 2). With MPI_Iprobe it regressed since an earlier build. preflight refuses the program (minor).
 
 ## Cause
 

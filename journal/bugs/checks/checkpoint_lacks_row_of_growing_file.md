@@ -15,7 +15,7 @@ from the third cycle on, a checkpoint between the writes is stored, and a row is
 
 ## Cause
 
-checkpoint_history.cc, IsOutdated: exempts a file that has always grown (27401084); snap2 fails too.
+checkpoint_history.cc, IsOutdated: exempts a file that has always grown (27401084); an earlier build fails too.
 
 ## Fix
 

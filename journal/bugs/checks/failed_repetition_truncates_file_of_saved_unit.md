@@ -12,7 +12,7 @@ Expected: the member runs again, so every saved member has a complete file.
 
 Observed: The check's repetitions of a member with side effects fail at its own site after opening the output (a short
 outage, or a model that refuses to run twice): the first result is saved without a last run, and 3 saved members have
-empty files, status 0. snap has it too; 0.3.0 does not.
+empty files, status 0. An earlier build has it too; 0.3.0 does not.
 
 ## Cause
 

@@ -11,7 +11,7 @@ its own site.cfg, which changes no result.
 Expected: status 0, as in release 0.3.0.
 
 Observed: A linked Monte Carlo model that seeds once in main, at two sites with their own site.cfg: a correct site fails
-with status 2 (4 of 4; snap and 0.3.0: 0 of 4).
+with status 2 (4 of 4; an earlier build and 0.3.0: 0 of 4).
 
 ## Cause
 

@@ -11,7 +11,7 @@ finished member is repeated for its check. The master is killed meanwhile.
 Expected: all 60 members are saved, as in release 0.3.0.
 
 Observed: A member that refuses to replace its output (mkdir) has finished and is repeated for a check; the master
-restarts: its result is discarded, the last run fails, status 1 with 59 of 60 (5 of 5). Without the restart, and in snap
+restarts: its result is discarded, the last run fails, status 1 with 59 of 60 (5 of 5). Without the restart, and in an earlier build
 and 0.3.0, all are saved.
 
 ## Cause

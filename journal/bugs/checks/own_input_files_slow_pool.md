@@ -10,7 +10,7 @@ Each unit of a Pool reads one small file of its own.
 Expected: units 900 to 999 take at most 5 times the worker's processor time of units 10 to 109.
 
 Observed: A Pool whose units each read their own file: the worker's processor time grows to 7.3 ms per unit at unit
-1,000 (snap 1.5 ms, 0.3.0 0.1 ms); 39 units/s against 257 and 2,526.
+1,000 (an earlier build 1.5 ms, 0.3.0 0.1 ms); 39 units/s against 257 and 2,526.
 
 ## Cause
 

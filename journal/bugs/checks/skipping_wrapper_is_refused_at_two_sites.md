@@ -12,7 +12,7 @@ Expected: status 0 with 60 results, as in release 0.3.0.
 
 Observed: A wrapper that skips the model if its output exists, at two sites with the same data and a shared file system:
 the run ends early with status 2, 'differs from revision 1 in: the new file peaks/2.txt', which is the checked member's
-own output. snap and 0.3.0 give status 0.
+own output. An earlier build and 0.3.0 give status 0.
 
 ## Cause
 

@@ -11,7 +11,7 @@ that gfortran's runtime gives every program: it prints a backtrace, and raises t
 Expected: unit 3 fails after max_attempts executions, and the job ends with status 1.
 
 Observed: Under a soft ulimit -t, an endless unit of a program with a re-raising SIGXCPU handler (like gfortran's
-backtrace handler) runs 52 times before it fails; 3 times in snap.
+backtrace handler) runs 52 times before it fails; 3 times in an earlier build.
 
 ## Cause
 
