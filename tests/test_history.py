@@ -76,7 +76,7 @@ def test_takeover_history_keeps_every_promise(workspace, compile_program, seed):
     assert_no_violations(TakeoverScenario(workspace, client, seed, int(DURATION) // 2).run(), TAKEOVER_CHECKS)
 
 
-@pytest.mark.parametrize("seed", [1, 2], ids=["reboot", "empty_disk"])
+@pytest.mark.parametrize("seed", [0, 1, 2], ids=["freeze", "reboot", "empty_disk"])
 def test_takeover_history_whose_origin_returns_after_the_end(workspace, compile_program, seed):
     client = compile_program("history/ensemble_client.c")
     scenario = TakeoverScenario(workspace, client, seed, 1, returns_after_end=True)

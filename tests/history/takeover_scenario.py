@@ -127,6 +127,8 @@ class TakeoverScenario:
         """An origin that has returned after the end needs the commands repeated, as documented."""
         job = self.hosts.get_job(ORIGIN)
         wait_until(lambda: job.process.poll() is not None or self.have_other_hosts_exited(), timeout=300)
+        if self.last_fault == "freeze":
+            job.process.wait(DEFAULT_TIMEOUT)  # A thawed origin must exit by itself.
         if self.may_origin_miss_end and job.process.poll() != 0:
             has_given_up = job.process.poll() == 3 and "the run has" in job.read_output()
             assert has_given_up or job.process.returncode in (None, 0), job.read_output()

@@ -36,6 +36,8 @@ def test_parsed_argument_is_a_part_of_the_revision(workspace, run_script, call, 
             workspace.write_file("options", options)
             assert run_script(script, scale).stdout == f"[0.0, {scale}.0]\n"
         assert "differs in: sys.argv" in run_script(script, 5 - scale, expected_status=1).stderr
+    workspace.write_file("options", "accept_changes")
+    assert run_script(script, 3).stdout == "[0.0, 2.0]\n"
 
 
 def test_parser_of_other_arguments_allows_a_changed_command_line(workspace, run_script):

@@ -80,6 +80,7 @@ def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(works
         assert results["value"][:].tolist() == [simulate(rate, False) for rate in (2, 3)]
         assert os.path.isdir("has_died") and not os.path.isdir("has_continued")
     """)
+    assert "the unit starts again" in (workspace.directory / "output/logs/lab.log").read_text()
 
 
 def test_checkpoint_whose_functions_find_the_same_variables_is_continued(workspace, run_script):

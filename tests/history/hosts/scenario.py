@@ -49,7 +49,7 @@ class HostScenario:
         self.sites = self.describe_sites()
         self.configuration = self.write_configuration()
         self.commands = {}  # By host; those that no fault has ended.
-        self.rebooted_hosts, self.emptied_hosts = set(), set()  # By the latest fault.
+        self.rebooted_hosts, self.emptied_hosts = set(), set()  # By the latest fault, until they rejoin.
         self.adopts_run = False
         self.faulty_host = None
         self.is_paused = False
@@ -257,6 +257,7 @@ class HostScenario:
     def wait_for_settled_status(self):
         status = self.wait_for_recovery(needs_all_holders=True)
         if status:
+            self.rebooted_hosts, self.emptied_hosts = set(), set()
             self.record_event("settled", state=status["state"], excluded_hosts=status["excluded_hosts"])
         return status
 
@@ -281,7 +282,8 @@ class HostScenario:
         self.workspace.write_file("stop", "")
 
     def wait_for_hosts_to_exit(self, hosts):
-        timeout = EXIT_TIMEOUT + (LATE_START_SECONDS if self.launcher == "manual" else 0)
+        may_start_late = self.launcher == "manual" and self.rebooted_hosts
+        timeout = EXIT_TIMEOUT + (LATE_START_SECONDS if may_start_late else 0)
         self.wait_until(
             lambda: not any(host.find_processes() for host in hosts), "the exit of every host", timeout
         )

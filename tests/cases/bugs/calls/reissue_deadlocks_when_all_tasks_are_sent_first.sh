@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 sends 200 tasks of 1 MiB with MPI_Isend, waits for those sends, and then receives the results, of 1 MiB each. No process
 # is killed. Release 0.3.0 documents that standard sends are buffered without a limit under [mpi_reissue].
-# Expected: the job ends, with exit status 0 or an error that names the limit.
+# Expected: the job ends with exit status 0.
 # CONTROL=1 sends 50 tasks.
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/../mpi/reissue_common.sh"
@@ -28,5 +28,5 @@ C
 compile_program model.c model "-DTASK_COUNT=$((${CONTROL:-0} ? 50 : 200))"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 run_job 20 --config sites.toml -- ./model
-((exit_status <= 1)) && report_pass "exit status $exit_status"
+((exit_status == 0)) && report_pass "exit status $exit_status"
 report_failure "exit status $exit_status (124 is a timeout after 20 s): $(head -n 1 stderr)"

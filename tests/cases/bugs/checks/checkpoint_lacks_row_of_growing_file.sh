@@ -1,5 +1,5 @@
 #!/bin/bash
-# In each cycle, a model writes its restart file, and 1 s later appends the day's flow to its series. --checkpoint names both.
+# In each cycle, a model writes its restart file, and 3 s later appends the day's flow to its series. --checkpoint names both.
 # Its worker is killed between the two writes of day 3.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 kills the worker between those of day 2.
@@ -17,7 +17,7 @@ while [ \$day -lt 4 ]; do
     echo \$day >> $PWD/progress.log
     until [ -e $barrier_path ]; do sleep 0.1; done
   fi
-  sleep 1
+  sleep 3
   echo 10 >> flow.txt
   sleep 1
 done

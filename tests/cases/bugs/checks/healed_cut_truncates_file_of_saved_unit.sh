@@ -3,13 +3,13 @@
 # returns after another site has started that member again. The first result is saved, and the second execution is killed.
 # Expected: every saved member has a complete file.
 # CONTROL=1 does not cut the link.
-# Expected failure: open
+# Expected failure: race
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 mkdir peaks
 write_three_sites 1 1 0
 sed -i '1i reissue_timeout = "4s"' sites.toml
-write_table 12
+write_table 30
 cat > model.sh <<SCRIPT
 exec 3> $PWD/peaks/\$1.txt
 if [ \$METACOMM_SITE = s1 ]; then

@@ -8,16 +8,25 @@ write_ssh_site
 sed -i 's/^\[\[site\]\]/&\nname = "home"\nworkers = 1\naddress = "127.0.0.1"\n&/' sites.toml
 echo 'command_prefix = ["env", "SCALE=2"]' >> sites.toml
 (echo x; seq 60) > table.csv
-cat > model.sh <<'SCRIPT'
+# A member takes 1 s longer until the ssh site has saved a result. The observer ignores paths below /proc.
+cat > model.sh <<SCRIPT
 #!/bin/sh
 sleep 0.2
-printf $(($1 * ${SCALE:-1}))
+[ -e /proc/$$/cwd/barrier ] || sleep 1
+printf \$((\$1 * \${SCALE:-1}))
 SCRIPT
 chmod +x model.sh
 for host in 127.0.0.{1,2} ${CONTROL:+127.0.0.3}; do cp model.sh "disks/$host/home/"; done
 
 run_on_origin timeout -k 5 90 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
-  --table "$work_directory/table.csv" -- ./model.sh '{x}' 2> stderr
+  --table "$work_directory/table.csv" -- ./model.sh '{x}' 2> stderr &
+job_pid=$!
+has_ended_or_saved_at_ssh_site() {
+  ! kill -0 $job_pid 2> /dev/null || has_origin_status out "status['sites'][1]['saved_count']"
+}
+wait_until 60 has_ended_or_saved_at_ssh_site
+touch barrier
+wait $job_pid
 exit_status=$?
 ((exit_status == 2)) && grep -q 'does not reproduce' stderr && report_pass "the site is refused"
 wrong_count=$(count_saved_rows "$origin_home/out" '$4 != $3')

@@ -14,7 +14,8 @@ wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has 
 sed -i '1a exit 255' mock_ssh
 read -ra site_pids <<< "$(list_pids out "process['site'] == 'away'")"
 # Their agent would restart them.
-agent_pid=$(ps -o ppid= -p "${site_pids[-1]}")
+read -r gateway_pid _ <<< "$(list_pids out "process['site'] == 'away' and process['role'] == 'gateway'")"
+agent_pid=$(ps -o ppid= -p "$gateway_pid")
 [[ $(ps -o args= -p $agent_pid) == *metacomm* ]] || report_setup_error "site away has no agent"
 kill -KILL $agent_pid "${site_pids[@]}" 2> /dev/null
 release_barrier
