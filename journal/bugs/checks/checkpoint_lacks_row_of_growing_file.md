@@ -5,7 +5,7 @@ Test: `tests/cases/bugs/checks/checkpoint_lacks_row_of_growing_file.sh`.
 
 ## Symptom
 
-In each cycle, a model writes its restart file, and 1 s later appends the day's flow to its series. --checkpoint names
+In each cycle, a model writes its restart file, and 3 s later appends the day's flow to its series. --checkpoint names
 both. Its worker is killed between the two writes of day 3.
 
 Expected: the saved volume is that of an undisturbed run.

@@ -21,7 +21,7 @@ stops the compute thread.
 
 ## Fix
 
-Open; not attempted.
+Open; not attempted. The script is marked as a race, since the signal and the next attempt must fall within one unit.
 
 ## Cost
 

@@ -80,8 +80,7 @@ TEST_F(SiteDispatcherTest, DeathsOfOneHostTakeLessProcessorTimeThanTheStartOfThe
   testing::internal::CaptureStderr();
   for (Rank rank = 1; rank <= 2560; ++rank) dispatcher_.HandleWorkerDeath({rank, 0}, std::nullopt, now_);
   testing::internal::GetCapturedStderr();
-  constexpr int kNoiseFactor = 10;  // Processor times vary on a loaded machine.
-  EXPECT_LT(std::clock() - death_time, kNoiseFactor * (death_time - start_time));
+  EXPECT_LT(std::clock() - death_time, death_time - start_time);
   EXPECT_EQ(state_.attempts().size(), 2560);
 }
 

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Each unit of a Pool reads one small file of its own.
-# Expected: units 900 to 999 take at most 5 times the worker's processor time of units 10 to 109, plus 3 ms each.
+# Expected: units 900 to 999 take at most 5 times the worker's processor time of units 10 to 109.
 # CONTROL=1 lets all units read one file.
 source "$(dirname "$0")/../known/known_common.sh"
 
@@ -21,5 +21,5 @@ run_script
 require_success script.py
 read -r early_time late_time < stdout
 summary="an early unit takes $early_time us of processor time, and a late one $late_time us"
-((late_time <= 5 * early_time + 3000)) && report_pass "$summary"
+((late_time <= 5 * early_time)) && report_pass "$summary"
 report_failure "$summary"
