@@ -347,3 +347,31 @@ def test_binary_behind_a_replaced_link_still_finds_its_library(workspace):
     link.with_name("hold").unlink()
     job.wait_for_exit(0)
     assert list_column(job, "stdout") == ["3"] * 4
+
+
+@pytest.mark.skipif(not HAS_PATH_REDIRECTION, reason="paths are redirected only on x86-64")
+def test_edited_script_can_be_copied(workspace):
+    model = Model(workspace, "absolute_in_shell")
+    tool = model.installation / "bin/tool"
+    model.command = ["sh", "-ec", f"{tool} > /dev/null; cp {tool} copy; ./copy {{x}}"]
+    job = model.start_job(8)
+    job.wait_for_saved_count(1)
+    model.install_version("newer")
+    model.gate.touch()
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 8
+
+
+def test_job_leaves_no_bytecode_of_the_old_version_for_an_edited_module(workspace):
+    workspace.environment.pop("PYTHONDONTWRITEBYTECODE", None)
+    model = Model(workspace, "sys_path")
+    job = model.start_job(8)
+    job.wait_for_saved_count(1)
+    # It has the size of the old version, and another time in seconds.
+    model.install_version("new")
+    workspace.run_command("touch", "-d", "2001-01-01", model.installation / "package/constants.py")
+    model.gate.touch()
+    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
+    workspace.run_metacomm("cancel", job.output_directory)
+    job.wait_for_exit(3)
+    assert workspace.run_command(*model.command, environment={"WAIT": "true"}).stdout == "new\n"

@@ -19,8 +19,12 @@ that a Python, C or Fortran unit starts is treated as a data file.
 
 ## Fix
 
-Open.
+The tracer copies the code of a unit's children, and `ChildCode` gives them the copy after a change. The script's own
+check runs the new build, so it only warns once a logged file has changed. `tests/python/test_python_child_code.py` has
+programs, libraries, scripts and modules, and units that build their own model.
+
+Paths are redirected only on x86-64. For a `Pool`, see files/rebuild_ends_pool_call.
 
 ## Cost
 
-Unknown.
+One copy of that code for each launch and site directory, and a few lookups each time that a child opens it.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "bindings/python/call_files.h"
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
 #include "ensemble/master/contexts/context_service.h"
@@ -48,6 +49,11 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
 
   unit_id_ = reference->unit_id;
   unit_time_ = cost.duration;
+  has_changed_files_ = [output_directory, is_table = call.is_table] {
+    if (!is_table) return false;
+    const ResultReader latest(output_directory);
+    return !CallFiles(output_directory).ListChangedFiles(latest.state(), latest.state().saved_units).empty();
+  };
   const CallRows rows(call);
   row_.clear();
   rows.AppendRow(call.is_table ? unit_id_ : row_index, row_);
@@ -85,9 +91,10 @@ Reply ScriptCheck::RequestExecution() {
              {"repetition_count", reproduction_->CountUsefulRepetitions()}},
             row};
   const Reproduction::Outcome& outcome = reproduction_->outcome();
+  // After a rebuild, only the workers still run the old model.
   return {{{"has_unit", true},
            {"unit_id", unit_id_},
-           {"is_refused", outcome.difference > 0},
+           {"is_refused", outcome.difference > 0 && !has_changed_files_()},
            {"changed_numbers", outcome.is_inconclusive ? "" : outcome.description}}};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "bindings/python/python_api.h"
 #include "bindings/python/stored_call.h"
 #include "ensemble/context/reproduction.h"
@@ -21,6 +23,7 @@ class ScriptCheck {
 
   std::optional<Reproduction> reproduction_;
   ValueSample reference_;
+  std::function<bool()> has_changed_files_;  // Since the saved units of a table have read them.
   uint64_t unit_id_ = 0;
   Duration unit_time_{};
   TimePoint request_time_;

@@ -141,6 +141,25 @@ std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command
   return FindScriptArgument(command, working_directory, IsRegularFile);
 }
 
+fs::path GetMirrorPath(const fs::path& mirror_directory, const fs::path& path) {
+  return mirror_directory / path.lexically_normal().relative_path();
+}
+
+void LinkOriginalTree(const fs::path& mirror_directory, const std::set<fs::path>& copied_paths) {
+  std::set<fs::path> directories;
+  for (fs::path path : copied_paths) {
+    while (path.has_relative_path()) directories.insert(path = path.parent_path());
+  }
+  for (const fs::path& directory : directories) {
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+      // A new package would take precedence over the module that it has replaced.
+      if (entry.path().filename() != "__pycache__" && !copied_paths.contains(entry.path().native() + ".py"))
+        fs::create_symlink(entry.path(), GetMirrorPath(mirror_directory, entry.path()), error);
+    }
+  }
+}
+
 fs::path CodePin::GetCopyPath(const fs::path& path) const {
   if (directory_.empty()) return {};
   return directory_ / kCopiesDirectory / path.lexically_normal().relative_path();

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ constexpr const char* kLaunchScriptVariable = "METACOMM_LAUNCH_SCRIPT";
 // belongs to one launch and one site, or to its master, and may not exist yet.
 std::filesystem::path GetCodeDirectory();
 
-// Where the observer pins the installed code of table members; empty like GetCodeDirectory.
+// Where the observer pins the code of table members and of units' child processes; empty like
+// GetCodeDirectory.
 std::filesystem::path GetMemberCodeDirectory();
 
 // The directories that the operating system's packages own. Each ends with a slash.
@@ -37,6 +39,14 @@ struct ScriptArgument {
 // Returns the script of a command whose first word is a known interpreter.
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const std::filesystem::path& working_directory);
+
+// In a mirror, each copy lies at the path of its original, and everything else is a link to the original
+// tree. So a program finds its libraries and data by any relative path.
+std::filesystem::path GetMirrorPath(const std::filesystem::path& mirror_directory,
+                                    const std::filesystem::path& path);
+// Adds the missing links to a mirror that has the copies of `copied_paths`.
+void LinkOriginalTree(const std::filesystem::path& mirror_directory,
+                      const std::set<std::filesystem::path>& copied_paths);
 
 // The copies lie below the directory at the absolute paths of their originals, so that a script finds its
 // modules, and an executable its libraries. Many processes may share the directory. No method throws: without

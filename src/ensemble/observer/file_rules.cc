@@ -38,20 +38,6 @@ bool IsBelowAny(const std::string& path, const std::vector<std::string>& directo
 
 std::string_view GetFileName(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
-// Python does not open DIR/NAME.py while DIR/__pycache__/NAME.TAG.pyc is valid (PEP 3147).
-std::optional<std::string> FindBytecodeSource(const std::string& path) {
-  const std::string_view name = GetFileName(path);
-  const std::string_view directory = std::string_view(path).substr(0, path.size() - name.size() - 1);
-  if (!name.ends_with(".pyc") || !directory.ends_with(kBytecodeDirectory)) return std::nullopt;
-  return fmt::format("{}/{}.py", directory.substr(0, directory.size() - kBytecodeDirectory.size()),
-                     name.substr(0, name.find('.')));
-}
-
-bool IsModule(std::string_view path) {
-  const std::string_view name = GetFileName(path);
-  return name.ends_with(".py") || name.ends_with(".so") || name.find(".so.") != std::string_view::npos;
-}
-
 std::string DescribeForeignRead(const std::string& path) {
   return fmt::format(
       "a unit has read {} without writing it, and other units leave different contents there. Give each unit "
@@ -74,6 +60,21 @@ bool HasLockName(std::string_view path) {
 }
 
 }  // namespace
+
+std::optional<std::string> FindBytecodeSource(const std::string& path) {
+  const std::string_view name = GetFileName(path);
+  const std::string_view directory = std::string_view(path).substr(0, path.size() - name.size() - 1);
+  if (!name.ends_with(".pyc") || !directory.ends_with(kBytecodeDirectory)) return std::nullopt;
+  return fmt::format("{}/{}.py", directory.substr(0, directory.size() - kBytecodeDirectory.size()),
+                     name.substr(0, name.find('.')));
+}
+
+Kind ClassifyReadFile(std::string_view path) {
+  const std::string_view name = GetFileName(path);
+  const bool is_module =
+      name.ends_with(".py") || name.ends_with(".so") || name.find(".so.") != std::string_view::npos;
+  return is_module ? Kind::kModule : Kind::kData;
+}
 
 std::string DescribeConflict(const std::string& path) {
   return fmt::format(
@@ -136,9 +137,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   // O_TMPFILE includes O_DIRECTORY.
   if ((flags & O_PATH) != 0 || ((flags & O_DIRECTORY) != 0 && (flags & O_ACCMODE) != O_RDONLY))
     return std::nullopt;
-  const Kind kind = (flags & O_DIRECTORY) != 0 ? Kind::kListing
-                    : IsModule(path)           ? Kind::kModule
-                                               : Kind::kData;
+  const Kind kind = (flags & O_DIRECTORY) != 0 ? Kind::kListing : ClassifyReadFile(path);
   if ((flags & O_ACCMODE) == O_RDONLY) {
     const std::optional<std::string> source = FindBytecodeSource(path);
     ReadFile(source.value_or(path), source ? Kind::kModule : kind);
@@ -333,6 +332,11 @@ std::optional<uint64_t> FileRules::FindInputDigest(const FileState& file) {
   if (known_digests_.size() >= kMaxRememberedPathCount) known_digests_.clear();
   known_digests_[file.path] = {file.stamp, digest};
   return digest;
+}
+
+bool FileRules::IsChangedInput(const FileState& file, const FileState& copy) {
+  const std::optional<uint64_t> digest = outputs_.contains(file.path) ? std::nullopt : FindInputDigest(file);
+  return digest && copy.size <= kMaxDigestedInputSize && digest != FindInputDigest(copy);
 }
 
 void FileRules::RecordInput(const std::string& path, const FileState& file, Kind kind) {

@@ -57,6 +57,10 @@ struct WriterMark {
 using MarkUpdate = std::function<std::optional<WriterMark>(const std::optional<WriterMark>& previous)>;
 
 std::string DescribeConflict(const std::string& path);
+// Returns kModule or kData.
+ObservedFile::Kind ClassifyReadFile(std::string_view path);
+// Python does not open DIR/NAME.py while DIR/__pycache__/NAME.TAG.pyc is valid (PEP 3147).
+std::optional<std::string> FindBytecodeSource(const std::string& path);
 
 // All paths are absolute.
 class FileEnvironment {
@@ -128,6 +132,7 @@ class FileRules {
   void SetStartTime(Duration time) { start_time_ = time; }
   // The thread whose operations follow.
   void SetThread(int thread_id) { thread_id_ = thread_id; }
+  int thread_id() const { return thread_id_; }
 
   // `flags` are those of open(2). Returns the resolved path if the descriptor can both read and write a
   // shared file. The caller then reports its first read and its first write, or that it cannot tell.
@@ -137,6 +142,12 @@ class FileRules {
   void MapDescriptor(const std::string& resolved_path);  // For writing.
   void LoseDescriptor(const std::string& resolved_path);
   void ExecuteFile(const std::string& path) { ReadFile(path, ObservedFile::Kind::kProgram); }
+  // The attempt gets `copy` in place of the file at `path`.
+  void ReadCopy(const std::string& path, const FileState& copy, ObservedFile::Kind kind) {
+    RecordInput(path, copy, kind);
+  }
+  // Whether `file` is missing or differs from `copy`, and the job has not caused that.
+  bool IsChangedInput(const FileState& file, const FileState& copy);
   void RecordUnobserved(std::string reason) {
     report_.files.push_back({ObservedFile::Kind::kUnobserved, std::move(reason)});
   }

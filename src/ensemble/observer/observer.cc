@@ -181,7 +181,8 @@ std::string Observer::StartTracer(Scope scope) {
                             data_directory, GetEnvironmentVariable("METACOMM_RANK") == "0"),
                         .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
                         .unobservable_path = fs::absolute(launch_directory / "unobservable"),
-                        .pin_directory = scope == Scope::kMembers ? GetMemberCodeDirectory() : ""};
+                        .pin_directory = GetMemberCodeDirectory(),
+                        .is_rank_filtered = scope == Scope::kRank};
   if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
     return reason->empty() ? "a program cannot be traced" : *reason;
   std::error_code error;
@@ -242,6 +243,10 @@ void Observer::SetRevision(uint32_t revision, bool allows_changes) {
   if (!is_active()) return;
   page_->revision.store(revision, std::memory_order_relaxed);
   page_->allows_changes.store(allows_changes, std::memory_order_relaxed);
+}
+
+void Observer::SetChildCodePinning(bool is_enabled) {
+  if (is_active()) page_->pins_child_code.store(is_enabled, std::memory_order_relaxed);
 }
 
 void Observer::SetFunction(uint64_t digest) {

@@ -40,6 +40,9 @@ class Observer {
   void RedirectPaths(std::map<std::string, std::string> copy_paths);
   // See FileRules::SetRevision.
   void SetRevision(uint32_t revision, bool allows_changes);
+  // Whether ChildCode applies to the units of a kRank. It must not if the job may change code for later
+  // units.
+  void SetChildCodePinning(bool is_enabled);
   // The following units call the Python function with this `digest`.
   void SetFunction(uint64_t digest);
   void BeginAttempt(uint64_t unit_id);

@@ -73,6 +73,8 @@ SystemCallStop ReadStopFromRegisters(pid_t thread_id, SystemCallStop::Phase phas
       .filter_data = static_cast<uint32_t>(filter_data)};
 }
 
+bool PathRedirection::IsSupported() { return true; }
+
 bool PathRedirection::Begin(pid_t thread_id, size_t argument_index, const std::string& path) {
   user_regs_struct registers{};
   if (ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return false;
@@ -124,6 +126,7 @@ void InterruptedCall::HandleCallExit(pid_t thread_id) {
 }
 #else
 SystemCallStop ReadStopFromRegisters(pid_t, SystemCallStop::Phase) { return {}; }
+bool PathRedirection::IsSupported() { return false; }
 bool PathRedirection::Begin(pid_t, size_t, const std::string&) { return false; }
 void PathRedirection::End(pid_t) {}
 void InterruptedCall::HandleSignal(pid_t, int, bool) {}

@@ -11,6 +11,7 @@ SystemCallStop ReadStopFromRegisters(pid_t thread_id, SystemCallStop::Phase phas
 // Makes one thread's system calls use other paths.
 class PathRedirection {
  public:
+  static bool IsSupported();
   // At a stop of the filter. Returns false if that is impossible.
   bool Begin(pid_t thread_id, size_t argument_index, const std::string& path);
   // At the exit of a system call. Callers rely on the kernel to keep their registers.

@@ -151,6 +151,22 @@ const FilteredCall* FindFilteredCall(const SystemCallStop& stop) {
   return std::cmp_equal(call.number, stop.number_or_result) ? &call : nullptr;
 }
 
+bool FollowsLink(const SystemCallStop& stop) {
+  switch (stop.number_or_result) {
+#ifdef SYS_lstat
+    case SYS_lstat:
+      return false;
+#endif
+    case kStatxCall:
+      return (stop.arguments[2] & AT_SYMLINK_NOFOLLOW) == 0;
+    case kFstatatCall:
+    case kFaccessat2Call:
+      return (stop.arguments[3] & AT_SYMLINK_NOFOLLOW) == 0;
+    default:
+      return true;
+  }
+}
+
 // A kernel with filters fails to read the missing one.
 bool IsFilterSupported() {
   return HasSeccompCall() || (prctl(PR_SET_SECCOMP, kFilterMode, nullptr, 0, 0) != 0 && errno == EFAULT);

@@ -63,6 +63,8 @@ struct FilteredCall {
 };
 // Returns null for a call of another architecture, or a stop that another filter has caused.
 const FilteredCall* FindFilteredCall(const SystemCallStop& stop);
+// Whether a kReadStatus call follows a link at the end of its path.
+bool FollowsLink(const SystemCallStop& stop);
 
 bool IsFilterSupported();
 // For the calling thread and its future descendants, which must all be traced from now on: without a tracer,

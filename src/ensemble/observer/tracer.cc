@@ -18,6 +18,7 @@
 #include <cstring>
 #include <deque>
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 #include <utility>
@@ -25,6 +26,7 @@
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/child_code.h"
 #include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/mount_table.h"
@@ -100,6 +102,13 @@ bool IsWarningSignal(int signal_number) {
   return signal_number == SIGUSR1 || signal_number == SIGUSR2 || signal_number == SIGXCPU;
 }
 
+// Whether the call reads the status of the file that open(2) would give. Both must get the same version: cp
+// compares the inodes, and Python caches bytecode under the source's time.
+bool ReadsTargetStatus(const SystemCallStop& stop, const FilteredCall& call, const std::string& path) {
+  return call.operation == Operation::kReadStatus &&
+         ReadFileState(path, FollowsLink(stop)).type == FileState::Type::kRegular;
+}
+
 bool IsThreadOf(pid_t process_id, pid_t thread_id) {
   return syscall(SYS_tgkill, process_id, thread_id, 0) == 0;
 }
@@ -117,7 +126,8 @@ class Tracer {
       : options_(std::move(options)),
         page_(page),
         files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
-        rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32) {
+        rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32),
+        child_code_(options_.pin_directory, files_, rules_) {
     if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
     rules_.SetOpenFileCallback([this] {
       std::set<std::string> paths;
@@ -175,11 +185,23 @@ class Tracer {
     return thread_id;
   }
 
+  bool UsesChildCode(pid_t thread_id) const {
+    return options_.is_rank_filtered && !options_.pin_directory.empty() && page_.is_in_attempt &&
+           page_.pins_child_code && !own_mounts_ && PathRedirection::IsSupported() &&
+           !IsRankThread(thread_id);
+  }
+
   // While the tracee is stopped, since a rebuild may precede the end of the first member.
   void PinCode(const ObservedFile& file) {
-    if (pinned_paths_.size() < kMaxPinnedFileCount && IsPinnedCode(file) &&
-        pinned_paths_.insert(file.path).second)
-      CodePin(options_.pin_directory).PinFile(file.path);
+    if (pinned_paths_.size() >= kMaxPinnedFileCount || !IsPinnedCode(file) ||
+        (options_.is_rank_filtered && !UsesChildCode(rules_.thread_id())) ||
+        !pinned_paths_.insert(file.path).second)
+      return;
+    const CodePin pin(options_.pin_directory);
+    if (!options_.is_rank_filtered) return pin.PinFile(file.path);
+    std::future<void> copying = std::async(&CodePin::PinFile, &pin, files_.ResolvePath(file.path, true));
+    while (copying.wait_for(5ms) == std::future_status::timeout) ContinueExemptCalls();
+    copying.get();
   }
 
   // Runs while a large file is read. The threads that send heartbeats and write the log must not wait for
@@ -389,8 +411,11 @@ class Tracer {
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
     }
     const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
-    if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
+    if (UsesChildCode(thread_id)) {
+      HandleChildPathCall(thread_id, tracee, stop, *call, path);
+    } else if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty()) {
       HandlePathCall(thread_id, tracee, stop, *call, host_path);
+    }
     // /proc shows the affinity, and exec changes the id of any thread but a process's first.
     const bool changes_id = call->operation == Operation::kExecute && !IsThreadOf(thread_id, thread_id);
     return path.starts_with("/proc/") || changes_id ? Binding::kNone : Binding::kAllowed;
@@ -456,6 +481,42 @@ class Tracer {
     const auto copy = copy_paths_.find(path);
     return copy != copy_paths_.end() && !own_mounts_ &&
            tracee.redirection.Begin(thread_id, call.argument_index, copy->second);
+  }
+
+  // Returns whether the call of a unit's child will use the copy of `path`, which the unit then reports. So
+  // the master still compares the versions.
+  bool RedirectChildCode(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
+                         const FilteredCall& call, const std::string& path) {
+    const bool is_executed = call.operation == Operation::kExecute;
+    const bool is_read = call.operation == Operation::kOpen &&
+                         (stop.arguments[call.argument_index + 1] & (O_ACCMODE | O_PATH)) == O_RDONLY;
+    if (!is_executed && !is_read && call.operation != Operation::kReadStatus) return false;
+    const std::string source = FindBytecodeSource(path).value_or(path);
+    const std::optional<FileState> copy = child_code_.FindCopy(source, is_executed);
+    if (!copy || (!is_executed && !is_read && !ReadsTargetStatus(stop, call, path))) return false;
+    // Bytecode may be of the new version. The copy has none.
+    std::string new_path = source == path ? copy->path : copy->path + 'c';
+    try {
+      if (is_executed) new_path = child_code_.PrepareExecutable(path, *copy);
+    } catch (const std::filesystem::filesystem_error& error) {
+      LogMessage(error.what());
+      return false;
+    }
+    if (!tracee.redirection.Begin(thread_id, call.argument_index, new_path)) return false;
+    if (is_executed || is_read)
+      rules_.ReadCopy(source, *copy, is_executed ? ObservedFile::Kind::kProgram : ClassifyReadFile(source));
+    return true;
+  }
+
+  void HandleChildPathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
+                           const FilteredCall& call, const std::string& named_path) {
+    const std::string path = child_code_.RemoveMirrorPrefix(named_path);
+    if (path.empty() || RedirectChildCode(thread_id, tracee, stop, call, path)) return;
+    // A program may write beside itself.
+    const bool has_one_path = call.operation != Operation::kRename && call.operation != Operation::kLink &&
+                              call.operation != Operation::kSymbolicLink;
+    if (path != named_path && has_one_path) tracee.redirection.Begin(thread_id, call.argument_index, path);
+    HandlePathCall(thread_id, tracee, stop, call, path);
   }
 
   // Both executions would otherwise read the lines of both. The kernel skips the call of a killed thread.
@@ -528,7 +589,10 @@ class Tracer {
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
       case Operation::kReadStatus:
-        return rules_.ReadStatus(path);
+        if (!copy_paths_.contains(path) || !ReadsTargetStatus(stop, call, path) ||
+            !RedirectPath(thread_id, tracee, call, path))
+          rules_.ReadStatus(path);
+        return;
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
       default:
@@ -721,6 +785,7 @@ class Tracer {
   ObserverPage& page_;
   HostFiles files_;
   FileRules rules_;
+  ChildCode child_code_;
   CopyOnWrite copy_on_write_;
   ProcessorBinding binding_;
   std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
@@ -758,13 +823,6 @@ bool MessageChunk::AppendTo(Bytes& message) const {
 bool IsTerminationSignal(int signal_number) {
   return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGINT ||
          signal_number == SIGHUP;
-}
-
-bool IsPinnedCode(const ObservedFile& file) {
-  using Kind = ObservedFile::Kind;
-  const bool is_code = file.kind == Kind::kProgram || file.kind == Kind::kModule ||
-                       (file.kind == Kind::kData && HasScriptExtension(file.path));
-  return is_code && file.digest != kMissingFileDigest && file.path.find("/lib/python") == std::string::npos;
 }
 
 void RunTracer(TracerOptions options, ObserverPage& page, int socket) {

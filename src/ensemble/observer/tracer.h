@@ -37,6 +37,7 @@ struct ObserverPage {
   std::atomic<bool> allows_changes;
   std::atomic<uint32_t> function_id;          // See FileRules::SetFunctionId.
   std::atomic<bool> records_abandoned_files;  // See AttemptSnapshot. It costs a stop per process.
+  std::atomic<bool> pins_child_code;          // See Observer::SetChildCodePinning.
   // From the observer. The rank clears the last one.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
@@ -61,10 +62,8 @@ struct TracerOptions {
   uint64_t run_id = 0;
   std::string unobservable_path;  // Gets the reason if the rank must start again without an observer.
   std::string pin_directory;      // If not empty, the CodePin for the files that IsPinnedCode selects.
+  bool is_rank_filtered = false;  // Units run in the rank's own process.
 };
-
-// Whether the file is a program, a script, a library or a module, and not part of a Python installation.
-bool IsPinnedCode(const ObservedFile& file);
 
 struct ObserverRequest {
   bool is_snapshot = false;

@@ -24,6 +24,7 @@ class AttemptObservation {
     const bool is_added =
         (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
     observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
+    observer_.SetChildCodePinning(!is_added);
     if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
     observer_.BeginAttempt(unit_id);
   }

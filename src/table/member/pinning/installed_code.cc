@@ -6,20 +6,15 @@
 #include <algorithm>
 
 #include "base/system/executable.h"
+#include "base/text.h"
+#include "ensemble/observer/child_code.h"
 #include "ensemble/observer/observer.h"
-#include "ensemble/observer/tracer.h"
 #include "table/input/text.h"
 
 namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kBytecodeDirectory = "__pycache__";
-
-fs::path GetMirrorPath(const fs::path& mirror_directory, const fs::path& path) {
-  return mirror_directory / path.lexically_normal().relative_path();
-}
 
 // Puts `mirror` before `directory` in the search path `variable`, or else first.
 void SelectMirror(const std::string& variable, const fs::path& directory, const std::string& mirror,
@@ -35,6 +30,13 @@ void SelectMirror(const std::string& variable, const fs::path& directory, const 
   });
   parts.insert(original != parts.end() ? original : parts.begin(), mirror);
   *entry = fmt::format("{}{}", prefix, fmt::join(parts, ":"));
+}
+
+bool IsSearchDirectory(const fs::path& directory) {
+  const std::string search_path = GetEnvironmentVariable("PATH");
+  return std::ranges::any_of(SplitText(search_path, ':'), [&](const fs::path& entry) {
+    return (entry / "").lexically_normal() == directory / "";
+  });
 }
 
 // Returns the directory that has the module's outermost package.
@@ -68,7 +70,9 @@ InstalledCode::Entry* InstalledCode::AddEntry(const std::string& path) {
   // A program may have been installed earlier in PATH since this one was pinned.
   const std::optional<std::string> selected_path = FindExecutable(fs::path(path).filename(), "/");
   const bool is_in_search_path =
-      selected_path && (selected_path == path || ReadFileState(*selected_path, true).change_time >= pin_time);
+      (selected_path &&
+       (selected_path == path || ReadFileState(*selected_path, true).change_time >= pin_time)) ||
+      (!IsRegularFile(path) && IsSearchDirectory(fs::path(path).parent_path()));
   return &(entries_[path] = {files_.ComputeDigest(copy), pin_time, is_in_search_path});
 }
 
@@ -113,10 +117,8 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
     SelectMirror(variable, directory, GetMirrorPath(mirror_directory, directory), process);
 }
 
-// Each copy lies at the path of its original, and everything else is a link to the original tree. So a
-// program finds its libraries and data by any relative path.
 void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
-  std::set<fs::path> directories, copied_paths;
+  std::set<fs::path> copied_paths;
   for (const auto& [original, entry] : entries_) {
     if (!entry.is_changed) continue;
     copied_paths.insert(original);
@@ -132,17 +134,8 @@ void InstalledCode::BuildMirror(const fs::path& mirror_directory) const {
     } else if (link(stored_path.c_str(), copy_path.c_str()) != 0) {
       fs::copy_file(stored_path, copy_path, fs::copy_options::skip_existing);
     }
-    for (fs::path path = original; path.has_relative_path();) directories.insert(path = path.parent_path());
   }
-  for (const fs::path& directory : directories) {
-    std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-      // A new package would take precedence over the module that it has replaced.
-      if (entry.path().filename() != kBytecodeDirectory &&
-          !copied_paths.contains(entry.path().native() + ".py"))
-        fs::create_symlink(entry.path(), GetMirrorPath(mirror_directory, entry.path()), error);
-    }
-  }
+  LinkOriginalTree(mirror_directory, copied_paths);
 }
 
 // A script may set its own search path, and DT_RPATH comes before LD_LIBRARY_PATH.

@@ -3,7 +3,6 @@
 # rebuilds the model while the job runs.
 # Expected: the script ends normally, with every result from the old build.
 # CONTROL=1 does not rebuild the model.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir build

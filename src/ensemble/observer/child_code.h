@@ -1,0 +1,34 @@
+// Keeps the processes that a Python, C or Fortran unit starts on the code that the launch began with
+// (docs/internals/observer.md). It runs in the observer process.
+#pragma once
+
+#include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/file_rules.h"
+
+namespace metacomm {
+
+// Whether the file is a program, a script, a library or a module, and not part of a Python installation.
+bool IsPinnedCode(const ObservedFile& file);
+
+class ChildCode {
+ public:
+  // The CodePin at `pin_directory` has the copies, by paths without links. `files` and `rules` must outlive
+  // this object.
+  ChildCode(const std::string& pin_directory, FileEnvironment& files, FileRules& rules);
+
+  // Returns the copy of the file at `path`, if something outside the job has changed or removed that file.
+  std::optional<FileState> FindCopy(const std::string& path, bool is_executed);
+  // Returns the path that runs `copy` in place of `path`. Throws filesystem_error.
+  std::string PrepareExecutable(const std::string& path, const FileState& copy) const;
+  // Returns the original of a path that a program has derived from its own, and otherwise `path`.
+  std::string RemoveMirrorPrefix(const std::string& path) const;
+
+ private:
+  const CodePin pin_;
+  std::string mirrors_prefix_;
+  FileEnvironment& files_;
+  FileRules& rules_;
+  std::set<std::string> executed_paths_;  // Of changed files. An interpreter opens its script.
+};
+
+}  // namespace metacomm
