@@ -17,16 +17,18 @@ result is saved and the second execution is killed: the saved member's file on t
 
 ## Cause
 
-Not traced in the code: units of a disconnected site are copied despite side effects (internals/scheduling.md), and the
-earlier result is still accepted.
+The units of an unreachable site must be copied despite side effects. Five rules then stopped one of the two executions
+as redundant: `CheckWorker`, `StopCopiesIfStarving` and `PreemptCopy` of the dispatcher, the worker at the end of the
+ensemble, and the supervisor at the end of the job.
 
 ## Fix
 
-Open: the units of a site that seems lost must run again, and `SiteDispatcher::CheckWorker` and the end of the job both
-stop an execution whose unit is saved. Both would have to wait for one with side effects. No fix has been tried.
-
-To avoid it: write the file under a temporary name and rename it, or use `--output-file`.
+With side effects, or while no observed site has saved a result, the dispatcher stops no copy, unless its unit is
+withdrawn or has failed. A round ends only when no connected site runs one (`LeaseScheduler::HasRedundantWriter`).
+`job_end_truncates_file_at_cut_off_site` and `killed_copy_truncates_file_of_saved_unit` have the other parts.
 
 ## Cost
 
-Unknown.
+After a cut, a round can end up to one execution later. A copy that hangs is ended like any unit with side effects: when
+it uses no processor, or by `unit_timeout`. Until a copy has ended, a reader of the saved unit's file can find it
+incomplete.

@@ -21,8 +21,10 @@ stops the compute thread.
 
 ## Fix
 
-Open; not attempted. The script is marked as a race, since the signal and the next attempt must fall within one unit.
+`WorkerNode::AbandonUnit` returns a unit with side effects only when the earlier results are spooled or saved, so that
+the process exits at once. It also serves `unit_timeout`, the hang check and a `retry`, which had the same overlap.
+`WorkerNodeTest.ReturnsAnAbandonedUnitWithSideEffectsOnlyWhenItCanExit` covers the timeout.
 
 ## Cost
 
-Unknown.
+The next attempt waits for that spooling.

@@ -121,7 +121,8 @@ struct Assignment {
   bool is_urgent = false;  // Runs ahead of prefetched units, and is confirmed by a WorkerProgress.
   std::vector<InputBlock> inputs;
   uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
-  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count)
+  bool presumes_side_effects = false;  // Units have had any, or no worker of the job could detect them.
+  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects)
 };
 
 enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption, kPreemption };
@@ -243,11 +244,13 @@ struct SiteLoad {
   Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
   bool has_unobserved_workers = false;
+  uint32_t canary_count = 0;         // Of running_count.
+  bool has_rewritten_units = false;  // Saved ones, whose execution with side effects has not succeeded here.
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
                   has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
-                  has_unobserved_workers)
+                  has_unobserved_workers, canary_count, has_rewritten_units)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -355,8 +358,11 @@ struct SiteDirective {
   bool has_side_effects = false;
   DurationDirective durations;
   DurationClasses changed_durations;
+  bool has_observed_site = false;  // Otherwise has_side_effects stays false whatever the units do.
+  RangeSet unsaved_units;          // Those of finished_units that are withdrawn or have failed.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
-                  confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations)
+                  confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
+                  has_observed_site, unsaved_units)
 };
 
 // The master does not know this session.

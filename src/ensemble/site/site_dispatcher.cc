@@ -120,6 +120,10 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
+  if (!rewritten_units_.empty()) {
+    state_.RemoveLease(progress.delivered_units.Intersect(rewritten_units_));
+    rewritten_units_.Erase(progress.delivered_units);
+  }
   worker.unconfirmed_units = worker.reissued_units = {};
   worker.is_draining = worker.is_draining || progress.is_draining;
   // After a checkpoint, start_time is that of the latest one.
@@ -139,7 +143,19 @@ void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   delivered_size_ += update.removed_size;
   session_.pending_report().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
-  state_.RemoveLease(update.saved_units);
+  EndSavedLeases(update.saved_units);
+}
+
+// An execution that outlasts its unit's saved one may have truncated the unit's files. If it is interrupted,
+// it must run again. A worker with several units may only have delayed the report of their delivery.
+void SiteDispatcher::EndSavedLeases(const RangeSet& units) {
+  if (PresumesSideEffects() && !units.empty()) {
+    for (const auto& [id, worker] : pool_.workers()) {
+      if (worker.units.size() == 1 && !worker.is_running_canary && units.Contains(worker.units.front()))
+        rewritten_units_.Insert(worker.units);
+    }
+  }
+  state_.RemoveLease(units.Subtract(rewritten_units_));
 }
 
 RangeSet SiteDispatcher::SelectUnfinished(const RangeSet& units) const {
@@ -223,6 +239,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
     if (worker.connection) SendDescription(worker, now);
   }
   if (!is_new_generation) return;
+  rewritten_units_ = unsaved_units_ = {};
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
   const RangeSet units = state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits());
@@ -259,7 +276,13 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
 
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_health_check;
-  state_.RemoveLease(directive.finished_units);
+  rewritten_units_.Erase(directive.unsaved_units);
+  if (!directive.unsaved_units.empty()) {
+    unsaved_units_.Insert(directive.unsaved_units);
+    unsaved_units_ = unsaved_units_.Intersect(pool_.GetAssignedUnits());
+  }
+  state_.RemoveLease(directive.unsaved_units);
+  EndSavedLeases(directive.finished_units.Subtract(directive.unsaved_units));
   // A dead worker's unit does not cross a link, which may be cut, while a restarted worker can take it. The
   // master repeats the recall.
   if (now < reissue_time_ + timings_.restart_time) {
@@ -328,7 +351,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
   Assignment assignment{is_urgent, state_.inputs().Select(units),
-                        attempts.failure_count + attempts.loss_count};
+                        attempts.failure_count + attempts.loss_count, PresumesSideEffects()};
   if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
         return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
       }))
@@ -372,6 +395,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   // so the copy itself must have run for a part of that.
   const Duration age = now - worker.start_time;
   if (age < timings_.restart_time / 2 || worker.is_running_canary ||
+      (PresumesSideEffects() && !unsaved_units_.Contains(worker.units.front())) ||
       state_.leases().units().Contains(worker.units.front()) ||
       !worker.units.Intersect(state_.leases().units()).empty())
     return;
@@ -407,6 +431,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());
   repeated_units_ = repeated_units_.Intersect(state_.leases().units());
+  rewritten_units_ = rewritten_units_.Intersect(state_.leases().units());
   for (auto& [rank, breaker] : pool_.breakers()) {
     if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
     if (now > breaker.confirmation_deadline)
@@ -440,7 +465,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .has_checkpoints = has_checkpoints_,
            .time_limit = load_.time_limit,
            .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
-           .has_unobserved_workers = has_unobserved_workers_};
+           .has_unobserved_workers = has_unobserved_workers_,
+           .has_rewritten_units = !rewritten_units_.empty()};
   pool_.CountWorkers(load_);
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;

@@ -66,6 +66,15 @@ class SiteDispatcher {
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
   // If so, no unit may run twice at once.
   bool MayHaveSideEffects() const { return directive_.has_side_effects || has_unobserved_workers_; }
+  // If so, no copy is stopped: it may have truncated a file that its unit's other execution has written.
+  bool PresumesSideEffects() const {
+    return directive_.has_side_effects || (has_unobserved_workers_ && !directive_.has_observed_site);
+  }
+  bool IsRunningStoppableCopy(const Worker& worker) const {
+    return !PresumesSideEffects() && !worker.units.empty() &&
+           worker.units.Subtract(worker.copied_units).empty();
+  }
+  void EndSavedLeases(const RangeSet& units);
   void CheckForHang(Worker& worker, TimePoint now);
   void CheckWorker(Worker& worker, TimePoint now);
 
@@ -118,6 +127,8 @@ class SiteDispatcher {
   bool has_unobserved_workers_ = false;
   TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.
   // Queued again while a worker may have had them. Only their workers' deaths need a search of the pool.
+  RangeSet rewritten_units_;  // Saved, but leased until an execution with side effects has succeeded here.
+  RangeSet unsaved_units_;    // Assigned, but withdrawn or failed, so their files do not matter.
   RangeSet repeated_units_;
   TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
 

@@ -105,8 +105,7 @@ void SiteDispatcher::StopCopiesIfStarving(TimePoint now) {
   starvation_time_ = now;
   std::multimap<TimePoint, Worker*, std::greater<>> workers;
   for (auto& [id, worker] : pool_.workers()) {
-    if (pool_.IsAvailable(worker) && !worker.units.empty() &&
-        worker.units.Subtract(worker.copied_units).empty())
+    if (pool_.IsAvailable(worker) && IsRunningStoppableCopy(worker))
       workers.emplace(worker.assignment_time, &worker);
   }
   uint64_t stop_count = 0;
@@ -121,8 +120,7 @@ WorkerActivity SiteDispatcher::GetActivity(uint64_t connection, const std::strin
   if (worker == nullptr || !pool_.IsAvailable(*worker) || pool_.IsOpen(*worker->breaker))
     return WorkerActivity::kBusy;
   if (worker->IsIdle()) return WorkerActivity::kIdle;
-  const bool runs_copy = !worker->units.empty() && worker->units.Subtract(worker->copied_units).empty();
-  return runs_copy ? WorkerActivity::kRunningCopy : WorkerActivity::kBusy;
+  return IsRunningStoppableCopy(*worker) ? WorkerActivity::kRunningCopy : WorkerActivity::kBusy;
 }
 
 void SiteDispatcher::PreemptCopy(uint64_t connection) {

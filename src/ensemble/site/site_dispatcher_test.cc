@@ -51,6 +51,13 @@ TEST_F(SiteDispatcherTest, AssumedUnitTimeDoesNotStopAWorkerThatHasJustStartedAL
   EXPECT_EQ(environment_.stop_count, 1);
 }
 
+TEST_F(SiteDispatcherTest, LosingCopyWithSideEffectsIsNotStopped) {
+  AttachLosingCopy();
+  dispatcher_.HandleMasterMessage(session_, SiteDirective{.unit_time = 7s, .has_side_effects = true}, now_);
+  dispatcher_.DispatchUnits(now_ + 2s);
+  EXPECT_EQ(environment_.stop_count, 0);
+}
+
 TEST_F(SiteDispatcherTest, WorkerThatHasMissedItsStopIsStoppedAgainAfterItAttaches) {
   for (int round = 1; round <= 2; ++round) {
     now_ += 3s;

@@ -129,6 +129,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
           [&](Assignment& assignment) {
             if (dispatcher_ != gateway_index) return;
             is_request_pending_ = false;
+            site_presumes_side_effects_ = assignment.presumes_side_effects;
             // The site had run out of units, as between rounds, which long batches would share
             // unevenly.
             if (was_assignment_short_ && queued_count_ == 0 && !running_unit_) end_time_ = {};
@@ -231,6 +232,7 @@ uint64_t WorkerNode::EndExecution() {
   running_time_ = resumed_time_ = {};
   restart_count_ = 0;
   hang_check_.reset();
+  delayed_return_.reset();
   are_timeouts_stopped_ = false;
   stop_tick_count_.reset();
   return *std::exchange(running_unit_, std::nullopt);
@@ -238,6 +240,7 @@ uint64_t WorkerNode::EndExecution() {
 
 [[gnu::hot]] void WorkerNode::FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size) {
   if (!running_unit_) return;
+  if (delayed_return_) return SendDelayedReturn();
   ++progress_.executed_count;
   end_time_ = now;
   const uint32_t earlier_count = running_unit_ == retried_unit_ ? earlier_attempt_count_ : 0;
@@ -291,6 +294,21 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
   // If this worker is broken, it must not fail a whole batch.
   batch_unit_count_ = 1;
   ReturnQueuedUnits();
+}
+
+void WorkerNode::AbandonUnit(ReturnReason reason, const std::string& message) {
+  CloseBatch();
+  if (!running_unit_ || outbox_.entries().empty() || !PresumesSideEffects()) {
+    FailUnit(reason, message);
+  } else if (!delayed_return_) {
+    delayed_return_ = {.reason = reason, .message = message};
+  }
+  BeginDrain();
+}
+
+void WorkerNode::SendDelayedReturn() {
+  if (const auto unit_return = std::exchange(delayed_return_, std::nullopt))
+    FailUnit(unit_return->reason, unit_return->message);
 }
 
 void WorkerNode::SetResultType(const Type& type) {
@@ -422,17 +440,14 @@ void WorkerNode::Tick(TimePoint now) {
   // Nothing but the end of the process can interrupt the program's code.
   if (stop_tick_count_ && ++*stop_tick_count_ > 1) {
     BeginDrain();
-    return FailUnit(ReturnReason::kUnstarted, "");
+    return AbandonUnit(ReturnReason::kUnstarted, "");
   }
   if (!are_timeouts_stopped_ && unit_timeout_ && running_time_ > *unit_timeout_) {
-    FailUnit(ReturnReason::kFailure,
-             fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
-    return BeginDrain();
+    return AbandonUnit(ReturnReason::kFailure,
+                       fmt::format("the attempt exceeded unit_timeout ({:g} s)", ToSeconds(*unit_timeout_)));
   }
-  if (!are_timeouts_stopped_ && IsUnitHung(now)) {
-    FailUnit(ReturnReason::kInterruption, "the attempt was late and used no processor time");
-    return BeginDrain();
-  }
+  if (!are_timeouts_stopped_ && IsUnitHung(now))
+    return AbandonUnit(ReturnReason::kInterruption, "the attempt was late and used no processor time");
   // Prefetched units must not wait behind an unusually long one.
   if (running_time_ > std::max<Duration>(kMinBatchDuration, FromSeconds(3 * unit_seconds_))) {
     is_stalled_ = true;
@@ -467,6 +482,7 @@ void WorkerNode::SendProgress() {
 
 void WorkerNode::Flush() {
   if (!needs_flush_) return;
+  if (outbox_.entries().empty() || is_finished_) SendDelayedReturn();
   CutFragments();
   SelectRelay();
   if (relay_ && !holds_results_) {

@@ -36,9 +36,12 @@ class WorkerNode {
   // input.
   std::optional<Unit> StartUnit(TimePoint now);
   bool CanStartUnit() const;
-  // These end the running unit, unless Tick has abandoned it. FinishUnit may move from `result`.
+  // These end the running unit, unless it has been returned. FinishUnit may move from `result`.
   void FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size = 0);
   void FailUnit(ReturnReason reason, const std::string& message);
+  // Like FailUnit and BeginDrain, for a unit whose code runs until the process exits. With side effects, the
+  // unit is returned only when nothing delays that exit.
+  void AbandonUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
   void SetContextId(uint32_t context_id) { batch_prototype_.context_id = context_id; }
@@ -73,6 +76,7 @@ class WorkerNode {
   void RecordSideEffects();
   // No observer sees all that the units do.
   void RecordUnobserved();
+  bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
   bool HasUndeliveredUnits() const { return !undelivered_units_.empty(); }
 
   // Sends what is due.
@@ -112,6 +116,7 @@ class WorkerNode {
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   // Returns the unit that was running.
   uint64_t EndExecution();
+  void SendDelayedReturn();
   Duration GetRunningTime() const;
   Duration GetMaxTickInterval() const;
   Duration GetBatchDuration() const;
@@ -148,6 +153,7 @@ class WorkerNode {
   bool is_restarting_ = false;
   bool is_released_ = false;
   bool has_side_effects_ = false;
+  bool site_presumes_side_effects_ = false;  // As of the latest Assignment.
   bool is_unobserved_ = false;
   bool needs_flush_ = false;
   std::optional<TimePoint> host_deadline_;
@@ -177,6 +183,7 @@ class WorkerNode {
     TimePoint time;
   };
   std::optional<HangCheck> hang_check_;
+  std::optional<UnitReturn> delayed_return_;  // Of AbandonUnit.
   bool are_timeouts_stopped_ = false;
   RangeSet undelivered_units_, saved_units_;
 

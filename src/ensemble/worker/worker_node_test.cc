@@ -100,6 +100,35 @@ TEST(WorkerNodeTest, RestartWaitsUntilSmallResultsAreSentAndLargeOnesAreSaved) {
   }
 }
 
+TEST(WorkerNodeTest, ReturnsAnAbandonedUnitWithSideEffectsOnlyWhenItCanExit) {
+  struct : WorkerEnvironment {
+    void Send(uint16_t /*gateway_index*/, const Message& message) override {
+      if (const auto* unit_return = std::get_if<UnitReturn>(&message)) reasons.push_back(unit_return->reason);
+    }
+    std::vector<ReturnReason> reasons;
+  } gateway;
+  ProcessContext context;
+  context.job.unit_timeout = 100ms;
+  context.job.sites.emplace_back().gateways.resize(1);
+  WorkerNode node(context, SharedBytes::Copy(AsBytes("type")), gateway);
+  node.HandleConnected(0);
+  node.HandleMessage(0, GatewayState{.is_dispatcher = true, .term = 1});
+  node.HandleMessage(0, Assignment{.inputs = {{.unit_count = 2}}});
+  node.StartUnit({});
+  node.RecordSideEffects();
+  Bytes result(8);
+  node.FinishUnit(result, {});
+  node.StartUnit({});
+  node.Tick(TimePoint(WorkerNode::kTickInterval));
+  node.Flush();
+  EXPECT_FALSE(node.IsDrained());
+  EXPECT_TRUE(gateway.reasons.empty());
+  node.HandleMessage(0, BatchAcknowledgement{.spooled_batches = {0, 1000}});
+  node.Flush();
+  EXPECT_TRUE(node.IsDrained());
+  EXPECT_EQ(gateway.reasons, std::vector{ReturnReason::kFailure});
+}
+
 TEST(WorkerNodeTest, DiscountsASuspensionButNotItsOwnTickIntervals) {
   struct : WorkerEnvironment {
     void Send(uint16_t /*gateway_index*/, const Message& message) override {

@@ -136,8 +136,9 @@ class WorkerProcess : private WorkerEnvironment {
 
   // The running unit continues from its checkpoint on another host.
   void RetireWorker() {
-    node_.FailUnit(ReturnReason::kPreemption, "the host is about to end");
-    node_.BeginDrain();
+    const std::string message = "the host is about to end";
+    if (!is_computing_) node_.FailUnit(ReturnReason::kPreemption, message);
+    node_.AbandonUnit(ReturnReason::kPreemption, message);
     // After a mere SIGTERM, the agent starts this worker again.
     if (!WasTerminated()) record_.SetExitReason(ExitReason::kTimeLimit);
   }
@@ -158,6 +159,11 @@ class WorkerProcess : private WorkerEnvironment {
     });
   }
 
+  // An attempt with side effects outlasts the job, since it may have truncated a file of its saved unit.
+  [[gnu::hot]] void PublishSideEffects() {
+    record_.SetRunningSideEffects(is_executing_unit_ && node_.NeedsTick() && node_.PresumesSideEffects());
+  }
+
   // Applies a change to the node on the progress thread.
   template <typename Function>
   void Update(Function&& change) {
@@ -169,11 +175,12 @@ class WorkerProcess : private WorkerEnvironment {
     if (node_.is_released()) record_.SetExitReason(ExitReason::kTimeLimit);
     node_.Flush();
     ScheduleTick();
+    PublishSideEffects();
     if (node_.is_finished()) {
       if (node_.is_aborted()) record_.SetAborted();
       record_.SetFinished();
       // The running unit is a duplicate whose result is no longer needed.
-      if (is_computing_) _exit(0);
+      if (is_computing_ && (node_.is_aborted() || !record_.IsRunningSideEffects())) _exit(0);
     }
     if (is_computing_ && node_.IsDrained()) {
       // The node has abandoned the running unit, so the agent must not report it as a crash.
@@ -410,7 +417,8 @@ class WorkerProcess : private WorkerEnvironment {
           std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
       checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
       FlushFromComputeThread();
-      is_computing_ = true;
+      is_computing_ = is_executing_unit_ = true;
+      PublishSideEffects();
       lock.unlock();
       result.clear();
       ExecutionOutcome outcome =
@@ -420,6 +428,13 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
+      is_executing_unit_ = false;
+      PublishSideEffects();
+      // At a site that is cut off, only the agent has learned of the job's end.
+      if (record_.IsFinished()) {
+        is_computing_ = false;
+        break;
+      }
       // A failure may be that of a library which the master will not admit.
       const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);
@@ -476,6 +491,7 @@ class WorkerProcess : private WorkerEnvironment {
   std::optional<TimePoint> host_deadline_;
   std::condition_variable work_available_;
   bool is_computing_ = false;
+  bool is_executing_unit_ = false;  // Unlike is_computing_, it excludes checks and waits.
   bool is_awaiting_verdict_ = false;
   uint64_t deferred_hash_ = 0;  // Of the description for which units run before the verdict.
   EventLoop::TimerId tick_timer_;

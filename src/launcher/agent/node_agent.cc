@@ -41,7 +41,8 @@ struct NodeAgent::Process {
   TimePoint exit_time;              // Of the process, or of its last output filter.
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
-  bool is_idle_spare = false;  // A spare gateway that has not been needed yet.
+  bool is_completing_unit = false;  // One with side effects, after the end of the job.
+  bool is_idle_spare = false;       // A spare gateway that has not been needed yet.
   std::unique_ptr<ProcessRecord> record;
   std::optional<HolderSlot> holder_slot;
   std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
@@ -101,7 +102,10 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
   }
   loop_.StartPeriodicTimer(100ms, [this] {
-    for (const auto& [pid, process] : running_processes_) ReadRecord(*process);
+    for (const auto& [pid, process] : running_processes_) {
+      ReadRecord(*process);
+      FollowSideEffects(*process);
+    }
     FinishExitedProcesses();
   });
 }
@@ -496,6 +500,17 @@ void NodeAgent::ReadRecord(Process& process) {
   }
 }
 
+void NodeAgent::FollowSideEffects(Process& process) {
+  if (!process.record) return;
+  process.is_completing_unit = process.is_completing_unit && process.record->IsRunningSideEffects();
+  const bool has_side_effects = directive_.stop_stage == StopStage::kRunning
+                                    ? process.record->HasRunSideEffects()
+                                    : process.is_completing_unit;
+  if (std::exchange(process.state.has_side_effects, has_side_effects) != has_side_effects ||
+      process.is_completing_unit)
+    callbacks_.on_state(process.state);
+}
+
 void NodeAgent::SetJobMode(ProcessMode mode) {
   if (mode <= directive_.mode) return;
   directive_.mode = mode;
@@ -517,7 +532,14 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
     if (state.pid == 0) {
       if (!state.has_ended) ScheduleRestart(*process);
     } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
-      kill(state.pid, signal);
+      process->is_completing_unit = directive.stop_stage == StopStage::kDraining && directive.outcome &&
+                                    directive.outcome->exit_status <= kExitFailure && process->record &&
+                                    process->record->IsRunningSideEffects();
+      if (process->is_completing_unit) {
+        process->record->SetFinished();
+      } else {
+        kill(state.pid, signal);
+      }
       kill(state.pid, SIGCONT);
     }
   }

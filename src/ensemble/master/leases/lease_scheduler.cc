@@ -333,6 +333,25 @@ bool LeaseScheduler::HaveAllWorkersStarted(TimePoint now, Duration timeout) cons
   return true;
 }
 
+bool LeaseScheduler::HasObservedSite() const {
+  return std::ranges::any_of(sites_, [](const SiteRecord& site) {
+    return site.saved_count > 0 && !site.load.has_unobserved_workers;
+  });
+}
+
+bool LeaseScheduler::HasRedundantWriter() const {
+  return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
+    // Its only worker may be restarting.
+    const bool has_workers =
+        site.load.usable_count > 0 ||
+        (site.load.worker_count == 0 && plan_time_ < site.worker_time + timings_.silence_timeout);
+    return site.contact == SiteContact::kConnected && site.leases.units().empty() &&
+           (site.load.running_count > site.load.canary_count ||
+            (site.load.has_rewritten_units && has_workers)) &&
+           (has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite()));
+  });
+}
+
 // Until then no site gets units in advance, or the first to connect would get them all.
 void LeaseScheduler::EndStartupIfDue(TimePoint now) {
   const bool is_restart = log_.epochs.size() > 1;
@@ -382,7 +401,9 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                excluded_hosts_,
                has_side_effects_,
                durations,
-               predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
+               predictor_.ListClasses(std::exchange(site.repredicted_units, {})),
+               HasObservedSite()};
+  directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
   directive.changed_durations = {};

@@ -70,6 +70,9 @@ class LeaseScheduler {
 
   // The oldest first. A unit appears once it has run for a report interval.
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
+  // Whether a connected site without leases still runs a unit that may have side effects. That execution may
+  // be rewriting the files of a saved unit.
+  bool HasRedundantWriter() const;
   // Why no result can be expected: every worker is quarantined, or no site can run the remaining units.
   std::optional<std::string> GetStallCause() const;
   bool HasStallTimedOut() const { return stall_duration_ > job_.stall_timeout; }
@@ -99,6 +102,7 @@ class LeaseScheduler {
   void CheckSilence(SiteRecord& site, TimePoint now);
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   bool AreWorkersReserved() const;
+  bool HasObservedSite() const;
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);

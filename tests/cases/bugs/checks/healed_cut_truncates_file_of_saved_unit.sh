@@ -3,7 +3,6 @@
 # returns after another site has started that member again. The first result is saved, and the second execution is killed.
 # Expected: every saved member has a complete file.
 # CONTROL=1 does not cut the link.
-# Expected failure: race
 source "$(dirname "$0")/../known/barrier_common.sh"
 
 mkdir peaks

@@ -3,7 +3,6 @@
 # acknowledged gets SIGTERM. It returns its unit after the final checkpoint.
 # Expected: it has stopped computing that unit before another worker continues it.
 # CONTROL=1 sends SIGKILL.
-# Expected failure: race
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'
