@@ -5,6 +5,7 @@
 namespace metacomm {
 
 // Returns the processor time of this process and its descendants, living or reaped. Reads all of /proc.
+// The calling thread does not count.
 Duration MeasureProcessTreeTime();
 
 }  // namespace metacomm

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
+
 namespace metacomm {
 namespace {
 
@@ -127,6 +129,13 @@ TEST(WorkerNodeTest, ReturnsAnAbandonedUnitWithSideEffectsOnlyWhenItCanExit) {
   node.Flush();
   EXPECT_TRUE(node.IsDrained());
   EXPECT_EQ(gateway.reasons, std::vector{ReturnReason::kFailure});
+}
+
+TEST(WorkerNodeTest, ProcessorTimeExcludesItsOwnMeasurement) {
+  const Duration start_time = MeasureProcessTreeTime();
+  for (const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 5; std::clock() < end;)
+    MeasureProcessTreeTime();
+  EXPECT_LT(MeasureProcessTreeTime() - start_time, 100ms);
 }
 
 TEST(WorkerNodeTest, DiscountsASuspensionButNotItsOwnTickIntervals) {
