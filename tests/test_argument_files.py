@@ -101,3 +101,24 @@ def test_edit_of_an_input_stops_the_run(workspace, resumed_value, is_master_kill
     job = probe.run("--accept-changes")
     assert export_column(job, "external")[-1] == resumed_value
     assert set(export_column(job, "external")) <= {1, resumed_value}
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "cp RAIN rain",
+        "cp -pt . RAIN",
+        "cp --target-directory=. RAIN",
+        "cp \\\n -p RAIN \\\n rain",
+        "[ -e RAIN ] || cp default RAIN; cat RAIN",
+        "cp /dev/stdin rain < RAIN",
+    ],
+)
+def test_edit_of_a_file_that_an_unobserved_member_copies_is_refused(workspace, script):
+    workspace.write_file("table.csv", "x\n1\n")
+    workspace.write_file("run.sh", script.replace("RAIN", str(workspace.directory / "data/rain")))
+    configuration = workspace.write_configuration([{"name": "local", "workers": 1}], observe=False)
+    options = {"configuration": configuration, "options": ["--table", "table.csv"]}
+    for contents, expected_status in [("1", 0), ("2", 2)]:
+        workspace.write_file("data/rain", contents)
+        workspace.run_job("sh", "run.sh", "{x}", expected_status=expected_status, **options)

@@ -4,7 +4,7 @@ import tarfile
 
 import pytest
 from harness import Job
-from released_runs import state_runs
+from released_runs import link_runs, state_runs
 
 
 @pytest.fixture(autouse=True)
@@ -51,3 +51,14 @@ def test_recompute_discards_a_first_revision_only_if_the_option_is_new(workspace
     assert [row["revision"] for row in job.export_rows("--provenance")] == [revision] * 3
     new_export = workspace.run_metacomm("export", name, "--provenance").stdout
     assert (new_export == stored_export) == (revision == "1")
+
+
+@pytest.mark.parametrize("form", link_runs.FORMS)
+def test_input_with_a_link_to_an_enclosing_directory_resumes(workspace, form):
+    with tarfile.open(link_runs.get_archive_path("0.3.0")) as archive:
+        archive.extractall(workspace.directory)
+    link_runs.run_linked_table(workspace, form, 2)
+    link_runs.run_linked_table(workspace, form, 2, rain=8, expected_status=2)
+    assert [row["stdout"] for row in link_runs.run_linked_table(workspace, form, 3).export_rows()] == [
+        "7"
+    ] * 3

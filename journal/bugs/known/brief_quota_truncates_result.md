@@ -14,12 +14,11 @@ The worker tries a write once a second, and `statvfs` shows no quota.
 
 ## Fix
 
-Open: only the result of each call shows the failure, and a seccomp filter sees no results. Stopping at the end of every
-write was tried with `strace --seccomp-bpf`: writing 205 MB in blocks of 4 KiB took 1.90 s instead of 0.32 s. The filter
-cannot tell files from pipes and sockets, so every member would pay that for all of its writes.
-
-To avoid it: give array outputs a `shape`, or add a `--check` for complete output.
+The observer takes the result of each call that creates a file or directory in the member's own directories. It also
+tries a write before the member frees 16 KiB there (known/brief_lack_of_space_truncates_result). After ENOSPC or EDQUOT,
+a successful attempt is repeated, and saves no further checkpoint. See
+known/brief_quota_of_other_process_truncates_result for what remains.
 
 ## Cost
 
-None.
+One more stop for each created file, and a write of 16 KiB for each removed file of that size or more.

@@ -13,13 +13,23 @@ Observed: status 0, and nearly every result is another member's.
 
 ## Cause
 
-Only the observer finds conflicts between units.
+Only the observer finds conflicts between units. Under default settings it is off where `ptrace` or `process_vm_readv`
+is forbidden, without seccomp filters (as under qemu-user), before Linux 5.3 on other processors than x86-64, and after
+a setuid, sanitized or 32-bit program. It also misses the tasks of `srun` and Docker. `metacomm status` names the
+reason.
+
+This case was run with a filter that forbids each of the two calls, and ended with status 0. With the calls of Linux
+3.10 on x86-64, and in a user namespace, it was refused.
 
 ## Fix
 
-Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
-(a13ab319), and passed this case. It was undone, because its events name no process: the second execution that had to
-confirm a conflict repeated side effects (observation/unobserved_members_with_database_run_twice).
+Open. Remove the `cat` from this model, and it is a correct one that overwrites a progress file. Both leave the same
+files with the same modification times. Only the process that reads differs, which takes tracing.
+
+inotify was tried (a13ab319) and undone: its events name no process, and the second execution that had to confirm a
+conflict repeated side effects (observation/unobserved_members_with_database_run_twice). Refusing unobserved sites would
+refuse the job of `tests/test_lab_job.py`. A second observer in a preloaded library was not tried; it would miss static
+and setuid programs.
 
 To avoid it: write such files in the scratch directory.
 

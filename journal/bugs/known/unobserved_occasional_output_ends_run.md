@@ -19,11 +19,9 @@ changes during the first attempt, or only grows.
 
 ## Fix
 
-Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
-(a13ab319), and passed this case. It was undone, because reads without an event hid real edits
-(observation/unobserved_mapped_input_edit_is_missed).
-
-To avoid it: write the file with `>`, or in the scratch directory.
+The last operand of `cp` or `mv` names no input. A file that the script also names elsewhere still is one, as
+`test_edit_of_a_file_that_an_unobserved_member_copies_is_refused` shows. Other ways of writing remain: see
+known/unobserved_output_in_variable_ends_run.
 
 ## Cost
 

@@ -15,9 +15,10 @@ named files are inputs.
 
 ## Fix
 
-Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
-(a13ab319), and passed this case. It was undone, because its events name no process: a unit's own update looked like an
-edit (observation/unobserved_program_with_locked_file_is_refused).
+Open. In observation/unobserved_program_with_locked_file_is_refused, a named file that every unit reads also first
+changes after ten units, and that run is correct. Only the writer differs, which takes tracing. inotify was tried
+(a13ab319), and undone because it refused that run. known/conflict_without_observer_is_missed lists where default
+settings have no observer.
 
 To avoid it: keep the observer on, or do not edit inputs during a run.
 

@@ -14,14 +14,17 @@ Observed: status 0, with results from both versions.
 
 ## Cause
 
-Without the observer, only the files that the command names are compared. The resume repeats unit 0, which the edit does
-not affect.
+Without the observer, only the files that the command names are compared, and no saved unit is repeated. So a named file
+that appears during a launch also passes for an output
+(`test_new_file_that_changes_the_results_of_a_killed_launch_is_refused`).
 
 ## Fix
 
-Open: without tracing, nothing shows which process has used a file. Watching the directories with inotify was tried
-(a13ab319), and passed this case. It was undone, because its events name no process: another job's reads made a file an
-input (observation/unobserved_program_takes_input_of_other_job).
+Open. Comparing every file of the working directory would refuse a resume after an edit of unread notes. Only repeating
+all saved units would show every edit, and repeating one overwrites its files
+(revisions/unobserved_resume_overwrites_file_of_saved_unit). A new named file is also what a program's own summary looks
+like. inotify was tried (a13ab319), and undone because another job's reads made a file an input
+(observation/unobserved_program_takes_input_of_other_job).
 
 To avoid it: name the file as an argument of the command, or add `--recompute` after an edit.
 

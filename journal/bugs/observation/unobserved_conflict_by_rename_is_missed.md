@@ -14,7 +14,7 @@ member's. docs/files.md makes no promise without the observer, so README's known
 
 ## Cause
 
-file_watcher.cc counts IN_CLOSE_WRITE, but not IN_MOVED_TO.
+Only the observer finds conflicts between units.
 
 ## Fix
 

@@ -64,12 +64,15 @@ struct AttemptReport {
   std::set<std::string> private_reads;       // The absolute paths that were read in the private directories.
   std::set<std::string> private_overwrites;  // Those that were truncated or removed before any read.
   bool has_side_effects = false;
+  std::string storage_fault;  // A lack of space or quota in the private directories.
+  // Whether the first write has appended, for those of Observer::WatchOldOutputs for which that is known.
+  std::map<std::string, bool> output_appends;
   // If any of these is not empty, the attempt is discarded.
   std::string interruption;         // It is repeated.
   std::string conflict;             // The run ends with this message.
   std::string unobservable_reason;  // The worker starts again without the observer.
   METACOMM_FIELDS(files, private_reads, private_overwrites, has_side_effects, interruption, conflict,
-                  unobservable_reason)
+                  unobservable_reason, storage_fault, output_appends)
 };
 
 // The files to which the staged files of a member are links.

@@ -239,6 +239,10 @@ void Observer::RedirectPaths(std::map<std::string, std::string> copy_paths) {
   if (is_active()) SendRequest(Serialize(ObserverRequest{.copy_paths = std::move(copy_paths)}));
 }
 
+void Observer::WatchOldOutputs(std::vector<std::string> paths) {
+  if (is_active() && !paths.empty()) SendRequest(Serialize(ObserverRequest{.old_outputs = std::move(paths)}));
+}
+
 void Observer::SetRevision(uint32_t revision, bool allows_changes) {
   if (!is_active()) return;
   page_->revision.store(revision, std::memory_order_relaxed);

@@ -38,6 +38,8 @@ class Observer {
   // Until the next report, processes that read or execute a key of `copy_paths` get its value, where
   // possible.
   void RedirectPaths(std::map<std::string, std::string> copy_paths);
+  // The next report tells whether the attempt has appended to these private files, whose paths have no links.
+  void WatchOldOutputs(std::vector<std::string> paths);
   // See FileRules::SetRevision.
   void SetRevision(uint32_t revision, bool allows_changes);
   // Whether ChildCode applies to the units of a kRank. It must not if the job may change code for later

@@ -30,6 +30,7 @@
 #include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/mount_table.h"
+#include "ensemble/observer/private_files.h"
 #include "ensemble/observer/processor_binding.h"
 #include "ensemble/observer/registers.h"
 #include "ensemble/observer/system_calls.h"
@@ -77,7 +78,10 @@ struct Tracee {
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
-  std::optional<MountTable> mounts;  // Once any tracee has changed its mounts.
+  // These three are for PrivateFiles. The paths are those of the running call.
+  std::optional<std::string> created_path, old_output_path;
+  std::map<int, std::string> old_output_descriptors;  // Until their first write.
+  std::optional<MountTable> mounts;                   // Once any tracee has changed its mounts.
 };
 
 // Whether a stopped thread may be restricted to one processor until the tracer has continued it.
@@ -225,7 +229,9 @@ class Tracer {
   static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
                              tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-                             tracee.signal_information_address || tracee.signal_buffer_address;
+                             tracee.signal_information_address || tracee.signal_buffer_address ||
+                             tracee.created_path || tracee.old_output_path ||
+                             !tracee.old_output_descriptors.empty();
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -258,10 +264,15 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths] =
+    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs] =
         Deserialize<ObserverRequest>(std::move(request));
     if (copy_paths) {
       copy_paths_ = std::move(*copy_paths);
+      page_.has_report = true;
+      return {};
+    }
+    if (old_outputs) {
+      private_files_.SetOldOutputs(*old_outputs);
       page_.has_report = true;
       return {};
     }
@@ -271,6 +282,7 @@ class Tracer {
     }
     for (const std::string& path : program_paths) rules_.ExecuteFile(path);
     if (is_snapshot) return Serialize(TakeSnapshot(paths));
+    private_files_.SetDirectories(paths);
     rules_.SetPrivateDirectories(std::move(paths));
     return {};
   }
@@ -279,7 +291,8 @@ class Tracer {
     for (const std::string& path : read_paths) rules_.OpenFile(path, O_RDONLY);
     if (rules_.HasReport()) page_.has_report = true;
     AttemptSnapshot snapshot = rules_.TakeSnapshot();
-    snapshot.is_disturbed |= !interruption_.empty() || !unobservable_reason_.empty();
+    snapshot.is_disturbed |=
+        !interruption_.empty() || !unobservable_reason_.empty() || private_files_.has_storage_fault();
     snapshot.abandoned_versions = abandoned_versions_;
     snapshot.termination_time = termination_time_;
     return snapshot;
@@ -311,6 +324,7 @@ class Tracer {
     AttemptReport report = rules_.TakeReport();
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
+    private_files_.FinishReport(report);
     step_count_ = 0;
     has_wait_timed_out_ = false;
     copy_paths_.clear();
@@ -363,7 +377,8 @@ class Tracer {
     if (event != 0 || signal_number == kSystemCallSignal) signal_number = 0;
     // A master that has made its last input takes no more reports.
     if (!page_.is_in_attempt && rules_.CountFiles() > kMaxUnreportedFileCount) rules_.TakeReport();
-    if (rules_.HasReport() || !interruption_.empty()) page_.has_report = true;
+    if (rules_.HasReport() || !interruption_.empty() || private_files_.has_storage_fault())
+      page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
     if (binding == Binding::kNone || signal_number != 0)
       return ContinueTracee(thread_id, tracee, signal_number);
@@ -564,6 +579,9 @@ class Tracer {
   void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call,
                       const std::string& path) {
     uint64_t flags = stop.arguments[call.argument_index + 1];
+    const auto follow_creation = [&] {
+      if (private_files_.Contains(path)) tracee.created_path = path;
+    };
     switch (call.operation) {
       case Operation::kOpenWithStructure:
         if (!ReadTraceeMemory(thread_id, flags, &flags, sizeof flags)) return;
@@ -573,18 +591,24 @@ class Tracer {
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
         if ((flags & O_TRUNC) != 0 && !IsRankThread(thread_id)) WaitForEarlierExecution(path);
         CopySharedInode(path, static_cast<int>(flags));
+        if ((flags & O_CREAT) != 0) follow_creation();
+        tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
         return;
       case Operation::kTruncate:
         // truncate(2) may keep a part of the contents.
         CopySharedInode(path, O_WRONLY);
+        follow_creation();
+        private_files_.PrepareRemoval(path);
         return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
       case Operation::kExecute:
         if (!RedirectPath(thread_id, tracee, call, path)) rules_.ExecuteFile(path);
         return;
       case Operation::kRemove:
+        private_files_.PrepareRemoval(path);
         return rules_.RemoveFile(path);
       case Operation::kCreateDirectory:
+        follow_creation();
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
@@ -598,8 +622,9 @@ class Tracer {
       default:
         const std::string new_path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, call, 1));
         if (new_path.empty()) return;
-        if (call.operation == Operation::kRename) return rules_.RenameFile(path, new_path);
-        return rules_.CreateHardLink(path, new_path);
+        if (call.operation == Operation::kLink) return rules_.CreateHardLink(path, new_path);
+        private_files_.PrepareRemoval(new_path);
+        return rules_.RenameFile(path, new_path);
     }
   }
 
@@ -610,6 +635,9 @@ class Tracer {
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
                     ? std::next(entry)
                     : tracee.descriptors.erase(entry);
+      std::erase_if(tracee.old_output_descriptors, [&](const auto& entry) {
+        return !FollowOldOutput(thread_id, stop, entry.first, entry.second);
+      });
     } else {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
@@ -635,11 +663,25 @@ class Tracer {
       }
       if (std::optional<std::string> path = std::exchange(tracee.opening_path, {}); path && result >= 0)
         tracee.descriptors[result] = {std::move(*path)};
+      if (std::optional<std::string> path = std::exchange(tracee.old_output_path, {}); path && result >= 0)
+        tracee.old_output_descriptors[result] = std::move(*path);
+      if (const std::optional<std::string> path = std::exchange(tracee.created_path, {}))
+        private_files_.RecordError(*path, -result);
     }
-    if (!tracee.descriptors.empty() && ++step_count_ > kMaxStepCount) LoseDescriptors(tracee);
+    if ((!tracee.descriptors.empty() || !tracee.old_output_descriptors.empty()) &&
+        ++step_count_ > kMaxStepCount)
+      LoseDescriptors(tracee);
   }
 
-  // Returns false if the descriptor needs no more steps.
+  // This and the next return false if the descriptor needs no more steps.
+  bool FollowOldOutput(pid_t thread_id, const SystemCallStop& stop, int descriptor, const std::string& path) {
+    const DescriptorUse use = FindDescriptorUse(stop, descriptor);
+    if (use == DescriptorUse::kWrite && stop.number_or_result == SYS_write)
+      private_files_.RecordWrite(
+          path, ProcessFile(thread_id, fmt::format("fdinfo/{}", descriptor)).GetNumber("pos", 10));
+    return use == DescriptorUse::kNone || use == DescriptorUse::kRead;
+  }
+
   bool FollowDescriptor(pid_t thread_id, const SystemCallStop& stop, int descriptor,
                         FollowedDescriptor& file) {
     switch (FindDescriptorUse(stop, descriptor)) {
@@ -672,6 +714,7 @@ class Tracer {
   }
 
   void LoseDescriptors(Tracee& tracee) {
+    tracee.old_output_descriptors.clear();
     for (const auto& [descriptor, file] : std::exchange(tracee.descriptors, {}))
       rules_.LoseDescriptor(file.path);
   }
@@ -787,6 +830,7 @@ class Tracer {
   FileRules rules_;
   ChildCode child_code_;
   CopyOnWrite copy_on_write_;
+  PrivateFiles private_files_;
   ProcessorBinding binding_;
   std::optional<MountTable> own_mounts_;  // Set once any tracee has changed its mounts.
   std::map<pid_t, Tracee> tracees_;       // By thread id.

@@ -73,7 +73,8 @@ struct ObserverRequest {
   // If one of these is set, the other members are not.
   std::optional<SharedInodes> shared_inodes;
   std::optional<std::map<std::string, std::string>> copy_paths;
-  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths)
+  std::optional<std::vector<std::string>> old_outputs;
+  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

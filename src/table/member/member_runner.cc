@@ -45,13 +45,16 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     : definition_(std::move(definition)),
       options_(std::move(options)),
       collector_(definition_, options_.site_name),
-      stager_(definition_,
+      directories_(options_.scratch_root),
+      stager_(definition_, directories_,
               {options_.site_name, options_.working_directory, options_.scratch_root,
                options_.cache ? &*options_.cache : nullptr, options_.table_directory, options_.revision_key}),
-      directories_(options_.scratch_root),
       storage_monitor_(directories_,
                        options_.cache ? options_.cache->directory() + "/storage-fault@" + GetHostName() : ""),
-      command_runner_([this] { directories_.RemoveAll(); }),
+      command_runner_([this] {
+        directories_.RemoveAll();
+        directories_.ReleaseSharedDirectories();
+      }),
       installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory),
       presumed_inputs_(
           options_.kept_directory.empty() ? directories_.private_path() : options_.kept_directory.string(),
@@ -187,10 +190,13 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   ScratchDirectory scratch(process.working_directory, options_.cache ? &*options_.cache : nullptr);
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
+  for (const std::string& path : collector_.ListPaths(unit_id, cells, true)) scratch.MarkValueOutput(path);
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
   WatchCheckpoints(scratch, line);
+  if (!checkpoints_ || !checkpoints_->is_restored())
+    Observer::GetInstance().WatchOldOutputs(scratch.ListOldOutputs());
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
   installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
@@ -226,11 +232,13 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     for (const std::string& target : targets) stager_.StopSharing(target);
     return std::nullopt;
   }
-  for (const std::string& target : scratch.ListExtendedOutputs()) {
+  if (result.kind == Kind::kSuccess && !report_.storage_fault.empty())
+    return ExecutionOutcome{Kind::kInterruption, report_.storage_fault};
+  for (const std::string& target : scratch.ListExtendedOutputs(report_.output_appends)) {
     if (result.kind == Kind::kSuccess && !report_.private_overwrites.contains(scratch_prefix_ + target))
       result = {Kind::kFailure,
                 "the model has appended to the old " + target +
-                    ", which is staged because a link leads to it; remove that file or the link"};
+                    ", which is staged because a link or a wildcard names it; remove that file"};
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
   std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));

@@ -72,8 +72,8 @@ class MemberRunner {
   const MemberDefinition definition_;
   const Options options_;
   OutputCollector collector_;
-  MemberStager stager_;
   WorkerDirectories directories_;
+  MemberStager stager_;
   StorageMonitor storage_monitor_;
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;

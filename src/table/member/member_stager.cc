@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/files/pinned_directory.h"
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
@@ -21,6 +22,12 @@ SharedBytes ReadRepeatedInput(const MemberInput::File& reference, const FileCach
                                   {.mode = S_IRUSR}}));
 }
 
+// rename(2) compares the mounts before it looks for the file.
+bool AreOnDifferentMounts(const fs::path& directory, const fs::path& other_directory) {
+  constexpr const char* kName = ".metacomm-missing";
+  return rename((directory / kName).c_str(), (other_directory / kName).c_str()) != 0 && errno == EXDEV;
+}
+
 // Whether `target` is a path in `word`, or below one, and not only in the directory around it.
 bool IsNamedBy(const std::string& word, const fs::path& target) {
   return std::ranges::any_of(ListPathCandidates(word), [&](const fs::path& path) {
@@ -36,8 +43,10 @@ std::string DescribeModifiedCellFile(const std::string& target) {
          "; restart the run to use the new versions";
 }
 
-MemberStager::MemberStager(const MemberDefinition& definition, Options options)
+MemberStager::MemberStager(const MemberDefinition& definition, const WorkerDirectories& directories,
+                           Options options)
     : definition_(definition),
+      directories_(directories),
       options_(std::move(options)),
       host_files_(options_.table_directory, 0),
       pinned_files_(definition, options_.site_name, options_.working_directory, options_.cache,
@@ -56,19 +65,42 @@ bool MemberStager::HasArgumentPlaceholders() const {
 
 void MemberStager::PinFiles() {
   pinned_files_.PinFiles();
-  if (options_.cache == nullptr || std::exchange(has_chosen_sharing_, true)) return;
+  if (options_.cache == nullptr || has_chosen_sharing_) return;
   std::vector<const InputFile*> files;
   for (const auto* common_files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *common_files) files.push_back(&file);
   }
   sharing_ = ChooseSharedInodes(std::move(files), options_.scratch_root, Observer::GetInstance().is_active());
+  if (!sharing_.targets.empty()) OpenScratchCache();
+  has_chosen_sharing_ = true;
+}
+
+void MemberStager::OpenScratchCache() {
+  const FileCache& site_cache = *options_.cache;
+  const uint64_t key = ComputePathKey(site_cache.directory());
+  fs::create_directories(ResolvePinnedPath(options_.scratch_root));
+  // Half of the space is left to the members' outputs.
+  if (!AreOnDifferentMounts(site_cache.directory(), options_.scratch_root) ||
+      (sharing_.size > fs::space(options_.scratch_root).available / 2 &&
+       !fs::exists(directories_.GetSharedPath(key))))
+    return;
+  directories_.AcquireSharedDirectory(key);
+  scratch_cache_.emplace(directories_.GetSharedPath(key),
+                         [&site_cache](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
+                           ReadBlocks(site_cache.StoreFile(file), offset, consume);
+                         });
+}
+
+const FileCache* MemberStager::FindLinkCache(const InputFile& file) const {
+  if (!sharing_.targets.contains(file.target)) return nullptr;
+  return scratch_cache_ ? &*scratch_cache_ : options_.cache;
 }
 
 void MemberStager::StoreCommonFiles() {
   PinFiles();
   for (const InputFile& file : definition_.shared_inputs) {
-    if (sharing_.targets.contains(file.target)) {
-      options_.cache->StoreLinkedFile(file);
+    if (const FileCache* cache = FindLinkCache(file)) {
+      cache->StoreLinkedFile(file);
     } else if (!file.is_inline()) {
       options_.cache->StoreFile(file);
     }
@@ -142,8 +174,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
   for (const InputLinks* links : {&definition_.shared_links, &files.links})
     scratch.AddLinks(*links, targets, input.directories);
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
-    for (const InputFile& file : *common_files)
-      scratch.AddInputFile(file, sharing_.targets.contains(file.target));
+    for (const InputFile& file : *common_files) scratch.AddInputFile(file, FindLinkCache(file));
   }
   if (std::vector<std::string> paths = scratch.ListSharedPaths(); !paths.empty())
     Observer::GetInstance().SetSharedInodes({std::move(paths), sharing_.has_space, scratch.path()});

@@ -5,6 +5,7 @@
 #include "table/member/staging/member_inputs.h"
 #include "table/member/staging/scratch_directory.h"
 #include "table/member/staging/shared_inodes.h"
+#include "table/member/staging/worker_directories.h"
 
 namespace metacomm {
 
@@ -33,8 +34,8 @@ class MemberStager {
     uint64_t revision_key = 0;    // See PinnedFiles.
   };
 
-  // `definition` and the cache must outlive this object.
-  MemberStager(const MemberDefinition& definition, Options options);
+  // `definition`, `directories` and the cache must outlive this object.
+  MemberStager(const MemberDefinition& definition, const WorkerDirectories& directories, Options options);
 
   // Puts the files that all members get into the cache, unless they are there. Throws kSystem.
   void StoreCommonFiles();
@@ -51,13 +52,18 @@ class MemberStager {
  private:
   std::string FindExecutableDigest() const;
   void PinFiles();
+  void OpenScratchCache();
+  // Returns null if each member gets a copy.
+  const FileCache* FindLinkCache(const InputFile& file) const;
   void StageCellFiles(const std::string& word, ScratchDirectory& scratch, CommandLine& command);
 
   const MemberDefinition& definition_;
+  const WorkerDirectories& directories_;
   const Options options_;
   HostFiles host_files_;
   bool has_chosen_sharing_ = false;
   InodeSharing sharing_;
+  std::optional<FileCache> scratch_cache_;  // For hard links, which cannot cross file systems.
   PinnedFiles pinned_files_;
   std::vector<TextTemplate> argument_templates_, file_templates_;
 };

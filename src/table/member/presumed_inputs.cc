@@ -6,6 +6,7 @@
 #include "base/files/file_system.h"
 #include "ensemble/identity/argument_files.h"
 #include "ensemble/identity/code_pin.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {
@@ -30,9 +31,32 @@ bool IsHostPath(const std::string& path) {
                              [&](const char* prefix) { return path.starts_with(prefix); });
 }
 
-// Leaves out the words that follow ">" or "tee" anywhere in `texts`.
+// Removes the last operand of each cp or mv, which only writes it. The file may still be named elsewhere.
+std::string RemoveCopyTargets(std::string text) {
+  for (size_t begin = 0, end = 0; begin < text.size(); begin = end + 1) {
+    end = std::min(text.find_first_of("\n;&|()<#", begin), text.size());
+    std::vector<std::string_view> words = SplitText(std::string_view(text).substr(begin, end - begin), ' ');
+    std::ranges::transform(words, words.begin(), TrimWhitespace);
+    std::erase_if(words, [](std::string_view word) {
+      return word.empty() || word == "then" || word == "else" || word == "do" || word == "{";
+    });
+    // With -t, the last operand is a source.
+    const auto is_target_option = [](std::string_view word) {
+      return word.starts_with("--") ? word.starts_with("--t")
+                                    : word.starts_with('-') && word.find('t') != std::string_view::npos;
+    };
+    if (words.size() > 2 && (words[0] == "cp" || words[0] == "mv") &&
+        std::ranges::none_of(words, is_target_option))
+      text.replace(words.back().data() - text.data(), words.back().size(), words.back().size(), ' ');
+  }
+  return text;
+}
+
+// Also leaves out the words that follow ">" or "tee" anywhere in `texts`.
 std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
-  std::set<std::string> words = ListWords(texts);
+  std::vector<std::string> reduced_texts(texts.size());
+  std::ranges::transform(texts, reduced_texts.begin(), RemoveCopyTargets);
+  std::set<std::string> words = ListWords(reduced_texts);
   for (const std::string& text : texts) {
     for (const std::string_view prefix : {">", " tee "}) {
       for (size_t offset = text.find(prefix); offset != std::string::npos;

@@ -73,7 +73,8 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous)
   if (previous.definition.command != job.definition.command && !previous.cell_file_checksums.empty()) {
     unchanged_job = {.working_directory = job.working_directory,
                      .definition = previous.definition,
-                     .members = previous.members};
+                     .members = previous.members,
+                     .keeps_input_links = previous.keeps_input_links};
     ComputeCellFileChecksums(*unchanged_job);
   }
   RangeSet rows;
@@ -84,6 +85,17 @@ RangeSet FindRowsWithChangedFiles(const TableJob& job, const TableJob& previous)
       rows.Insert(row);
   }
   return rows;
+}
+
+// Releases up to 0.3.0 have also logged the files behind a link to a directory around it.
+std::string ResolveLinks(const std::filesystem::path& target, const InputLinks& links) {
+  std::filesystem::path resolved_target;
+  for (const std::filesystem::path& name : target) {
+    resolved_target = (resolved_target / name).lexically_normal();
+    if (const auto link = links.find(resolved_target); link != links.end() && link->second.is_internal)
+      resolved_target = link->second.destination;
+  }
+  return resolved_target;
 }
 
 bool HaveSameInputOptions(const TableJob& job, const TableJob& previous) {
@@ -231,11 +243,16 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
       digests[staged.path] = staged.digest;
     }
   }
-  return [digests = std::move(digests), has_one_program = definition.site_programs.empty()](
-             const std::string& name, bool is_master_site) -> std::optional<uint64_t> {
-    const auto digest = digests.find(name);
-    if (name.starts_with(kSharedInputPrefix))
+  return [digests = std::move(digests), has_one_program = definition.site_programs.empty(),
+          links = definition.shared_links](const std::string& name,
+                                           bool is_master_site) -> std::optional<uint64_t> {
+    auto digest = digests.find(name);
+    if (name.starts_with(kSharedInputPrefix)) {
+      if (digest == digests.end())
+        digest = digests.find(std::string(kSharedInputPrefix) +
+                              ResolveLinks(name.substr(kSharedInputPrefix.size()), links));
       return digest != digests.end() ? digest->second : kMissingFileDigest;
+    }
     // Another site has its own data, but the same scripts.
     const bool is_common = is_master_site || (has_one_program && HasScriptExtension(name));
     return is_common && digest != digests.end() ? std::optional(digest->second) : std::nullopt;

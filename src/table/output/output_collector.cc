@@ -81,11 +81,12 @@ std::string OutputCollector::RenderPath(size_t index, uint64_t unit_id,
                               "output " + declarations_[index].name);
 }
 
-std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id,
-                                                    std::span<const std::string_view> cells) const {
+std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id, std::span<const std::string_view> cells,
+                                                    bool omits_file_outputs) const {
   std::vector<std::string> paths;
   for (size_t index = 0; index < declarations_.size(); ++index) {
     if (declarations_[index].file == OutputDeclaration::kStandardOutputFile) continue;
+    if (omits_file_outputs && declarations_[index].kind == OutputKind::kFile) continue;
     paths.push_back(RenderPath(index, unit_id, cells));
   }
   return paths;

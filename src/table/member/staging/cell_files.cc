@@ -26,11 +26,12 @@ struct PathChecksums {
   uint64_t of_times = 0;
 };
 
-PathChecksums ComputePathChecksums(const std::string& word, const fs::path& working_directory) {
+PathChecksums ComputePathChecksums(const std::string& word, const TableJob& job) {
   FileSelection selection;
   for (const std::string& path : ListPathCandidates(word)) {
     if (IsBelow(fs::path(path).lexically_normal()))
-      SelectTree(working_directory / path, path, kMaxEntryCount, selection);
+      SelectTree(fs::path(job.working_directory) / path, path, kMaxEntryCount, selection,
+                 !job.keeps_input_links);
   }
   PathChecksums checksums;
   for (const auto& [target, source_path] : selection.source_paths) {
@@ -67,7 +68,7 @@ void ComputeCellFileChecksums(TableJob& job) {
     std::string word = argument.Render(row, cells);
     if (!MayNameFile(word, entry_names)) return PathChecksums();
     const auto [entry, is_new] = checksums_by_word.try_emplace(std::move(word));
-    if (is_new) entry->second = ComputePathChecksums(entry->first, job.working_directory);
+    if (is_new) entry->second = ComputePathChecksums(entry->first, job);
     return entry->second;
   };
   for (const TextTemplate& argument :

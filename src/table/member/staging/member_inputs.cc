@@ -186,7 +186,7 @@ FileSelection MemberInputReader::SelectSource(const Input& input, uint64_t unit_
       RefuseInput(unit_id, fmt::format("a template also has the target {}", target.string()));
   } else if (type == fs::file_type::directory && !source.empty()) {
     NormalizeScratchPath((target / "*").string(), "--input");
-    if (!SelectTree(path, target, kMaxEntryCount, tree))
+    if (!SelectTree(path, target, kMaxEntryCount, tree, !job_.keeps_input_links))
       RefuseInput(unit_id, fmt::format("{} has more than {} entries", source, kMaxEntryCount));
   } else {
     RefuseInput(unit_id,

@@ -326,7 +326,7 @@ std::vector<std::string> ListPathCandidates(const std::string& word) {
 }
 
 bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry_count,
-                FileSelection& selection) {
+                FileSelection& selection, bool follows_cycles) {
   std::vector<std::pair<fs::path, fs::path>> unlisted_directories;
   const auto add_entry = [&](const fs::directory_entry& entry, const fs::path& unnormalized_target) {
     const fs::path entry_target = NormalizePath(unnormalized_target);
@@ -335,7 +335,7 @@ bool SelectTree(const fs::path& source, const fs::path& target, size_t max_entry
                                                   ? DescribeLink(entry.path(), entry_target, source, target)
                                                   : std::nullopt) {
       selection.links.emplace(entry_target, *link);
-      if (IsCycle(entry_target, *link)) return;
+      if (!follows_cycles && IsCycle(entry_target, *link)) return;
     }
     if (entry.is_regular_file(error)) {
       selection.source_paths.emplace(entry_target, entry.path());

@@ -40,7 +40,9 @@ void SelectMemberFiles(const std::string& argument, const std::filesystem::path&
 
 // Adds the file or the directory tree `source`, without the output and job directories in it. Returns false,
 // and adds only a part, if the directory has more than `max_entry_count` entries. Throws filesystem_error.
+// With `follows_cycles`, a link to a directory around it is listed up to the kernel's limit of links, as a
+// run without TableJob::keeps_input_links has stored it.
 bool SelectTree(const std::filesystem::path& source, const std::filesystem::path& target,
-                size_t max_entry_count, FileSelection& selection);
+                size_t max_entry_count, FileSelection& selection, bool follows_cycles = false);
 
 }  // namespace metacomm

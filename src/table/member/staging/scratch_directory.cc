@@ -58,17 +58,33 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
   const FileVersion& version = output_matches_[target] = ReadFileVersion(path);
-  if (IsReserved(target) && version.size > 0) old_output_checksums_[target] = ComputeChecksum(MapFile(path));
+  const bool has_values = std::ranges::any_of(value_outputs_, [&](const std::string& glob) {
+    return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME) == 0;
+  });
+  if ((has_values || IsReserved(target)) && version.size > 0)
+    old_output_checksums_[target] = ComputeChecksum(MapFile(path));
 }
 
-std::vector<std::string> ScratchDirectory::ListExtendedOutputs() const {
+std::vector<std::string> ScratchDirectory::ListOldOutputs() const {
+  std::vector<std::string> paths;
+  paths.reserve(old_output_checksums_.size());
+  for (const auto& [target, checksum] : old_output_checksums_)
+    paths.push_back(fs::weakly_canonical(path_) / target);
+  return paths;
+}
+
+std::vector<std::string> ScratchDirectory::ListExtendedOutputs(
+    const std::map<std::string, bool>& appends) const {
   std::vector<std::string> targets;
   for (const auto& [target, checksum] : old_output_checksums_) {
     const std::string path = path_ + '/' + target;
     const FileVersion staged = output_matches_.at(target), current = ReadFileVersion(path);
-    if (current.inode_number == staged.inode_number && current.size > staged.size &&
-        ComputeChecksum(MapFile(path).view().first(staged.size)) == checksum)
+    if (const auto append = appends.find(fs::weakly_canonical(path_) / target); append != appends.end()) {
+      if (append->second && current.size > 0 && current != staged) targets.push_back(target);
+    } else if (current.inode_number == staged.inode_number && current.size > staged.size &&
+               ComputeChecksum(MapFile(path).view().first(staged.size)) == checksum) {
       targets.push_back(target);
+    }
   }
   return targets;
 }
@@ -101,17 +117,22 @@ void ScratchDirectory::AddDirectory(const std::string& target) {
     fs::create_directories(path_ + '/' + target);
 }
 
-bool ScratchDirectory::HasFileOrOutputAt(const std::string& target) const {
+bool ScratchDirectory::HasFileAt(const std::string& target) const {
   const auto file = files_.lower_bound(target + '/');
-  if (files_.contains(target) || directories_.contains(target) ||
-      (file != files_.end() && file->starts_with(target + '/')) || IsReserved(target))
-    return true;
-  return std::ranges::any_of(outputs_, [&](const std::string& output) {
+  return files_.contains(target) || directories_.contains(target) ||
+         (file != files_.end() && file->starts_with(target + '/'));
+}
+
+// Also returns those below it, and those around it.
+std::vector<std::string> ScratchDirectory::ListOutputsAt(const std::string& target) const {
+  std::vector<std::string> outputs;
+  std::ranges::copy_if(outputs_, std::back_inserter(outputs), [&](const std::string& output) {
     for (fs::path pattern = output; !pattern.empty(); pattern = pattern.parent_path()) {
       if (pattern == target || fnmatch(pattern.c_str(), target.c_str(), FNM_PATHNAME) == 0) return true;
     }
-    return MatchesOutputGlob(target);
+    return target.starts_with(output + '/');
   });
+  return outputs;
 }
 
 void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::string>& targets,
@@ -123,8 +144,19 @@ void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::str
     const bool is_needed = link.is_internal || own_files_.contains(link.destination) ||
                            outputs_.contains(link.destination) || is_own_directory ||
                            (destination.is_absolute() && fs::exists(destination, error));
-    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileOrOutputAt(target))
+    if (!is_needed || link.destination == target || IsBehindLink(target) || HasFileAt(target) ||
+        MatchesOutputGlob(target))
       continue;
+    // The model may write the output by either name.
+    const auto is_new_output = [&, &target = target, &link = link](const std::string& output) {
+      if (!link.is_internal || !output.starts_with(target) || std::ranges::count(output_globs_, output) > 0)
+        return false;
+      const std::string other_name =
+          fs::path(link.destination + output.substr(target.size())).lexically_normal();
+      return ListDestinations(output, link, targets).empty() && !HasFileAt(other_name) &&
+             !targets.contains(other_name);
+    };
+    if (!std::ranges::all_of(ListOutputsAt(target), is_new_output)) continue;
     const auto destinations = ListDestinations(target, link, targets);
     // Another option may add a file below the link.
     if ((link.is_internal || !is_own_directory) && !std::ranges::all_of(destinations, [&](const auto& entry) {
@@ -183,10 +215,11 @@ bool ScratchDirectory::AddCopy(const std::string& target, const std::string& sou
   return true;
 }
 
-void ScratchDirectory::AddInputFile(const InputFile& file, bool may_share) {
+void ScratchDirectory::AddInputFile(const InputFile& file, const FileCache* link_cache) {
   const std::optional<std::string> target = ClaimInputTarget(file.target);
   if (!target) return;
-  if (may_share && !MatchesOutputGlob(file.target) && target == file.target) return ShareInputFile(file);
+  if (link_cache != nullptr && !MatchesOutputGlob(file.target) && target == file.target)
+    return ShareInputFile(file, *link_cache);
   const std::string path = path_ + '/' + *target;
   if (file.is_inline()) {
     WriteNewFile(path, file.contents, file.is_executable);
@@ -207,9 +240,9 @@ void ScratchDirectory::ApplyMetadata(const InputFile& file, const std::string& t
   RecordOutputMatch(target);
 }
 
-void ScratchDirectory::ShareInputFile(const InputFile& file) {
-  const std::string path = path_ + '/' + file.target, shared_path = cache_->StoreLinkedFile(file);
-  shared_inodes_.push_back({&file, shared_path, cache_->FindLinkedInode(file)});
+void ScratchDirectory::ShareInputFile(const InputFile& file, const FileCache& cache) {
+  const std::string path = path_ + '/' + file.target, shared_path = cache.StoreLinkedFile(file);
+  shared_inodes_.push_back({&file, &cache, shared_path, cache.FindLinkedInode(file)});
   newest_time_ = std::max(newest_time_, file.metadata.modification_time);
   if (link(shared_path.c_str(), path.c_str()) == 0) return;
   fs::create_symlink(shared_path, path);
@@ -246,8 +279,8 @@ std::vector<std::string> ScratchDirectory::ListSharedPaths() const {
 
 std::vector<std::string> ScratchDirectory::ListModifiedFiles() const {
   std::vector<std::string> targets;
-  for (const auto& [file, path, inode_number] : shared_inodes_) {
-    if (!inode_number || cache_->FindLinkedInode(*file) != inode_number) targets.push_back(file->target);
+  for (const auto& [file, cache, path, inode_number] : shared_inodes_) {
+    if (!inode_number || cache->FindLinkedInode(*file) != inode_number) targets.push_back(file->target);
   }
   return targets;
 }

@@ -20,20 +20,23 @@ class ScratchDirectory {
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
   // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
+  // The reserved `target` is one file with the member's values, so old contents must not remain in it.
+  void MarkValueOutput(const std::string& target) { value_outputs_.push_back(target); }
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
   // Like AddContents, for a file of a directory that may hold old outputs.
   void AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable);
   // Call after adding the member's own files, and before the files to which the links lead. A link is left
-  // out if an earlier file or an output is at or below its target. One that is not internal must lead to such
-  // a file. It is also left out if it would hide one of `targets`, the files that are yet to be added.
-  // A link to one of `own_directories`, which --input has given to the member, is kept.
+  // out if an earlier file is at or below its target, or an output that may have an old version. One that is
+  // not internal must lead to such a file. It is also left out if it would hide one of `targets`, the files
+  // that are yet to be added. A link to one of `own_directories`, which --input has given to the member, is
+  // kept.
   void AddLinks(const InputLinks& links, const std::set<std::string>& targets,
                 const std::set<std::string>& own_directories = {});
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
-  // With `may_share`, the file is a link to the cache's copy. `file` must outlive this object.
-  void AddInputFile(const InputFile& file, bool may_share);
+  // With a `link_cache`, the file is a link to the copy there. Both must outlive this object.
+  void AddInputFile(const InputFile& file, const FileCache* link_cache);
   // Call last. Makes the member's own files newer than the others, whose host may have a fast clock. Those in
   // `ranked_targets` are the oldest of them, and get times in the order of their keys.
   using RankedTargets = std::map<uint32_t, std::vector<std::string>>;
@@ -61,8 +64,11 @@ class ScratchDirectory {
   bool IsOutput(const std::filesystem::path& path) const;
   // Returns the added files that match the glob of an output, unless the member has written them.
   std::set<std::string> ListUnchangedOutputs() const;
-  // Returns the old outputs behind links that still begin with their old contents, and have grown.
-  std::vector<std::string> ListExtendedOutputs() const;
+  // Returns the absolute paths of the added outputs to which a link leads, or that have values.
+  std::vector<std::string> ListOldOutputs() const;
+  // Returns the targets of those to which the member has appended. Where `appends` of the AttemptReport does
+  // not tell, they have grown and still begin with their old contents.
+  std::vector<std::string> ListExtendedOutputs(const std::map<std::string, bool>& appends) const;
   // Returns the targets of the shared inodes that this or another member has modified. The attempt may then
   // have read wrong data.
   std::vector<std::string> ListModifiedFiles() const;
@@ -70,6 +76,7 @@ class ScratchDirectory {
  private:
   struct SharedInode {
     const InputFile* file = nullptr;
+    const FileCache* cache = nullptr;
     std::string path;
     std::optional<uint64_t> inode_number;
   };
@@ -78,10 +85,11 @@ class ScratchDirectory {
   bool ClaimTarget(const std::string& target);
   bool IsReserved(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
-  bool HasFileOrOutputAt(const std::string& target) const;
+  bool HasFileAt(const std::string& target) const;
+  std::vector<std::string> ListOutputsAt(const std::string& target) const;
   // Returns where to add the file for `target`, or nullopt if it is an old output or ClaimTarget fails.
   std::optional<std::string> ClaimInputTarget(const std::string& target);
-  void ShareInputFile(const InputFile& file);
+  void ShareInputFile(const InputFile& file, const FileCache& cache);
   void ApplyMetadata(const InputFile& file, const std::string& target);
   void RecordOutputMatch(const std::string& target);
 
@@ -91,8 +99,8 @@ class ScratchDirectory {
   std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
   // The outputs to which targets lead. A member may read the old version through a link, or the new one.
   std::map<std::string, std::string> linked_outputs_;
-  std::map<std::string, uint64_t> old_output_checksums_;  // Of those outputs.
-  std::vector<std::string> output_globs_;
+  std::map<std::string, uint64_t> old_output_checksums_;  // By target; see ListOldOutputs.
+  std::vector<std::string> output_globs_, value_outputs_;
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.
   Duration newest_time_{};                             // Of the files that are not the member's own.

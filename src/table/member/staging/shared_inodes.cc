@@ -37,8 +37,10 @@ InodeSharing ChooseSharedInodes(std::vector<const InputFile*> files, const fs::p
   for (const InputFile* file : files) {
     total_size += file->size;
     if (total_size > max_size && file->size >= kMinSharedSize && !file->is_inline() &&
-        !IsCompressed(file->target))
+        !IsCompressed(file->target)) {
       sharing.targets.insert(file->target);
+      sharing.size += file->size;
+    }
   }
   sharing.has_space = total_size <= space;
   return sharing;

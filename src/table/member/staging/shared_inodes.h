@@ -9,6 +9,7 @@ namespace metacomm {
 
 struct InodeSharing {
   std::set<std::string> targets;  // Members get links to one inode.
+  uint64_t size = 0;              // Of those.
   bool has_space = true;          // The scratch file system could hold a copy of each for every processor.
 };
 

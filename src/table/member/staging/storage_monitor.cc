@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/files/pinned_directory.h"
+#include "base/files/write_probe.h"
 #include "base/quantity.h"
 #include "base/system/file_descriptor.h"
 
@@ -24,19 +25,6 @@ using SystemClock = std::chrono::system_clock;
 constexpr uint64_t kMaxReserveSize = 16 << 20, kSizePerReserve = 32;
 constexpr uint64_t kFastWriteBytesPerMillisecond = 2 << 20;
 constexpr Duration kMinSampleInterval = 4ms, kMaxSampleInterval = 250ms;
-
-// Returns the errno value of a failed write, or 0. statvfs does not show quotas.
-int TryWrite(const std::string& directory) {
-  static constexpr std::array<char, 16 << 10> kBlock{};
-  const std::string path = directory + "/.metacomm-probe";
-  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
-  if (file < 0) return errno;
-  const ssize_t size = write(file, kBlock.data(), kBlock.size());
-  int error_number = size < 0 ? errno : std::cmp_less(size, kBlock.size()) ? ENOSPC : 0;
-  if (close(file) != 0) error_number = errno;
-  unlink(path.c_str());
-  return error_number;
-}
 
 }  // namespace
 

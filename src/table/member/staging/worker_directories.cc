@@ -25,6 +25,10 @@ constexpr std::string_view kScratchName = "member";
 // "-" and a random number. Other hosts, containers and users may share the parent directory.
 std::string GetDirectoryPrefix() { return fmt::format("metacomm-{}@{}.", geteuid(), GetHostName()); }
 
+// The subdirectory kUsersName of a shared directory has an entry with the name of each worker that keeps it.
+constexpr std::string_view kUsersName = "workers";
+std::string GetSharedPrefix() { return GetDirectoryPrefix() + "shared."; }
+
 std::string GetNamespaceKey() {
   struct stat status{};
   stat("/proc/self/ns/pid", &status);
@@ -77,6 +81,7 @@ WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time
   private_path_ = scratch_root / name;
   scratch_path_ = scratch_root / name / kScratchName;
   temporary_path_ = temporary_root_ = temporary_root / (name + "t");
+  ReleaseSharedDirectories();
 }
 
 bool WorkerDirectories::IsUnused(const std::string& path) const {
@@ -131,6 +136,31 @@ void WorkerDirectories::RenewPaths() {
 void WorkerDirectories::RemoveAll() const {
   RemoveDirectoryTree(private_path_);
   RemoveDirectoryTree(temporary_root_);
+}
+
+std::string WorkerDirectories::GetSharedPath(uint64_t key) const {
+  return fs::path(private_path_).replace_filename(fmt::format("{}{:016x}", GetSharedPrefix(), key));
+}
+
+void WorkerDirectories::AcquireSharedDirectory(uint64_t key) const {
+  const fs::path path = GetSharedPath(key);
+  mkdir(path.c_str(), S_IRWXU);
+  fs::create_directories(path / kUsersName / fs::path(private_path_).filename());
+  // This fails for another user's directory.
+  fs::permissions(path, fs::perms::owner_all);
+}
+
+void WorkerDirectories::ReleaseSharedDirectories() const {
+  const fs::path private_path = private_path_;
+  const std::string prefix = GetSharedPrefix();
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(private_path.parent_path(), error)) {
+    if (!entry.path().filename().native().starts_with(prefix) || entry.is_symlink(error)) continue;
+    const fs::path users_path = entry.path() / kUsersName;
+    fs::remove(users_path / private_path.filename(), error);
+    RemoveAbandonedDirectories(users_path);
+    if (rmdir(users_path.c_str()) == 0) RemoveDirectoryTree(entry.path());
+  }
 }
 
 }  // namespace metacomm

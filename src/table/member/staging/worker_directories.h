@@ -29,6 +29,13 @@ class WorkerDirectories {
   void RenewPaths();
   void RemoveAll() const;
 
+  // A directory beside private_path() that the workers of this host with the same `key` can share.
+  std::string GetSharedPath(uint64_t key) const;
+  // Creates it, and keeps it until ReleaseSharedDirectories or this process's end. Throws filesystem_error.
+  void AcquireSharedDirectory(uint64_t key) const;
+  // Also removes the shared directories that no worker keeps.
+  void ReleaseSharedDirectories() const;
+
   // The parent of scratch_path(), which no other worker uses.
   const std::string& private_path() const { return private_path_; }
   const std::string& scratch_path() const { return scratch_path_; }

@@ -159,6 +159,43 @@ void CheckLaterHeaders(const OutputDeclaration& declaration, const TableLayout& 
   }
 }
 
+// Returns, for each word of `line`, the index of its field, if only a tab or several spaces end a field.
+std::vector<size_t> ListFieldIndexes(std::string_view line) {
+  line = TrimWhitespace(line);
+  std::vector<size_t> indexes = {0};
+  for (size_t begin = 0, end = 0; (begin = line.find_first_of(" \t", end)) != kNotFound;) {
+    end = line.find_first_not_of(" \t", begin);
+    indexes.push_back(indexes.back() + (line.substr(begin, end - begin) == " " ? 0 : 1));
+  }
+  return indexes;
+}
+
+// A name and a value may each have a space, as "Flow (m3/s)" and "2020-05-01 06:00" have. Refuses a text in
+// which that reading fits every row, and gives another column.
+void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& header, size_t column_index,
+                       std::string_view text) {
+  std::vector<size_t> header_indexes;
+  bool has_rows = false;
+  for (RecordReader reader(text, header.delimiter); reader.ReadRecord();) {
+    if (reader.line_number() == header.header_line) {
+      header_indexes = ListFieldIndexes(
+          reader.line().substr(std::min(reader.line().find_first_not_of("# \t"), reader.line().size())));
+      if (header_indexes.size() != header.column_names.size()) return;
+    } else if (!header_indexes.empty() && !IsComment(reader)) {
+      const std::vector<size_t> indexes = ListFieldIndexes(reader.line());
+      if (indexes.size() != header_indexes.size() || indexes.back() != header_indexes.back() ||
+          indexes[column_index] == header_indexes[column_index] ||
+          std::ranges::count(indexes, header_indexes[column_index]) != 1)
+        return;
+      has_rows = true;
+    }
+  }
+  if (!has_rows) return;
+  throw InvalidOutput(fmt::format(
+      "has names and values with spaces, so the column {} is ambiguous; select it by number, with skip={}",
+      QuoteText(declaration.column), declaration.header_size + header.header_line));
+}
+
 TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_view text) {
   const std::optional<TableLayout> layout = DetectLayout(text, {declaration.column}, declaration.delimiter);
   if (!layout || !layout->has_expected_name)
@@ -179,6 +216,8 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
                     declaration.header_size + layout->header_line));
   }
   if (layout->is_comment) CheckLaterHeaders(declaration, *layout, matches[0], text);
+  if (layout->delimiter == kWhitespaceDelimiter && !declaration.delimiter && declaration.field_widths.empty())
+    CheckSpacedFields(declaration, *layout, matches[0], text);
   size_t cell_count = layout->column_names.size();
   while (layout->column_names[cell_count - 1].empty()) --cell_count;
   return {layout->delimiter, layout->header_line, matches[0], cell_count};

@@ -238,5 +238,16 @@ TEST(TextReaderTest, DeclarationSettlesTextWithTwoExactReadings) {
                 {",shape=Nx3,missing=-1", "1.5,2.5,\n3.5,4.5,\n", "1.5 2.5 -1 3.5 4.5 -1"}});
 }
 
+TEST(TextReaderTest, RefusesColumnThatNamesAndValuesWithSpacesShift) {
+  ExpectValues({{",column=Q", "Date Time   Q\n2020-05-01 06:00   1.5\n", "1.5"},
+                {",column=Q", "Time (UTC)   Q\n2020-05-01 06:00   1.5\n", "1.5"},
+                {",column=Q", "t Q H\n   1.000   2.500 -3.000\n", "2.5"},
+                {",column=Q", "t  Q H\n1 2.5  3\n2  3.5  4\n", "2.5 3.5"},
+                {",column=Q,delimiter=space", "t  Q H\n1 2.5  3\n", "2.5"},
+                {",column=4,skip=1", "Time  H  Q (m3/s)\n2020-05-01 06:00  9.5  1.5\n", "1.5"}});
+  ExpectProblems({{",column=Q", "Time  H  Q (m3/s)\n2020-05-01 06:00  9.5  1.5\n", "'Q' is ambiguous"},
+                  {",column=Q", "# Gauge  H  Q  Peak time\nElk River  9.5  1.5  3\n", "'Q' is ambiguous"}});
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -3,7 +3,6 @@
 # the failed write of its second day, and exits with 0.
 # Expected: no saved result lacks a day.
 # CONTROL=1 stays within the quota.
-# Expected failure: race
 [ -n "${IS_IN_NAMESPACES:-}" ] ||
   IS_IN_NAMESPACES=1 exec unshare $([ $EUID = 0 ] || echo --map-root-user) --mount bash "$0"
 source "$(dirname "$0")/known_common.sh"
