@@ -114,13 +114,13 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
         ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
         (
-            f"sends_total {CRASH_AFTER_OMITTED_TASKS}",
+            f"sends_total synchronous {CRASH_AFTER_OMITTED_TASKS}",
             ANY_TAGS,
             "MPI_Finalize",
             "with tag 5, which may report",
         ),
         (
-            f"sends_total same_tags {CRASH_AFTER_OMITTED_TASKS}",
+            f"sends_total same_tags synchronous {CRASH_AFTER_OMITTED_TASKS}",
             {},
             "MPI_Finalize",
             "with tag 2, which may report",
@@ -136,6 +136,42 @@ def test_misuse_ends_the_job_and_names_the_call(start_job, arguments, table, cal
     assert re.search(f"fatal error in {call} on rank", job.read_output())
     assert reason in job.read_output()
     assert SUCCESS_LINE not in job.read_output()
+
+
+@pytest.mark.parametrize(
+    ("form", "table", "task_count"),
+    [("", ANY_TAGS, 24), ("same_tags", {}, 24), ("same_tags speaks_first long", {}, 120)],
+)
+def test_final_report_covers_the_tasks_of_a_killed_process(start_job, form, table, task_count):
+    job = start_job("sends_total", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
+    job.wait_for_exit(0)
+    assert f"total {sum(range(task_count))}\n" in job.read_output()
+
+
+def run_accumulating_worker(workspace, compile_program, *arguments, expected_status=0):
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], mpi_reissue=TABLE, max_attempts=2
+    )
+    program = compile_program("programs/mpi/accumulating_worker.c")
+    command = ["metacomm", "run", "--config", configuration, "--output", "output", "--", program]
+    return workspace.run_command(*command, *arguments, expected_status=expected_status)
+
+
+@pytest.mark.parametrize(("task_count", "task_length"), [(20000, 1), (20, 200000)])
+def test_complete_replay_reads_tasks_from_disk(workspace, compile_program, task_count, task_length):
+    completed = run_accumulating_worker(workspace, compile_program, task_count, task_length)
+    assert completed.stdout == f"{sum(range(task_count + 1))}\n"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "reason"),
+    [([100, 200000], "which may report"), ([20, 1, 2], "does not reproduce all its answers")],
+)
+def test_report_is_refused_without_an_identical_complete_replay(
+    workspace, compile_program, arguments, reason
+):
+    completed = run_accumulating_worker(workspace, compile_program, *arguments, expected_status=1)
+    assert completed.stdout == "" and reason in completed.stderr
 
 
 def test_worker_that_dies_in_its_prologue_may_contribute_later(start_job):

@@ -33,10 +33,9 @@ def make_protocol(seed):
     return [*options, f"task_count={task_count}", *(f"crash={number}" for number in crashes)], configuration
 
 
-# In the single seeds, a wildcard receive can take an acknowledgement for a task.
-@pytest.mark.parametrize("seed", [*range(32), 70, 111, 166, 191])
-def test_random_protocol_gives_correct_answers(workspace, compile_program, seed):
+def check_protocol(workspace, compile_program, seed, *extra_arguments):
     arguments, configuration = make_protocol(seed)
+    arguments += extra_arguments
     workspace.write_file("sites.toml", configuration)
     program = compile_program("programs/mpi/configurable_farm.c")
     completed = workspace.run_command(
@@ -44,3 +43,17 @@ def test_random_protocol_gives_correct_answers(workspace, compile_program, seed)
     )
     assert completed.stdout == "passed\n"
     assert "rank 1 has died" in completed.stderr
+
+
+# In the single seeds, a wildcard receive can take an acknowledgement for a task.
+@pytest.mark.parametrize("seed", [*range(32), 70, 111, 166, 191])
+def test_random_protocol_gives_correct_answers(workspace, compile_program, seed):
+    check_protocol(workspace, compile_program, seed)
+
+
+@pytest.mark.parametrize(
+    ("seed", "reply_mask"),
+    [(47, 6), (199, 13), (385, 14), (552, 12), (638, 5), (696, 13), (905, 2), (1605, 4)],
+)
+def test_counted_loop_may_await_replies_to_some_results(workspace, compile_program, seed, reply_mask):
+    check_protocol(workspace, compile_program, seed, f"reply_mask={reply_mask}")

@@ -18,10 +18,9 @@ WorkerLog::MayBeSentinel needs equal checksums.
 
 ## Fix
 
-Open: a sentinel and a task without a result give the same messages. Keeping the first such value and its repetitions was
-tried, and misses this form. Keeping them all would make a search with rare results log and repeat nearly all its tasks.
-To avoid it: end a generation with a tag of its own, or with a barrier.
+A sentinel and a task without a result give the same messages, so the log may still omit a sentinel. A worker that then does not
+follow its replay gets a complete one (see ../mpi/reissue_report_before_barrier_is_used.md). Release 0.3.0 refused this program too.
 
 ## Cost
 
-Unknown.
+That worker repeats all its tasks. Beyond 64 MiB of tasks, the job is still refused.

@@ -14,10 +14,13 @@ A filler is the last task of its gap. If that task had a reply, each repetition 
 
 ## Fix
 
-Open: the log cannot tell a reply from the end of a generation. Using the previous task as the filler was tried; it left
-most of those hangs, and turned two refusals into hangs. To avoid it: end the loop with a stop message, or reply to every
-result.
+The log cannot tell a reply from the end of a generation. So where a filler's task was followed by a possible reply, the rank
+gets a complete replay instead (see reissue_report_before_barrier_is_used). If that is impossible, a blocking receive that
+nothing can end is a refusal (`Replay::CheckDeadlock`).
+
+A wider search, over 1,139 random protocols, also found two wrong answers: a wildcard receive took a filler for the reply.
+`test_counted_loop_may_await_replies_to_some_results` has those, and polling workers.
 
 ## Cost
 
-None.
+One more restart of the worker. A counted loop repeated as many tasks before.

@@ -16,10 +16,16 @@ workers all acknowledge the stop value alike.
 
 ## Fix
 
-Open: holding the answer any longer deadlocks those programs, and refusing it ends them. Holding it until the worker's
-next call was built, and covers a worker that calls MPI_Finalize next. To avoid it: give the stop message a tag of its
-own, or discard the output of a failed job.
+Holding the answer any longer deadlocks those programs, and refusing it ends them. Repeating the work suits all of them.
+Rank 0 archives every task (`StepArchive`). When a process that lacks tasks goes from an answer to a collective call or
+MPI_Finalize, rank 0 discards that answer, and a new process repeats every task. Empty answers, and the one with which the
+intact workers have left their loops, are exempt. Each repeated result must have its recorded checksum, because rank 0 may
+have used a wrong one. reissue_report_beyond_archive_is_used has the remaining form.
+
+Two cases of `test_misuse_ends_the_job_and_names_the_call` required a refusal of such a report. The same programs must now give
+the right total (`test_final_report_covers_the_tasks_of_a_killed_process`), and their forms with MPI_Ssend the refusal.
 
 ## Cost
 
-None.
+Up to 64 MiB of unlinked files in the output directory, with one sync for each 512 KiB, also without faults. Without
+`stop_tags`, such a worker repeats all its tasks even if its answer was an ordinary one.

@@ -5,13 +5,13 @@
 #include <cmath>
 #include <cstdio>
 
-#include "datatype/packed_value.h"
 #include "datatype/scalar.h"
 #include "mpi/common/process_exit.h"
 #include "mpi/reissue/endpoint.h"
 #include "mpi/reissue/protocol.h"
 #include "mpi/reissue/send_windows.h"
 #include "mpi/reissue/spill_file.h"
+#include "mpi/reissue/step_archive.h"
 #include "mpi/reissue/trial_recorder.h"
 #include "mpi/reissue/worker_log.h"
 #include "wire/process_record.h"
@@ -39,9 +39,7 @@ std::string DescribeTask(const Step& task) {
   std::string values;
   size_t offset = 0;
   for (int index = 0; type && index < kShownValueCount && offset < bytes.size(); ++index) {
-    const size_t value_offset = offset % type->size();
-    const Type& scalar =
-        *LocateOffset(*type, bytes.view().subspan(offset - value_offset), value_offset).scalar;
+    const Type& scalar = GetScalarType(task.block, offset);
     values += index == 0 ? ": " : ", ";
     AppendScalarText(scalar.format(), bytes.data() + offset, values);
     offset += scalar.format().size;
@@ -59,7 +57,9 @@ std::string DescribeTask(const Step& task) {
 class MasterEndpoint final : public ReissueEndpoint {
  public:
   explicit MasterEndpoint(Environment environment)
-      : ReissueEndpoint(std::move(environment)), job_(environment_.process.job) {
+      : ReissueEndpoint(std::move(environment)),
+        job_(environment_.process.job),
+        archive_(environment_.process.output_directory) {
     if (job_.mpi_reissue.is_trial) trial_.emplace(environment_.process.output_directory);
     workers_.reserve(job_.GetWorldSize());
     for (Rank rank = 0; rank < job_.GetWorldSize(); ++rank) {
@@ -153,6 +153,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   struct Process {
     Incarnation incarnation = 0;
     bool lacks_tasks = false;  // Its replay omits some.
+    bool is_replaced = false;  // It was told to exit, and its messages are ignored.
     TypeEncoder sent_types;
     TypeDecoder received_types;
     uint64_t step_count = 0;
@@ -172,6 +173,9 @@ class MasterEndpoint final : public ReissueEndpoint {
     std::string agent_name;            // Of its latest process.
     bool has_finalized = false;
     bool lacked_tasks_at_result = false;  // At the latest.
+    bool needs_complete_replay = false;
+    bool has_failed_complete_replay = false;
+    bool has_left_loop = false;  // Its latest output is no result, and it asked for no task before it.
   };
 
   static bool IsInWindow(const Step& input) {
@@ -253,7 +257,9 @@ class MasterEndpoint final : public ReissueEndpoint {
           process.announced_idleness == std::pair(process.received_count, process.step_count)) {
         continue;
       }
-      SendStep(worker, {.kind = Step::Kind::kIdle, .count = process.received_count});
+      SendStep(worker, {.kind = Step::Kind::kIdle,
+                        .is_ordered = stall.kind == Stall::Kind::kExclusive && stall.sender,
+                        .count = process.received_count});
       process.announced_idleness = {process.received_count, process.step_count};
     }
   }
@@ -272,6 +278,17 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (!worker.process) throw Error(ErrorCode::kProtocol, "the worker has not said hello");
     if (header.kind == WorkerHeader::Kind::kCode) return CheckCode(sender, Deserialize<RankCode>(payload));
     if (header.kind == WorkerHeader::Kind::kAcceptance) return RelayAcceptance(sender, header.envelope);
+    if (worker.process->is_replaced) return;
+    if (header.kind == WorkerHeader::Kind::kMismatch) {
+      return SwitchReplay(worker, worker.needs_complete_replay ? "does not reproduce all its answers"
+                                                               : "depends on tasks that its replay omits");
+    }
+    if (header.has_stopped_at_result && header.role != MessageRole::kResult && MayHoldReport(worker) &&
+        CanReplayCompletely(worker)) {
+      return SwitchReplay(worker,
+                          "has left its loop with an answer that may report on all its tasks (if not, set "
+                          "stop_tags in [mpi_reissue])");
+    }
     Block block{worker.process->received_types.Decode(header.type), std::move(payload)};
     auto& partial_answer = worker.process->partial_answer;
     if (header.kind == WorkerHeader::Kind::kPartialOutput) {
@@ -280,6 +297,38 @@ class MasterEndpoint final : public ReissueEndpoint {
     }
     for (const auto& [part, part_block] : std::exchange(partial_answer, {})) Record(worker, part, part_block);
     Record(worker, header, block);
+  }
+
+  bool CanReplayCompletely(const Worker& worker) const {
+    return archive_.is_complete() && !worker.has_failed_complete_replay && !trial_;
+  }
+
+  // The process has left its loop. Returns whether its held answer may depend on omitted tasks: it is not
+  // empty, and not the one with which the intact workers have left theirs.
+  bool MayHoldReport(const Worker& worker) const {
+    if (!worker.process->lacks_tasks || !job_.mpi_reissue.stop_tags.empty()) return false;
+    AnswerTracker held;
+    for (const auto& [header, block] : worker.process->partial_answer)
+      held.RecordResult(header.envelope.tag, block.bytes.size(), header.checksum);
+    if (!held.current() || !held.current()->has_values) return false;
+    std::set<uint64_t> intact_checksums;
+    for (const Worker& other : workers_) {
+      const std::optional<LastAnswer> answer = other.log.FindLastAnswer();
+      if (answer && &other != &worker && other.has_left_loop && !other.lacked_tasks_at_result)
+        intact_checksums.insert(answer->checksum);
+    }
+    return intact_checksums != std::set{held.current()->checksum};
+  }
+
+  // Replaces the process, and discards its held answer. A complete replay follows one with gaps, and the
+  // reverse.
+  void SwitchReplay(Worker& worker, std::string_view reason) {
+    worker.has_failed_complete_replay = worker.needs_complete_replay;
+    worker.needs_complete_replay = CanReplayCompletely(worker);
+    fmt::print(stderr, "metacomm: rank {} {}, and is restarted {} its answered tasks\n", worker.rank, reason,
+               worker.needs_complete_replay ? "to repeat" : "without");
+    worker.process->is_replaced = true;
+    SendControl(worker, {.kind = MasterHeader::Kind::kExit});
   }
 
   void CheckCode(Rank rank, const RankCode& code) {
@@ -292,6 +341,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   void Record(Worker& worker, const WorkerHeader& header, const Block& block) {
     for (const uint64_t id : header.consumed_ids) {
       const Step* const input = worker.log.FindUnconsumedInput(id);
+      if (input != nullptr) archive_.AppendStep(worker.rank, *input);
       if (input != nullptr && trial_) trial_->RecordMessage(worker.rank, true, input->envelope);
       if (input != nullptr && IsInWindow(*input)) {
         for (const uint64_t transfer_id :
@@ -327,6 +377,11 @@ class MasterEndpoint final : public ReissueEndpoint {
   void RecordOutput(Worker& worker, const WorkerHeader& header, const Block& block) {
     Envelope envelope = header.envelope;
     worker.log.RecordOutput(header.role, envelope, block, header.checksum);
+    archive_.AppendStep(worker.rank, {.kind = Step::Kind::kOutput,
+                                      .role = header.role,
+                                      .envelope = envelope,
+                                      .checksum = header.checksum});
+    worker.has_left_loop = header.role != MessageRole::kResult && header.has_stopped_at_result;
     if (header.role == MessageRole::kResult) worker.lacked_tasks_at_result = worker.process->lacks_tasks;
     ++worker.process->received_count;
     if (!restarted_ranks_.empty()) message_time_ = GetMonotonicTime();
@@ -334,7 +389,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (header.role == MessageRole::kFinalize) {
       if (auto answer = worker.log.FindLastAnswer(); answer && header.has_stopped_at_result) {
         answer->rank = worker.rank;
-        answer->lacks_tasks = worker.lacked_tasks_at_result;
+        answer->lacks_tasks = worker.lacked_tasks_at_result && !worker.needs_complete_replay;
         last_answers_.push_back(*answer);
       }
       finalized_count_ += std::exchange(worker.has_finalized, true) ? 0 : 1;
@@ -371,21 +426,25 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleHello(Worker& worker, const WorkerHeader& hello) {
     const bool has_other_agent = std::exchange(worker.agent_name, hello.agent_name) != hello.agent_name;
     if (worker.process) HandleDeath(worker, has_other_agent);
-    const std::vector<Step> steps = worker.log.MakeReplay(!trial_ && std::isfinite(job_.result_tolerance));
+    const bool is_complete = worker.needs_complete_replay &= CanReplayCompletely(worker);
+    const std::vector<Step> steps =
+        is_complete ? worker.log.MakeCompleteReplay(archive_.ReadSteps(worker.rank))
+                    : worker.log.MakeReplay(!trial_ && (std::isfinite(job_.result_tolerance) ||
+                                                        worker.log.HasAmbiguousResults()));
     const bool lacks_tasks = std::ranges::any_of(
         steps, [](const Step& step) { return step.kind == Step::Kind::kGap && step.count > 0; });
     worker.process = std::make_unique<Process>(Process{hello.checksum, lacks_tasks});
-    SendControl(worker, {.kind = MasterHeader::Kind::kWelcome,
-                         .position = steps.size(),
-                         .history = {{worker.log.has_started_tasks() && !trial_,
-                                      worker.log.has_dropped_persistent_messages()}}});
+    SendControl(worker,
+                {.kind = MasterHeader::Kind::kWelcome,
+                 .position = steps.size(),
+                 .history = {{worker.log.has_started_tasks() && !trial_,
+                              worker.log.has_dropped_persistent_messages() && !is_complete, is_complete,
+                              (lacks_tasks || is_complete) && CanReplayCompletely(worker)}}});
     for (const Step& step : steps) SendStep(worker, step);
   }
 
   // If another agent has restarted the rank, its host was lost, and its task is hardly to blame.
-  void HandleDeath(Worker& worker, bool is_host_loss) {
-    restarted_ranks_.insert(worker.rank);
-    output_windows_.TakeBlockedSends(worker.rank);  // The new process reuses their ids.
+  void CountDeath(Worker& worker, bool is_host_loss) const {
     const Step* const task = worker.log.FindCurrentTask();
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
@@ -398,6 +457,12 @@ class MasterEndpoint final : public ReissueEndpoint {
                            subject));
     }
     fmt::print(stderr, "metacomm: rank {} has died {}, and is restarted\n", worker.rank, subject);
+  }
+
+  void HandleDeath(Worker& worker, bool is_host_loss) {
+    restarted_ranks_.insert(worker.rank);
+    output_windows_.TakeBlockedSends(worker.rank);  // The new process reuses their ids.
+    if (!worker.process->is_replaced) CountDeath(worker, is_host_loss);
     for (Worker& other : workers_) {
       if (!other.process || &other == &worker) continue;
       std::erase_if(other.process->forwarded_inputs, [&](const ForwardedInput& forwarded) {
@@ -410,6 +475,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   }
 
   const JobDescription& job_;
+  StepArchive archive_;
   std::vector<Worker> workers_;  // By rank; the first is unused.
   std::set<Rank> restarted_ranks_;
   SendWindows input_windows_;   // Rank 0's unconsumed messages.

@@ -19,6 +19,7 @@ struct WorkerHeader {
     kAcceptance,  // For envelope.peer and envelope.transfer_id.
     kDivergence,  // A repeated result differs; only in a trial.
     kCode,        // The payload is a RankCode.
+    kMismatch,    // As in ReplayMismatch. The process sends nothing more, and awaits kExit.
   };
 
   Kind kind = Kind::kHello;
@@ -49,7 +50,7 @@ struct MasterHeader {
     kStep,
     kBroadcast,   // A step for each recipient. The first forwards it to the others.
     kAcceptance,  // From step.envelope.peer, of step.envelope.transfer_id.
-    kExit,        // Only in a trial.
+    kExit,        // In a trial, or to give the rank another replay.
   };
 
   Kind kind = Kind::kStep;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 
 #include "ensemble/context/value_sample.h"
 
@@ -19,10 +20,25 @@ Receipt MakeReceipt(uint64_t id, bool is_task, bool is_replayed, bool is_collect
          (is_collective ? kIsCollective : 0);
 }
 
+// Returns the offsets of the scalars that differ, or nullopt if the blocks have different types or sizes.
+std::optional<std::set<size_t>> FindChangedOffsets(const Block& left, const Block& right) {
+  if (!left.type || !right.type || left.type->id() != right.type->id() ||
+      left.bytes.size() != right.bytes.size())
+    return std::nullopt;
+  std::set<size_t> offsets;
+  for (size_t offset = 0, size = 0; offset < left.bytes.size(); offset += size) {
+    size = GetScalarType(left, offset).size();
+    if (std::memcmp(left.bytes.data() + offset, right.bytes.data() + offset, size) != 0)
+      offsets.insert(offset);
+  }
+  return offsets;
+}
+
 bool IsWait(const Step& step) { return step.kind == Step::Kind::kWait || step.kind == Step::Kind::kIdle; }
 
+template <typename Exception = ReplayMismatch>
 [[noreturn]] void ThrowMisuse(const std::string& reason) {
-  throw MpiError(kFatalErrorClass, "this worker was restarted, and " + reason);
+  throw Exception(kFatalErrorClass, "this worker was restarted, and " + reason);
 }
 
 [[noreturn]] void ThrowDivergence() {
@@ -73,7 +89,10 @@ void Replay::ReleaseStep(Step step) {
       return deliver_(step, MakeReceipt(step.id, is_task, step.is_replayed,
                                         GetLane(step.envelope.address) == Lane::kCollective));
     case Step::Kind::kOutput:
-      if (std::ranges::count(expected_outputs_, step.id, &Step::id) == 0) return;
+      if (const auto output =
+              std::ranges::find_if(expected_outputs_, [&](const Step& other) { return other.id >= step.id; });
+          output == expected_outputs_.end() || output->id != step.id)
+        return;
       if (step.role == MessageRole::kResult) {
         awaited_result_key_ = step.id;
       } else {
@@ -84,6 +103,7 @@ void Replay::ReleaseStep(Step step) {
       return next_fillers_.push_back(std::move(step));
     case Step::Kind::kGap:
       fillers_ = std::exchange(next_fillers_, {});
+      may_filler_await_reply_ = step.is_ordered;
       omitted_input_count_ += step.count;
       return;
     case Step::Kind::kWait:
@@ -126,6 +146,7 @@ void Replay::OpenTask(bool is_filler, bool is_replayed) {
     owed_result_count_ += rules_.result_message_count;
     missing_result_count_ += std::max(rules_.result_message_count, 1U);
   }
+  holds_several_tasks_ = missing_result_count_ > std::max(rules_.result_message_count, 1U);
   has_taken_task_ = has_open_task_ = true;
   has_taken_new_task_ |= !is_replayed;
   has_taken_filler_ |= is_filler;
@@ -185,6 +206,11 @@ bool Replay::DeliverFiller(const Stall& stall) {
   const bool uses_earlier_count = omitted_input_count_ == 0 && (wait_ || AwaitsWithheldTask(stall));
   uint64_t& count = uses_earlier_count ? earlier_omitted_input_count_ : omitted_input_count_;
   if (count == 0) return false;
+  // The log has only one reply for all fillers. A complete replay repeats as many tasks, unless generations
+  // were dropped, or the filler only uses rank 0's idle time.
+  if (may_filler_await_reply_ && history_.has_alternative && !history_.has_dropped_persistent_messages &&
+      !(wait_ && wait_->kind == Step::Kind::kIdle && !wait_->is_ordered && prerequisites_.size() == 1))
+    ThrowMisuse("would repeat a task that may await a reply");
   // The loop then ends with a filler, and its last real task should have had no request for another.
   if (has_requested_next_task_ && latest_task_id_ >= fillers_.front().id) has_surplus_request_ = true;
   count -= std::min<uint64_t>(count, fillers_.size());
@@ -249,12 +275,26 @@ void Replay::HandleStall(const Stall& stall) {
   if (stall.kind != Stall::Kind::kExclusive) return;
   if (AwaitsWithheldTask(stall))
     ThrowMisuse("waits for a task before it has repeated the sends that preceded it");
-  if (wait_ && wait_->is_ordered && stall.sender == kMasterRank &&
+  if (wait_ && wait_->kind == Step::Kind::kWait && wait_->is_ordered && stall.sender == kMasterRank &&
       (wait_->role == MessageRole::kFinalize || history_.has_dropped_persistent_messages)) {
     ThrowMisuse(
-        "waits for a message that rank 0 will not send; its loop must not count the messages that "
-        "[mpi_reissue] declares persistent");
+        "waits for a message that rank 0 will not send; end each generation with a tag of its own, and do "
+        "not count the messages that [mpi_reissue] declares persistent");
   }
+}
+
+void Replay::CheckDeadlock(const Stall& stall) const {
+  if (!has_omitted_inputs() || stall.kind != Stall::Kind::kExclusive) return;
+  const bool awaits_reply = has_taken_filler_ && GetLane(stall.address) == Lane::kPointToPoint &&
+                            !stall.Matches(fillers_.front().envelope);
+  // No other input was consumed between the tasks of a gap.
+  const bool is_inside_gap = is_in_filler_ && has_open_task_ && omitted_input_count_ > 0;
+  const bool is_mutual = wait_ && wait_->is_ordered && stall.sender == kMasterRank;
+  // Every later input is queued behind the withheld steps.
+  if (withheld_steps_.empty() && !(awaits_reply && (is_inside_gap || is_mutual))) return;
+  ThrowMisuse(
+      "waits for a message that its replay lacks, such as the reply to a repeated task; end its loop with a "
+      "stop message, or reply to every result");
 }
 
 MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
@@ -264,7 +304,10 @@ MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {
 
 void Replay::CompareResults(const Block& expected, const Block& block) {
   if (!expected.type || std::isinf(result_tolerance_)) {
-    has_unverified_result_ = has_diverged_;
+    const auto offsets = FindChangedOffsets(expected, block);
+    std::set<size_t>& varying_offsets = varying_offsets_[result_count_];
+    if (offsets && !holds_several_tasks_) varying_offsets.insert(offsets->begin(), offsets->end());
+    if (!offsets || !std::ranges::includes(varying_offsets, *offsets)) has_unverified_result_ = has_diverged_;
     return;
   }
   const ValueSample reference = SampleValues(*expected.type, expected.bytes);
@@ -273,7 +316,9 @@ void Replay::CompareResults(const Block& expected, const Block& block) {
   if (differences.empty() && ListDifferentFiles(reference, sample).empty()) return;
   has_failed_repetition_ = true;
   if (rules_.is_trial) return;
-  ThrowMisuse(
+  // A wildcard receive may have taken a filler for a reply.
+  if (has_taken_filler_ && history_.has_alternative) ThrowDivergence();
+  ThrowMisuse<MpiError>(
       fmt::format("does not reproduce its last answer: it changes {}. It depends on earlier tasks, as a "
                   "random stream does; or set result_messages or prologue_messages in [mpi_reissue]. If that "
                   "does not matter, set result_tolerance = inf",
@@ -296,6 +341,8 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
   if (expected->role != role || (role != MessageRole::kResult && expected->envelope.tag != envelope.tag)) {
     ThrowMisuse("does not repeat the sends of its earlier process in their order");
   }
+  // Rank 0 may have used a result that depended on omitted tasks.
+  if (history_.is_complete && expected->checksum != checksum) ThrowDivergence();
   // A request for work must not take the place of an answer, or the reverse.
   if (has_taken_task_ && expected->envelope.tag != envelope.tag &&
       (is_request || IsRequest(role, expected->checksum) || !has_open_task_))
@@ -318,17 +365,18 @@ void Replay::CheckNewOutput(MessageRole role, const Envelope& envelope, uint64_t
   const std::string consequence = ", which may depend on the tasks of its earlier process";
   if (GetLane(envelope.address) == Lane::kCollective) {
     if (rules_.has_stateless_collectives) return;
-    ThrowMisuse("contributes to a collective operation after its first task" + consequence +
-                "; if it does not, or that does not matter, set stateless_collectives in [mpi_reissue]");
+    ThrowMisuse<MpiError>(
+        "contributes to a collective operation after its first task" + consequence +
+        "; if it does not, or that does not matter, set stateless_collectives in [mpi_reissue]");
   }
   // A request for work may be repeated at any time.
   if (IsRequest(role, checksum) && !IsAnswerDue()) return;
   if (role != MessageRole::kResult || !IsAnswerDue()) {
-    ThrowMisuse("sends rank " + std::to_string(envelope.peer) + " a message with tag " +
-                std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence +
-                (role == MessageRole::kResult
-                     ? "; if it is a part of one, set result_messages in [mpi_reissue]"
-                     : ""));
+    ThrowMisuse<MpiError>(
+        "sends rank " + std::to_string(envelope.peer) + " a message with tag " +
+        std::to_string(envelope.tag) + " that is not a declared answer to a task" + consequence +
+        (role == MessageRole::kResult ? "; if it is a part of one, set result_messages in [mpi_reissue]"
+                                      : ""));
   }
   if (has_diverged_) ThrowDivergence();
 }

@@ -12,12 +12,19 @@
 #include <map>
 #include <set>
 
+#include "mpi/common/error.h"
 #include "mpi/reissue/step.h"
 
 namespace metacomm::mpi {
 
 // Names an input for HandleMatch and HandleConsumption; never 0.
 using Receipt = uint64_t;
+
+// The program does not follow these steps, but may follow those of another replay of the same log.
+class ReplayMismatch : public MpiError {
+ public:
+  using MpiError::MpiError;
+};
 
 // The errors of this class are fatal, and say how the program contradicts its [mpi_reissue] table.
 class Replay {
@@ -26,7 +33,9 @@ class Replay {
   struct History {
     bool has_started_tasks = false;
     bool has_dropped_persistent_messages = false;
-    METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages)
+    bool is_complete = false;      // The steps are from the StepArchive, and each result must be identical.
+    bool has_alternative = false;  // After a ReplayMismatch, rank 0 can try another replay.
+    METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages, is_complete, has_alternative)
   };
   struct Consumption {
     std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.
@@ -46,6 +55,9 @@ class Replay {
   void HandleProbe(Stall::Kind kind, int tag);
   // Throws if nothing can end the stall.
   void HandleStall(const Stall& stall);
+  // The thread that takes the tasks is still in `stall`, even after HandleStall. Throws if that is a
+  // deadlock.
+  void CheckDeadlock(const Stall& stall) const;
 
   MessageRole ClassifyOutput(const Envelope& envelope) const;
   // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
@@ -55,6 +67,7 @@ class Replay {
   bool IsRequest(MessageRole role, uint64_t checksum) const {
     return role == MessageRole::kResult && opening_checksums_.contains(checksum);
   }
+  bool has_alternative() const { return history_.has_alternative; }
   bool has_omitted_inputs() const { return CountOmittedInputs() > 0 || has_taken_filler_; }
   bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
   bool has_open_task() const { return has_open_task_; }
@@ -111,6 +124,7 @@ class Replay {
   std::vector<Step> next_fillers_;
   uint64_t omitted_input_count_ = 0;          // Since the program last completed a prerequisite.
   uint64_t earlier_omitted_input_count_ = 0;  // Before that.
+  bool may_filler_await_reply_ = false;
   bool has_taken_filler_ = false;
   bool is_in_filler_ = false;  // The latest task is one, so its results are suppressed.
 
@@ -123,6 +137,9 @@ class Replay {
   uint64_t missing_result_count_ = 0;  // The same, with one for each task if that is "any".
   // By address and tag, since the latest consumption. A program may poll several receives in turn.
   std::map<std::pair<uint64_t, int>, uint32_t> poll_counts_;
+  // By result_count_: the scalars that changed when a single task was repeated, such as run times.
+  std::map<uint64_t, std::set<size_t>> varying_offsets_;
+  bool holds_several_tasks_ = false;  // When it took the latest.
   uint64_t latest_task_id_ = 0;
   uint64_t replayed_task_count_ = 0;  // The messages of earlier processes' tasks that are yet to be consumed.
   bool has_matched_since_task_ = false;     // A prerequisite.

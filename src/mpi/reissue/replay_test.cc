@@ -243,6 +243,22 @@ TEST_F(ReplayTest, PossibleReplyFollowsTheResultThatPrecededIt) {
   EXPECT_EQ(receipts_[kOtherTag].size(), 1U);
 }
 
+TEST_F(ReplayTest, RefusesAFillerThatAwaitsAReplyWithoutACompleteReplay) {
+  const Stall reply_stall{Stall::Kind::kExclusive, 0, kMasterRank, kOtherTag};
+  for (const uint64_t checksum : {10, 20, 30}) LogTask({checksum});
+  log_.RecordConsumption(LogInput(kOtherTag));
+  log_.RecordOutput(MessageRole::kBarrier, {.address = MakeAddress(0, Lane::kCollective)}, {}, 0);
+  LogTask({});
+  Restart();
+  TakeTask();
+  EXPECT_FALSE(SendResult(30));
+  replay_->HandleConsumption(receipts_[kOtherTag].at(0));
+  TakeTask();
+  EXPECT_FALSE(SendResult(30));
+  replay_->HandleStall(reply_stall);
+  EXPECT_THROW(replay_->CheckDeadlock(reply_stall), MpiError);
+}
+
 TEST_F(ReplayTest, TaskAfterAStopValueOvertakesItsParameters) {
   LogTask({10});
   LogTask({});

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "datatype/packed_value.h"
 #include "mpi/common/address.h"
 #include "mpi/datatype/datatype.h"
 #include "wire/job_description.h"
@@ -45,7 +46,8 @@ struct Step {
   MessageRole role = MessageRole::kOther;
   uint64_t id = 0;           // Numbers the inputs of a worker from 1.
   bool is_replayed = false;  // An earlier process has consumed this input.
-  // The tasks that follow wait for this input. In kWait: rank 0 can do nothing else.
+  // The tasks that follow wait for this input. In kWait and kIdle: rank 0 can do nothing else.
+  // In kGap: the next message may be a reply to the filler.
   bool is_ordered = false;
   Envelope envelope;
   uint64_t count = 0;
@@ -53,6 +55,12 @@ struct Step {
   Block block;            // Of an input, or of a result that must be reproduced; sent separately.
   METACOMM_FIELDS(kind, role, id, is_replayed, is_ordered, envelope, count, checksum)
 };
+
+// Returns the type of the scalar at `offset` of a block that has a type.
+inline const Type& GetScalarType(const Block& block, size_t offset) {
+  const size_t value_offset = offset % block.type->size();
+  return *LocateOffset(*block.type, block.bytes.view().subspan(offset - value_offset), value_offset).scalar;
+}
 
 // A program that has polled this often without receiving anything is taken to be blocked.
 constexpr uint32_t kBlockingPollCount = 100;

@@ -1,4 +1,6 @@
 // A worker: follows its replay, and tells rank 0 what its program consumes and sends.
+#include <thread>
+
 #include "mpi/common/process_exit.h"
 #include "mpi/datatype/portable_form.h"
 #include "mpi/reissue/endpoint.h"
@@ -59,10 +61,13 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
   void HandleConsumption(Receipt receipt, bool is_specific) override {
-    const auto [id, is_task] = replay_->HandleConsumption(receipt, is_specific);
+    Replay::Consumption consumption;
+    if (!AdvanceReplay([&] { consumption = replay_->HandleConsumption(receipt, is_specific); })) return;
+    const auto [id, is_task] = consumption;
     if (id) consumed_ids_.push_back(*id);
     bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
     if (is_task) {
+      task_thread_ = std::this_thread::get_id();
       const TimePoint now = GetMonotonicTime();
       is_due |= id && now - std::exchange(task_time_, now) >= kReportedTaskDuration;
     }
@@ -77,14 +82,18 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void HandleStall(const Stall& stall) override {
     ExitIfJobHasEnded();
-    ReleaseAnswer();
+    ReleaseAnswer(stall.kind == Stall::Kind::kExclusive && GetLane(stall.address) == Lane::kCollective);
     if (!consumed_ids_.empty() && consumed_ids_.front() < awaited_input_id_)
       SendHeader({.kind = WorkerHeader::Kind::kProgress});
     // The answer is shorter than result_messages says, or rank 0 is asked something in its middle.
     if (has_partial_answer_ && (stall.kind != Stall::Kind::kPoll || ++poll_count_ >= kBlockingPollCount))
       SendHeader({.kind = WorkerHeader::Kind::kProgress});
     const uint64_t previous_count = delivery_count_;
-    replay_->HandleStall(stall);
+    AdvanceReplay([&] {
+      replay_->HandleStall(stall);
+      if (delivery_count_ == previous_count && task_thread_ == std::this_thread::get_id())
+        replay_->CheckDeadlock(stall);
+    });
     if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs()) return;
     has_been_idle_ = stall.kind != Stall::Kind::kPoll;
     if (has_been_idle_ || !std::exchange(has_polled_, true))
@@ -105,6 +114,20 @@ class WorkerEndpoint final : public ReissueEndpoint {
     ExitProcess(0);
   }
 
+  // Calls `update`. Returns false if it, or an earlier one, has found a mismatch for which rank 0 replaces
+  // this process.
+  template <typename Update>
+  bool AdvanceReplay(const Update& update) {
+    try {
+      if (!has_mismatch_) update();
+    } catch (const ReplayMismatch&) {
+      if (!replay_->has_alternative()) throw;
+      has_mismatch_ = true;
+      SendHeader({.kind = WorkerHeader::Kind::kMismatch});
+    }
+    return !has_mismatch_;
+  }
+
   // A result of a process that lacks tasks may be a final report (last_answer.h). So rank 0's program gets it
   // only with the news of what this one does next.
   void HoldAnswer(bool is_first_result) {
@@ -120,8 +143,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
     environment_.messenger.StartTimer(remaining_time, [this] { CheckHoldDeadline(); });
   }
 
-  void ReleaseAnswer() {
-    if (has_held_answer_) SendHeader({.kind = WorkerHeader::Kind::kProgress});
+  void ReleaseAnswer(bool has_stopped_at_result = false) {
+    if (has_held_answer_)
+      SendHeader({.kind = WorkerHeader::Kind::kProgress, .has_stopped_at_result = has_stopped_at_result});
   }
 
   void SendHeader(WorkerHeader header, const Block& block = {}) {
@@ -138,7 +162,9 @@ class WorkerEndpoint final : public ReissueEndpoint {
     const bool is_result = role == MessageRole::kResult;
     const uint64_t checksum =
         is_result ? ComputePortableChecksum(block.type.get(), block.bytes, envelope.tag) : 0;
-    if (!replay_->CheckOutput(role, envelope, block, checksum)) {
+    bool is_new = false;
+    AdvanceReplay([&] { is_new = replay_->CheckOutput(role, envelope, block, checksum); });
+    if (!is_new) {
       if (replay_->has_failed_repetition()) SendHeader({.kind = WorkerHeader::Kind::kDivergence});
       return false;
     }
@@ -208,7 +234,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   // A step arrives twice if its forwarder has died.
   void AddStep(uint64_t position, Step step) {
-    if (position < next_position_) return;
+    if (position < next_position_ || has_mismatch_) return;
     if (position > next_position_ || !replay_) {
       early_steps_.emplace(position, std::move(step));
       return;
@@ -228,8 +254,10 @@ class WorkerEndpoint final : public ReissueEndpoint {
   std::vector<uint64_t> consumed_ids_;
   uint64_t awaited_input_id_ = 0;  // Its send may wait until rank 0 knows of the earlier inputs' consumption.
   uint64_t unchecked_size_ = 0;    // Sent since a send last awaited rank 0.
+  std::thread::id task_thread_;    // It has consumed the latest task.
   TimePoint task_time_;
   TimePoint hold_deadline_;
+  bool has_mismatch_ = false;
   bool has_held_answer_ = false;
   bool has_hold_timer_ = false;
   bool has_partial_answer_ = false;

@@ -202,15 +202,21 @@ const Step* WorkerLog::FindCurrentTask() const {
 bool WorkerLog::MayPrecedeReply(size_t gap_index) const {
   const Entry& gap = trace_[gap_index];
   if (gap.follows_dropped_step) return false;
-  const auto may_be_reply = [](const Step& step) {
-    return step.kind == Step::Kind::kInput && step.role != MessageRole::kTask &&
-           GetLane(step.envelope.address) == Lane::kPointToPoint;
-  };
   const auto following = std::span(trace_).subspan(gap_index + 1);
   // One message between several tasks and a collective operation has ended the generation.
   if (gap.step.count > CountInputs(gap.last_task) && following.size() > 1 &&
       GetLane(following[1].step.envelope.address) == Lane::kCollective)
     return false;
+  return MayPrecedeOtherMessage(following);
+}
+
+// Whether the next input may be a point-to-point message other than a task. `following` is the rest of a
+// trace.
+bool WorkerLog::MayPrecedeOtherMessage(std::span<const Entry> following) const {
+  const auto may_be_reply = [](const Step& step) {
+    return step.kind == Step::Kind::kInput && step.role != MessageRole::kTask &&
+           GetLane(step.envelope.address) == Lane::kPointToPoint;
+  };
   for (const Entry& entry : following) {
     if (entry.step.kind != Step::Kind::kOutput) return may_be_reply(entry.step);
   }
@@ -227,6 +233,8 @@ std::vector<WorkerLog::Entry> WorkerLog::RestoreCutTasks(bool repeats_answered_t
     const size_t index = trace.size();
     trace.push_back(entry);
     if (!is_gap(entry)) continue;
+    trace[index].step.is_ordered =
+        MayPrecedeOtherMessage(std::span(trace_).subspan(&entry - trace_.data() + 1));
     const bool is_restored =
         (repeats_answered_task && &entry == &*last_gap) || MayPrecedeReply(&entry - trace_.data());
     if (!is_restored) continue;
@@ -239,7 +247,24 @@ std::vector<WorkerLog::Entry> WorkerLog::RestoreCutTasks(bool repeats_answered_t
 }
 
 std::vector<Step> WorkerLog::MakeReplay(bool repeats_answered_task) const {
-  const std::vector<Entry> trace = RestoreCutTasks(repeats_answered_task);
+  return OrderSteps(RestoreCutTasks(repeats_answered_task));
+}
+
+std::vector<Step> WorkerLog::MakeCompleteReplay(std::vector<Step> archived_steps) const {
+  std::map<uint64_t, const Block*> logged_blocks;
+  for (const Entry& entry : trace_) {
+    if (entry.step.kind == Step::Kind::kInput) logged_blocks[entry.step.id] = &entry.step.block;
+  }
+  std::vector<Entry> trace;
+  for (Step& step : archived_steps) {
+    if (const auto block = logged_blocks.find(step.id); block != logged_blocks.end())
+      step.block = *block->second;
+    trace.push_back({std::move(step)});
+  }
+  return OrderSteps(trace);
+}
+
+std::vector<Step> WorkerLog::OrderSteps(const std::vector<Entry>& trace) const {
   // By id, apart for tasks and other inputs. A program may complete its receives in any order, but they must
   // match as they did, so no input overtakes an earlier one of its kind.
   std::array<std::map<uint64_t, const Step*>, 2> remaining;

@@ -36,12 +36,19 @@ class WorkerLog {
   // The steps for a new process, unconsumed inputs included. With `repeats_answered_task`, the latest gap
   // ends before its last task and Entry::nonzero_task, so that the process must reproduce those answers.
   std::vector<Step> MakeReplay(bool repeats_answered_task) const;
+  // The same without gaps, from the worker's steps in the StepArchive.
+  std::vector<Step> MakeCompleteReplay(std::vector<Step> archived_steps) const;
   // The first message of the oldest task that lacks results, or null.
   const Step* FindUnansweredTask() const;
   // The same, or else of a task whose answer may be incomplete.
   const Step* FindCurrentTask() const;
   // The latest answer, if the worker has taken no task since.
   std::optional<LastAnswer> FindLastAnswer() const { return answers_.current(); }
+  // Whether the worker has sent results while it held several tasks, and has yet to answer them all.
+  bool HasAmbiguousResults() const {
+    return open_tasks_ && open_tasks_->result_count > 0 && rules_.task_message_count != 0 &&
+           open_tasks_->input_count > rules_.task_message_count;
+  }
   bool has_omitted_tasks() const { return has_omitted_tasks_; }
 
   bool has_started_tasks() const { return has_started_tasks_; }
@@ -74,7 +81,9 @@ class WorkerLog {
   bool MayBeSentinel(const Step& input);
   void CutOpenTasks();
   bool MayPrecedeReply(size_t gap_index) const;
+  bool MayPrecedeOtherMessage(std::span<const Entry> following) const;
   std::vector<Entry> RestoreCutTasks(bool repeats_answered_task) const;
+  std::vector<Step> OrderSteps(const std::vector<Entry>& trace) const;
   void AppendOtherStep(Step step);
   void DropSupersededSteps();
 

@@ -1,5 +1,6 @@
 // A master-worker program of several generations, whose protocol its arguments select. Rank 0 checks each
-// answer. `crash=N` kills the next process of rank 1 before its message number N.
+// answer. `crash=N` kills the next process of rank 1 before its message number N. With `reply_mask=N`, only
+// the tasks of a generation whose indexes are the bits of N are acknowledged.
 #include <fcntl.h>
 #include <mpi.h>
 #include <signal.h>
@@ -12,7 +13,7 @@ enum { TASK_TAG = 1, RESULT_TAG, REQUEST_TAG, PARAMETER_TAG, ACKNOWLEDGEMENT_TAG
 enum { GENERATION_COUNT = 3, STOP_VALUE = -1 };
 
 static char** arguments;
-static int rank, rank_count, task_count, messages_until_crash = -1;
+static int rank, rank_count, task_count, reply_mask = -1, messages_until_crash = -1;
 
 static int has_option(const char* name) {
   for (char** argument = arguments; *argument; ++argument)
@@ -48,6 +49,11 @@ static int receive_value(int* value, int source, int tag) {
   return status.MPI_TAG;
 }
 
+static int is_acknowledged(int task) {
+  return (has_option("acknowledgement") || has_option("wildcard_acknowledgement")) &&
+         (reply_mask >> (task / 10 % 10) & 1);
+}
+
 static void send_task(int task, int worker, int tag) {
   int request;
   if (has_option("requests")) receive_value(&request, worker, REQUEST_TAG);
@@ -70,8 +76,7 @@ static void run_master_generation(int generation) {
         fprintf(stderr, "task %d has the wrong answer %d\n", base_task + worker, answer);
         MPI_Abort(MPI_COMM_WORLD, 3);
       }
-      if (has_option("acknowledgement") || has_option("wildcard_acknowledgement"))
-        send_value(0, worker, ACKNOWLEDGEMENT_TAG);
+      if (is_acknowledged(base_task + worker)) send_value(0, worker, ACKNOWLEDGEMENT_TAG);
     }
   }
   for (int worker = 1; worker < rank_count && !has_option("counted"); ++worker)
@@ -90,8 +95,8 @@ static void run_worker_generation(void) {
     if (has_option("late_parameter") && parameter / 10000 < value / 100)
       receive_value(&parameter, 0, PARAMETER_TAG);
     send_value(parameter + value, 0, RESULT_TAG);
-    if (has_option("acknowledgement")) receive_value(&value, 0, ACKNOWLEDGEMENT_TAG);
-    if (has_option("wildcard_acknowledgement")) receive_value(&value, 0, MPI_ANY_TAG);
+    if (is_acknowledged(value))
+      receive_value(&value, 0, has_option("acknowledgement") ? ACKNOWLEDGEMENT_TAG : MPI_ANY_TAG);
   }
 }
 
@@ -102,6 +107,7 @@ int main(int argc, char** argv) {
   arguments = argv;
   for (int index = 1, number; index < argc; ++index) {
     sscanf(argv[index], "task_count=%d", &task_count);
+    sscanf(argv[index], "reply_mask=%d", &reply_mask);
     if (rank == 1 && messages_until_crash < 0 && sscanf(argv[index], "crash=%d", &number) == 1 &&
         open(argv[index], O_CREAT | O_EXCL, 0600) >= 0)
       messages_until_crash = number;

@@ -194,8 +194,9 @@ int main(int argc, char** argv) {
   const int total_tag = has_option("same_tags") ? kResultTag : kTotalTag;
   if (has_option("sends_total") && rank != 0) send_integer(has_option("constant") ? 0 : total, 0, total_tag);
   for (int worker = 1; worker < size && has_option("sends_total") && rank == 0; ++worker) {
-    receive_integer(worker, total_tag, MPI_STATUS_IGNORE);
+    total += receive_integer(worker, total_tag, MPI_STATUS_IGNORE);
   }
+  if (rank == 0 && has_option("sends_total")) printf("total %d\n", total);
   if (rank != 0) reach_point("barrier", rank);
   MPI_Barrier(comm);
   if (rank != 0) reach_point("finalize", rank);

@@ -3,7 +3,6 @@
 # The worker is killed once.
 # Expected: exit status 0 and correct results.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/generations_common.sh"
 
 check_generations 15 'REQUESTS | FILTER'

@@ -3,7 +3,6 @@
 # in task 7.
 # Expected: exit status 0 and the total 36.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 source "$case_directory/reissue_common.sh"
 

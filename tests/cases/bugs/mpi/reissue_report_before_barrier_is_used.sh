@@ -3,5 +3,4 @@
 # Rank 0 prints the incomplete sum before that barrier, and the job ends with status 1 only afterwards.
 # Expected: the sum 55, or no sum.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 HAS_BARRIER=1 exec bash "$(dirname "$0")/reissue_report_is_used_before_refusal.sh"

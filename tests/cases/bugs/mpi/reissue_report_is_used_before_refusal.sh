@@ -11,17 +11,20 @@ cat > model.c <<'C'
 #include <mpi.h>
 #include <stdio.h>
 #include "fault.h"
+static int message[TASK_LENGTH];
 int main(int argc, char** argv) {
   int rank;
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   for (int task = 10, sum = 0; task >= 0; --task) {
     if (rank == 0) {
-      MPI_Sendrecv(&task, 1, MPI_INT, 1, 1, &sum, 1, MPI_INT, 1, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+      message[0] = task;
+      MPI_Sendrecv(message, TASK_LENGTH, MPI_INT, 1, 1, &sum, 1, MPI_INT, 1, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
       if (task == 0) printf("%d\n", sum);
       fflush(stdout);
     } else {
-      MPI_Recv(&task, 1, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+      MPI_Recv(message, TASK_LENGTH, MPI_INT, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+      task = message[0];
       if (task == 3) kill_process_once();
       sum += task;
       MPI_Send(task == 0 ? &sum : &task, 1, MPI_INT, 0, 2, MPI_COMM_WORLD);
@@ -31,7 +34,7 @@ int main(int argc, char** argv) {
   return MPI_Finalize();
 }
 C
-compile_program model.c model -DHAS_BARRIER="${HAS_BARRIER:-0}"
+compile_program model.c model -DHAS_BARRIER="${HAS_BARRIER:-0}" -DTASK_LENGTH="${TASK_LENGTH:-1}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 run_job 20 --config sites.toml -- ./model
 require_death

@@ -1,0 +1,22 @@
+# Reissue report beyond archive is used
+
+Class: wrong answer. Found by: developer, MPI.
+Test: `tests/cases/bugs/mpi/reissue_report_beyond_archive_is_used.sh`.
+
+## Symptom
+
+As in reissue_report_before_barrier_is_used, in a job with more than 64 MiB of tasks: rank 0 prints an incomplete sum, and the job
+then ends with status 1. The same holds if the answers are not reproducible, or the report is a synchronous send.
+
+## Cause
+
+No complete replay is possible, and until the barrier the messages equal those of a correct program that goes on with tasks.
+
+## Fix
+
+Open. A refusal at the barrier would end that correct program, and an archive without a limit would fill the disk in jobs
+without any fault. To avoid it: give the stop message a tag of its own, or discard the output of a failed job.
+
+## Cost
+
+None.
