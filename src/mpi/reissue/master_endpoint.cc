@@ -426,7 +426,9 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleHello(Worker& worker, const WorkerHeader& hello) {
     const bool has_other_agent = std::exchange(worker.agent_name, hello.agent_name) != hello.agent_name;
     if (worker.process) HandleDeath(worker, has_other_agent);
-    const bool is_complete = worker.needs_complete_replay &= CanReplayCompletely(worker);
+    const bool is_complete =
+        (worker.needs_complete_replay || worker.log.has_mixed_gap()) && CanReplayCompletely(worker);
+    worker.needs_complete_replay = is_complete;
     const std::vector<Step> steps =
         is_complete ? worker.log.MakeCompleteReplay(archive_.ReadSteps(worker.rank))
                     : worker.log.MakeReplay(!trial_ && (std::isfinite(job_.result_tolerance) ||

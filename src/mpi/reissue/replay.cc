@@ -290,8 +290,10 @@ void Replay::CheckDeadlock(const Stall& stall) const {
   // No other input was consumed between the tasks of a gap.
   const bool is_inside_gap = is_in_filler_ && has_open_task_ && omitted_input_count_ > 0;
   const bool is_mutual = wait_ && wait_->is_ordered && stall.sender == kMasterRank;
-  // Every later input is queued behind the withheld steps.
-  if (withheld_steps_.empty() && !(awaits_reply && (is_inside_gap || is_mutual))) return;
+  // Every later input is queued behind the withheld steps, and an earlier process needed none to reach a
+  // replayed task.
+  if (withheld_steps_.empty() && replayed_task_count_ == 0 && !(awaits_reply && (is_inside_gap || is_mutual)))
+    return;
   ThrowMisuse(
       "waits for a message that its replay lacks, such as the reply to a repeated task; end its loop with a "
       "stop message, or reply to every result");

@@ -96,6 +96,8 @@ void WorkerLog::CutOpenTasks() {
   }
   Entry& gap = trace_.back();
   gap.step.count += tasks.input_count;
+  has_mixed_gap_ |=
+      !gap.last_task.empty() && gap.last_task[0].envelope.address != last_task[0].envelope.address;
   if (HasNonzeroResult(last_task)) {
     gap.nonzero_task.clear();
   } else if (HasNonzeroResult(gap.last_task)) {
@@ -124,7 +126,11 @@ void WorkerLog::DropSupersededSteps() {
       std::any_of(latest, trace_.end(), has_role(MessageRole::kOther))) {
     return;
   }
-  for (auto gap = std::find_if(trace_.begin(), latest, is_gap); gap != latest && gap + 1 != latest;) {
+  // Any other message may be a reply, which needs its task, and that task's parameters.
+  const auto first = std::find_if(trace_.rbegin(), trace_.rend(), [&](const Entry& entry) {
+                       return !is_gap(entry) && entry.step.role == MessageRole::kOther;
+                     }).base();
+  for (auto gap = std::find_if(first, latest, is_gap); gap != latest && gap + 1 != latest;) {
     const auto next_gap = std::find_if(gap + 1, latest, is_gap);
     if (std::equal(gap + 1, next_gap, latest, trace_.end(), are_alike)) {
       for (Entry& entry : std::span(next_gap, latest)) entry.follows_dropped_step = true;

@@ -49,6 +49,8 @@ class WorkerLog {
     return open_tasks_ && open_tasks_->result_count > 0 && rules_.task_message_count != 0 &&
            open_tasks_->input_count > rules_.task_message_count;
   }
+  // Whether a gap has tasks of several communicators, which no one filler can replace.
+  bool has_mixed_gap() const { return has_mixed_gap_; }
   bool has_omitted_tasks() const { return has_omitted_tasks_; }
 
   bool has_started_tasks() const { return has_started_tasks_; }
@@ -101,6 +103,7 @@ class WorkerLog {
   bool has_had_answer_ = false;
   bool has_started_tasks_ = false;
   bool has_omitted_tasks_ = false;
+  bool has_mixed_gap_ = false;
   bool have_counts_agreed_ = false;  // For several tasks at once.
   bool has_dropped_persistent_messages_ = false;
 };
