@@ -106,7 +106,7 @@ class FunctionCache:
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         packer = FunctionPacker(function, self.file_cache, self.job_state, definitions)
-        record, argument_digests = command_line.make_record(packer.digests), {}
+        record, argument_digests = command_line.make_record(packer.digests, sys.argv), {}
         if command_line.has_other_arguments(record, self.logged_records):
             argument_digests = {command_line.DIGEST_NAME: repr(sys.argv[1:])}
         else:

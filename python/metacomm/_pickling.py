@@ -25,6 +25,7 @@ from ._function.digests import (
     is_importable,
     is_script_definition,
 )
+from ._function.generator_copies import list_generator_copies
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
@@ -145,12 +146,13 @@ def pickle_legacy_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
     try:
         pickler.dump(values)
     except (pickle.PicklingError, AttributeError):  # A lambda or a local class has no name.
-        return cloudpickle.dumps(values, PICKLE_PROTOCOL), (values,)
-    return file.getvalue(), pickler.definitions
+        (code_pickler := cloudpickle.CloudPickler(file := io.BytesIO(), PICKLE_PROTOCOL)).dump(values)
+        return file.getvalue(), (values, *list_generator_copies(code_pickler))
+    return file.getvalue(), (*pickler.definitions, *list_generator_copies(pickler))
 
 
 def pickle_arguments(values: Any, is_legacy: bool) -> tuple[bytes, tuple[Any, ...]]:
-    """Also returns the functions and classes that must travel with them."""
+    """Also returns what must travel with them: functions, classes, and each GeneratorCopy."""
     if is_legacy:
         return pickle_legacy_arguments(values)
     for pickler_type in (ArgumentPickler, SetSortingPickler):

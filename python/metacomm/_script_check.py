@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 import stat
+import sys
 import threading
 import time
 import warnings
@@ -16,6 +17,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from . import _worker
+from ._function import command_line, loading
 from ._function.modules import compute_digest
 from ._function.unpacking import reseed_global_generators
 from ._job import find_unbound_processors
@@ -100,16 +102,18 @@ def execute_in_children(execute: Callable[[], Any], call_count: int, child_count
 
 
 def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
-    """Answers each row with the result's type and bytes, or None."""
+    """Answers each row with the result's type and bytes and whether it has parsed sys.argv, or with None."""
 
-    def execute() -> tuple[Any, bytes]:
+    def execute() -> tuple[Any, bytes, bool]:
         call = _worker.Call(header, function, memoryview(shared_inputs), lambda description: description)
-        return call.pack_result(call.run_function(row))
+        return *call.pack_result(call.run_function(row)), arguments.is_parsed
 
     try:
         os.setsid()
         detach_descriptors(connection.fileno())
         _worker.is_worker = True
+        loading.call_generator_copies = header["generator_copies"]
+        sys.argv = arguments = command_line.ObservedArguments(sys.argv)
         repetitions: list[Any] = []
         while True:
             row, repetition_count = connection.recv()
@@ -140,7 +144,7 @@ class ScriptCheck:
         self.session, self.call, self.max_unit_seconds = session, call, max_unit_seconds
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
-        self.has_passed = False
+        self.has_passed = self.parses_arguments = False
         try:
             # Without the memory for a copy, the call goes on unchecked.
             with child_connection, contextlib.suppress(OSError), defer_signals():
@@ -162,7 +166,9 @@ class ScriptCheck:
             self.connection.send((bytes(row), repetition_count))
             while time.monotonic() < deadline and not is_interrupted():
                 if self.connection.poll(POLL_SECONDS):
-                    return self.connection.recv() or ()
+                    *result, parses_arguments = self.connection.recv() or [False]
+                    self.parses_arguments |= parses_arguments
+                    return tuple(result)
         return ()
 
     def check_unit(
@@ -177,7 +183,11 @@ class ScriptCheck:
             self.has_passed = True
             return
         path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
-        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
+        arguments = {"arguments": sys.argv[1:]} if self.session.has_legacy_digests and sys.argv[1:] else {}
+        line = (
+            compute_digest(json.dumps(self.call.header["code_digests"] | arguments, sort_keys=True).encode())
+            + "\n"
+        )
         start_time = time.monotonic()
         try:
             verdict, row = self.session.send_call(
@@ -200,6 +210,8 @@ class ScriptCheck:
             self.close()
         if is_interrupted():
             return
+        if self.parses_arguments and (may_refuse or self.session.recomputes):
+            self.session.check_stored_arguments(self.call)
         self.has_passed = not (verdict.get("is_refused") and may_refuse)
         if is_long and not verdict["is_refused"]:
             with contextlib.suppress(OSError), path.open("a") as file:

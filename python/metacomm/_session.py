@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypedDict
 from . import _worker
 from ._adapters import remove_index_names
 from ._columns import Column
+from ._function import command_line
 from ._function.packing import PackedFunction
 from ._function.process_state import JobState
 from ._function_cache import FunctionCache
@@ -165,6 +166,17 @@ class Session:
                 "add recompute=True to compute the saved results again"
             )
 
+    def check_stored_arguments(self, call: PackedCall) -> None:
+        """For a function that parses the command line, which the results of release 0.3.0 do not record."""
+        stored_function = self.send_call("read_legacy_function", call)[1]
+        if stored_function and command_line.has_unrecorded_change(
+            stored_function, call.parts[0], self.client.send_request("list_parsed_arguments")[0]
+        ):
+            self.job.stop()
+            raise RefusedError(
+                f"the call in {self.output_directory} differs in: sys.argv. Use another output directory"
+            )
+
     def restore_legacy_calls(self) -> None:
         """After the loss of the directory, a script can write its calls again only in the current format."""
         if isinstance(self.job, LaunchedJob) and "--config" in self.job.options:
@@ -202,9 +214,9 @@ class Session:
             "has_legacy_digests": self.has_legacy_digests,
             "function_name": function.name,
             "has_variable_values": any(function.environment.values()),
-            "has_undigested_variables": any(
-                f"environment variable {name}" not in function.digests for name in function.environment
-            ),
+            "generator_copies": function.generator_copies,
+            "has_undigested_variables": bool(function.generator_copies)
+            or any(f"environment variable {name}" not in function.digests for name in function.environment),
             "options": {
                 "input_schema": input_schema,
                 "shared_schema": shared_schema,

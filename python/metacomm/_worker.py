@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
 from ._function import command_line, loading
-from ._function.loading import load_pickle
+from ._function.generator_copies import load_arguments
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
@@ -61,7 +61,7 @@ class Call:
     def observe_command_line(self) -> None:
         if loading.call_digests and command_line.DIGEST_NAME not in loading.call_digests:
             sys.argv = self.arguments
-            self.command_line_record = command_line.make_record(loading.call_digests)
+            self.command_line_record = command_line.make_record(loading.call_digests, sys.argv)
 
     def run_function(self, packed_row: bytes) -> Any:
         row = self.decode_row(packed_row, 0)[0]
@@ -69,7 +69,7 @@ class Call:
             return self.function(**row, **self.shared)
         if self.options["input_schema"][1][0][0] == "item":
             return self.function(row["item"], **self.shared)
-        arguments, keywords = load_pickle(row["arguments"])
+        arguments, keywords = load_arguments(row["arguments"], loading.call_generator_copies)
         return self.function(*arguments, **keywords, **self.shared)
 
     def pack_result(self, result: Any) -> tuple[Any, bytes]:

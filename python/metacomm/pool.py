@@ -18,6 +18,7 @@ from ._adapters import get_type_name
 from ._check_schedule import CheckSchedule, hash_memoized_results
 from ._columns import Column, pack_column
 from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_argument_column
+from ._function.generator_copies import GeneratorCopy
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
@@ -207,7 +208,11 @@ class Pool(concurrent.futures.Executor):
     ) -> None:
         self._check_open()
         self._session.check_shared_inputs()
+        generator_copies = {item for item in definitions if isinstance(item, GeneratorCopy)}
+        definitions = tuple(item for item in definitions if not isinstance(item, GeneratorCopy))
         packed_function, cached_functions = self._session.functions.pack_function(function, definitions)
+        if generator_copies:
+            packed_function = packed_function.add_generator_copies(generator_copies)
         check_call_size(packed_function, rows)
         key, schedule = get_function_key(function), self._check_schedule
         memoized_results = hash_memoized_results(cached_functions)

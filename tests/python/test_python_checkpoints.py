@@ -1,5 +1,6 @@
 """metacomm.save_checkpoint and load_checkpoint."""
 
+import pytest
 from checkpoint_support import wait_for_checkpoint, write_configuration
 from harness import Job
 from python_scripts import write_script
@@ -36,3 +37,58 @@ def test_function_continues_from_its_checkpoint(workspace, python):
     wait_for_checkpoint(workspace)
     job.kill_process("worker")
     job.wait_for_exit()
+
+
+CACHE_SCRIPT = """
+import decimal
+
+cache = {{}}
+
+def configure_library():
+    decimal.getcontext().prec = 1
+    return 1
+
+def read_rain(day):
+    {statement}
+    return float(numpy.sum(cache[0]))
+
+def simulate(hold_path):
+    state = metacomm.load_checkpoint() or {{"day": 0, "total": 0, "get_rain": lambda day: read_rain(day)}}
+    {setup}
+    first_day = state["day"]
+    for state["day"] in range(first_day + 1, 5):
+        state["total"] += state["get_rain"](state["day"]) * decimal.getcontext().prec
+        while state["day"] == 2 and os.path.isdir(hold_path) and not os.path.isdir("has_saved"):
+            time.sleep(0.01)
+            metacomm.save_checkpoint(state)
+            if os.path.isdir("may_die"):
+                os.mkdir("has_saved")
+                os.kill(os.getpid(), 9)
+    if first_day:
+        os.mkdir("has_continued")
+    return state["total"]
+
+results = metacomm.map(simulate, {{"hold_path": ["."]}}, output="output", config=sys.argv[1])
+assert results["value"][0] == simulate("missing")
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "setup", "is_continued"),
+    [
+        ("cache.setdefault(0, numpy.full(2, day))", "", True),
+        ("cache[0] = cache.get(0, 0) + day", "", True),
+        ("cache[0] = cache.get(0) or configure_library()", "", False),
+        ("pass", "cache[0] = cache.get(0) or configure_library()", False),
+    ],
+    ids=["cache", "accumulator", "setup_in_helper", "setup_in_unit"],
+)
+def test_checkpoint_restores_a_dict_unless_it_may_record_a_setup(
+    workspace, python, statement, setup, is_continued
+):
+    script_path = write_script(workspace, CACHE_SCRIPT.format(statement=statement, setup=setup))
+    process = workspace.start_command(python, script_path, write_configuration(workspace))
+    wait_for_checkpoint(workspace)
+    (workspace.directory / "may_die").mkdir()
+    Job(workspace, workspace.directory / "output", process).wait_for_exit()
+    assert (workspace.directory / "has_continued").exists() == is_continued

@@ -1,7 +1,7 @@
 # Decorator default hides setting
 
 Class: wrong answer. Found by: tester, clients.
-Test: `tests/cases/bugs/calls/decorator_default_hides_setting.sh`.
+Test: `tests/cases/bugs/calls/decorator_default_hides_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom
 
@@ -19,10 +19,9 @@ Of a module's decorators, only the scalars that a setter assigns in a closure tr
 
 ## Fix
 
-Open: it is a form of python/closure_container_setting_does_not_travel, which has the two failed attempts.
-
-To avoid it: keep settings in a variable of the module.
+That of python/closure_container_setting_does_not_travel. `setdefault` with constant arguments counts as a read if its
+value is used.
 
 ## Cost
 
-None.
+If the script sets one option, a direct call that adds the default of another changes the function's digest.

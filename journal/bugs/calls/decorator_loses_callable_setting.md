@@ -1,7 +1,7 @@
 # Decorator loses callable setting
 
 Class: wrong answer. Found by: tester, clients.
-Test: `tests/cases/bugs/calls/decorator_loses_callable_setting.sh`.
+Test: `tests/cases/bugs/calls/decorator_loses_callable_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom
 
@@ -18,9 +18,7 @@ Of a module's decorators, only the scalars that a setter assigns in a closure tr
 
 ## Fix
 
-Open: it is a form of python/closure_container_setting_does_not_travel, which has the two failed attempts.
-
-To avoid it: keep settings in a variable of the module.
+That of python/closure_container_setting_does_not_travel.
 
 ## Cost
 

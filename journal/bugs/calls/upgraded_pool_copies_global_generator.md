@@ -16,12 +16,9 @@ Such a run matches its calls by the pickles of release 0.3.0, which have a copy 
 
 ## Fix
 
-Open: the fix for new runs (bindings/pool_argument_copies_global_generator) changes those pickles. That would refuse the
-resume of correct runs, such as one that only evaluates the density of its distributions. A format for each call was not
-tried.
-
-To avoid it: use a new output directory, or pass a seed in each item.
+The pickles stay as they are. The call's function lists the memo index of each copy, outside its digests, and the worker
+replaces that copy with its own generator (`generator_copies.py`).
 
 ## Cost
 
-None.
+A call that release 0.3.0 has logged keeps its logged function, and so its copies.

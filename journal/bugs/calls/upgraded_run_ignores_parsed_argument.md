@@ -16,11 +16,11 @@ row.
 
 ## Fix
 
-Open: the stored results lack the information. A digest for all code that names `parse_args` was tried, and refused
-correct resumes (interfaces/unused_argument_parser_refuses_resume).
-
-To avoid it: use a new output directory for other arguments.
+The stored call has the arguments of its script. If they differ, and the row that the script repeats really parses
+`sys.argv`, the resume is refused. A digest for all code that names `parse_args` was tried earlier, and refused correct
+resumes (interfaces/unused_argument_parser_refuses_resume).
 
 ## Cost
 
-None.
+`recompute=True` does not help in such a directory. A function that parses only in other rows than the repeated one, or
+whose units cannot be repeated, is not noticed: the stored results lack the information.

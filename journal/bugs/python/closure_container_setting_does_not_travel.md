@@ -1,7 +1,7 @@
 # Closure container setting does not travel
 
 Class: wrong answer. Found by: developer, Python client.
-Test: `tests/cases/bugs/python/closure_container_setting_does_not_travel.sh`.
+Test: `tests/cases/bugs/python/closure_container_setting_does_not_travel.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom
 
@@ -14,14 +14,15 @@ Of the closures of a module's functions, only scalars that a setter assigns trav
 
 ## Fix
 
-Open: a dict of settings cannot be told from a cache or a counter. Two attempts broke more common programs, and were
-undone. The first sent all plain data in closures (interfaces/decorator_cache_cannot_be_cleared). The second, 14959328,
-read the decorator's source, and sent what a setter changes or a call does not. But a cache has setters too
-(calls/cache_with_invalidation_skips_worker_setup), calls change state through helpers and aliases
-(calls/decorator_statistics_refuse_resume), and a copy loses identity (calls/decorator_option_loses_sentinel).
+State of a wrapper travels if both hold: the script's source changes it, directly or through a setter, and no code that a
+unit reaches changes it or passes it on (`decorator_settings.py`). Of a container, only the immutable items travel, and
+the worker assigns them in place. So nothing changes for a script that does not configure the decorator.
 
-To avoid it: keep settings in a variable of the module.
+Two earlier attempts were undone. The first sent all plain data in closures
+(interfaces/decorator_cache_cannot_be_cleared). The second, 14959328, required only one of the two conditions
+(calls/cache_with_invalidation_skips_worker_setup, calls/decorator_statistics_refuse_resume), and sent copies
+(calls/decorator_option_loses_sentinel).
 
 ## Cost
 
-None.
+A script that uses such a decorator is parsed once. calls/decorator_lazy_default_hides_setting remains.

@@ -3,7 +3,7 @@
 A worker adds a record to the type of such a function's results, so that the log has it before any of them.
 """
 
-import sys
+import pickle
 from typing import Any
 
 from .modules import compute_digest
@@ -24,9 +24,9 @@ class ObservedArguments(list[str]):
         return list, (list(self),)
 
 
-def make_record(digests: dict[str, str]) -> str:
-    """Returns "FUNCTION:ARGUMENTS", with hashes of the function's `digests` and of sys.argv."""
-    parts = sorted(digests.items()), list(sys.argv)[1:]
+def make_record(digests: dict[str, str], arguments: list[str]) -> str:
+    """Returns "FUNCTION:ARGUMENTS", with hashes of the function's `digests` and of `arguments`."""
+    parts = sorted(digests.items()), list(arguments)[1:]
     return ":".join(compute_digest(ascii(part).encode())[:32] for part in parts)
 
 
@@ -34,3 +34,14 @@ def has_other_arguments(record: str, logged_records: dict[str, list[str]]) -> bo
     """Whether the function of `record` has parsed other arguments. `logged_records` has those by function."""
     function_hash, arguments_hash = record.split(":")
     return any(other_hash != arguments_hash for other_hash in logged_records.get(function_hash, ()))
+
+
+def has_unrecorded_change(
+    stored_function: bytes, function: bytes, logged_records: dict[str, list[str]]
+) -> bool:
+    """Whether two pickled packages of one function differ in arguments that the log has no record of."""
+    stored, package = pickle.loads(stored_function), pickle.loads(function)
+    arguments = package.process_state.arguments
+    function_hash, arguments_hash = make_record(package.digests, arguments).split(":")
+    is_recorded = arguments_hash in logged_records.get(function_hash, ())
+    return not is_recorded and stored.process_state.arguments[1:] != arguments[1:]

@@ -14,6 +14,14 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from .decorator_settings import DecoratorUse, is_setting, list_script_sources
+from .decorator_state import (
+    ContainerUpdater,
+    copy_immutable_items,
+    get_cells,
+    get_wrapper_state,
+    is_immutable,
+)
 from .digests import (
     CACHED_FUNCTION_TYPE,
     DigestPickler,
@@ -23,11 +31,13 @@ from .digests import (
     is_script_function,
 )
 from .modules import ModuleSet
+from .mutations import MUTATING_METHOD_NAMES
 from .unpacking import (
     DEFAULTS_NAMES,
     RefusedGenerator,
     get_cell,
     get_tuple_constructor,
+    get_wrapper,
     list_wrappers,
     unwrap_function,
 )
@@ -154,6 +164,8 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
                 yield Variable(f"{description}.{key}", worker_function, id(method), key, defaults)
         if is_definition and isinstance(value, FUNCTION_TYPES) and not references.is_legacy:
             yield from list_closure_settings(modules, owner, name)
+        if is_definition and not references.is_legacy and "__wrapped__" in getattr(value, "__dict__", ()):
+            yield from list_decorator_settings(modules, references, owner, name)
 
 
 @functools.cache
@@ -195,6 +207,81 @@ def list_closure_settings(modules: ModuleSet, owner: Any, name: str) -> Iterator
                 yield Variable(
                     f"{owner.__name__}.{name}.{key}", worker_cell, id(cell), "cell_contents", value
                 )
+
+
+@functools.cache
+def find_enclosing_names(code: types.CodeType, path: str, source: bytes) -> frozenset[str]:
+    """Returns those of the functions and classes around `code`."""
+    keys = [(code.co_name, code.co_firstlineno)]
+    for outer in reversed(list_source_code(path, source)[1:]):
+        inner_code = [item for item in outer.co_consts if isinstance(item, types.CodeType)]
+        if any((item.co_name, item.co_firstlineno) == keys[-1] for item in inner_code):
+            keys.append((outer.co_name, outer.co_firstlineno))
+    return frozenset(name for name, _ in keys[1:])
+
+
+def find_decorator_names(modules: ModuleSet, wrapper: Any) -> frozenset[str]:
+    """The result is empty unless one of `modules` defines the decorator."""
+    if not isinstance(wrapper, types.FunctionType):
+        return frozenset(
+            base.__name__ for base in type(wrapper).__mro__ if base.__module__ in modules.sources
+        )
+    source = modules.sources.get(wrapper.__globals__.get("__name__", ""))
+    return find_enclosing_names(wrapper.__code__, *source) if source else frozenset()
+
+
+def list_decorator_settings(
+    modules: ModuleSet, references: References, owner: Any, name: str
+) -> Iterator[Variable]:
+    """Yields the attributes and containers of a function's wrappers that is_setting accepts."""
+    wrappers = list_wrappers(vars(owner)[name])
+    for depth, wrapper in enumerate(() if any(map(is_script_function, wrappers)) else wrappers[:-1]):
+        if not (decorator_names := find_decorator_names(modules, wrapper)):
+            continue
+        state = {
+            key: value
+            for key, value in get_wrapper_state(wrapper).items()
+            if id(value) not in map(id, wrappers)
+        }
+        if not state:
+            continue
+        aliases = [key for key, value in list(vars(sys.modules["__main__"]).items()) if value is wrappers[0]]
+        code_name = wrapper.__code__.co_name if isinstance(wrapper, types.FunctionType) else "__call__"
+        use = DecoratorUse(
+            tuple(source for _, source in modules.sources.values()),
+            list_script_sources(),
+            decorator_names,
+            frozenset([name, *aliases]),
+            frozenset([code_name, "__get__"]).union(*(code.co_names for code in references.code_objects)),
+            frozenset(references.used_names | references.function_names),
+        )
+        worker_wrapper = WorkerObject(get_wrapper, owner, name, depth)
+        for key, value in state.items():
+            is_mutable = not is_immutable(value)
+            names = [other for other, item in state.items() if item is value] if is_mutable else [key]
+            setter_names = [
+                other
+                for other, item in state.items()
+                if isinstance(item, types.BuiltinMethodType)
+                and item.__self__ is value
+                and item.__name__ in MUTATING_METHOD_NAMES
+            ]
+            if not is_setting(use, frozenset(names), frozenset(setter_names), is_mutable):
+                continue
+            description, cells = f"{owner.__name__}.{name}.{key}", get_cells(wrapper)
+            is_container = (
+                type(value) in (dict, list, set, types.SimpleNamespace)
+                or type(value).__module__ in modules.sources
+            )
+            if is_mutable and is_container:
+                if (items := copy_immutable_items(value)) is not None:
+                    updater = WorkerObject(ContainerUpdater, worker_wrapper, key)
+                    yield Variable(description, updater, id(value), "items", (type(value), items))
+            elif key in cells:
+                worker_cell = WorkerObject(get_cell, owner, name, depth, list(cells).index(key))
+                yield Variable(description, worker_cell, id(cells[key]), "cell_contents", value)
+            else:
+                yield Variable(description, worker_wrapper, id(wrapper), key, value)
 
 
 @functools.cache

@@ -21,6 +21,7 @@ from .digests import (
     SequenceStateError,
     find_global_generator,
 )
+from .generator_copies import GeneratorCopy
 from .handles import ValueSplitter
 from .loading import get_namespace
 from .modules import (
@@ -47,6 +48,13 @@ class PackedFunction(NamedTuple):
     digests: dict[str, str]  # Of its parts, by their descriptions.
     name: str
     environment: dict[str, str | None]  # The variables that are in `data`.
+    generator_copies: tuple[GeneratorCopy, ...] = ()
+
+    def add_generator_copies(self, copies: Iterable[GeneratorCopy]) -> "PackedFunction":
+        package: FunctionPackage = pickle.loads(self.data)
+        package.generator_copies = tuple(sorted(copies))
+        data = pickle.dumps(package, PICKLE_PROTOCOL)
+        return self._replace(data=data, generator_copies=package.generator_copies)
 
 
 def get_function_name(function: Any) -> str:

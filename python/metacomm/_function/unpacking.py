@@ -42,6 +42,7 @@ class FunctionPackage:
     state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
+    generator_copies: tuple[Any, ...] = ()  # Each GeneratorCopy in the call's rows.
 
 
 def reseed_global_generators() -> None:
@@ -108,6 +109,12 @@ def get_cell(owner: Any, name: str, depth: int, index: int) -> types.CellType:
         return list_wrappers(vars(owner)[name])[depth].__closure__[index]
     except (LookupError, AttributeError, TypeError):
         return types.CellType(None)
+
+
+def get_wrapper(owner: Any, name: str, depth: int) -> Any:
+    """Returns an unused object if the imported function has no such wrapper."""
+    wrappers = list_wrappers(vars(owner).get(name))
+    return wrappers[depth] if depth < len(wrappers) - 1 else types.SimpleNamespace()
 
 
 def get_tuple_constructor(value: Any) -> Any:
@@ -247,6 +254,7 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     # A module that seeds them at import would give every worker the same numbers.
     reseed_global_generators()
     loading.call_handle_ids = {object_id for side, object_id in matches if side == "worker"}
+    loading.call_generator_copies = package.generator_copies
     loading.call_digests = package.digests or {}
     module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
     loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}

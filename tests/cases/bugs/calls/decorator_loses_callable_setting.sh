@@ -2,7 +2,6 @@
 # A class-based decorator has an attribute that is a function. The script replaces it, which affects only the second row.
 # Expected: [1, 1], as in a serial loop, or a refusal.
 # CONTROL=1 has that function in the source of the module already.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # the frozen distributions of scipy.stats do.
 # Expected: 4 different samples, or a refusal.
 # CONTROL=1 begins the run with this release.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'

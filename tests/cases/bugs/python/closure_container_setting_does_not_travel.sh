@@ -3,7 +3,6 @@
 # setting affects only an item that the script does not repeat.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 keeps the dict in a variable of the module.
-# Expected failure: open
 source "$(dirname "$0")/python_common.sh"
 
 cat > model.py <<'PYTHON'

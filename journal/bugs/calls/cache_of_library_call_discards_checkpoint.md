@@ -1,0 +1,27 @@
+# Cache of library call discards checkpoint
+
+Class: lost data. Found by: developer, clients.
+Test: `tests/cases/bugs/calls/cache_of_library_call_discards_checkpoint.sh`.
+
+## Symptom
+
+A checkpoint has a lambda that calls a function of the script, which caches the results of a library in a global dict.
+After a kill, the unit starts again, with a message in the site's log. Release 0.3.0 continued it.
+
+## Cause
+
+The dict is restored only if the checkpoint reaches nothing but computational modules
+(calls/memo_dictionary_discards_checkpoint).
+
+## Fix
+
+Open: `cache[key] = library.function(key)` looks alike for three functions. For a pure one, any treatment is right. If it
+sets the library up, a restored dict skips the set-up; that was tried
+(bindings/checkpoint_restores_setup_flag_of_dead_worker). If it draws a number, an empty dict changes the unit's draws
+in mid-run. Only a new start is right for all.
+
+To avoid it: keep lambdas and local functions out of the checkpoint, or use `functools.cache`.
+
+## Cost
+
+None.

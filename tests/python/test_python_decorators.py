@@ -1,0 +1,112 @@
+"""A decorator's settings reach the workers, and its other state stays in each process."""
+
+MODULE = """
+import dataclasses, functools, os, tempfile, time
+
+@dataclasses.dataclass
+class Bounds:
+    maximum: int = 100
+
+def scale_result(factor):
+    def decorate(function):
+        unset, bounds, offsets, rounding = object(), Bounds(), [], round
+        options = {"factor": factor, "minimum": unset}
+
+        @functools.wraps(function)
+        def call(x):
+            x = function(x) * options["factor"] + sum(offset for offset in offsets) + call.bias
+            x = x if options["minimum"] is unset else max(x, options["minimum"])
+            return rounding(min(x, bounds.maximum) * options.get("share", 1))
+
+        def set_rounding(value):
+            nonlocal rounding
+            rounding = value
+
+        call.bias, call.bounds, call.settings, call.add_offset = 0, bounds, options, offsets.append
+        call.set_rounding = set_rounding
+        return call
+
+    return decorate
+
+class Aggregated:
+    def __init__(self, function):
+        functools.update_wrapper(self, function)
+        self.reduction, self.weights = max, None
+
+    def set_reduction(self, reduction):
+        self.reduction = reduction
+
+    def __call__(self, x):
+        return self.reduction(self.__wrapped__(x)) * (1 if self.weights is None else self.weights[0])
+
+@Aggregated
+def compute_depth(x):
+    return [1, x]
+
+@scale_result(2)
+def simulate(x):
+    return compute_depth(x)
+
+def record_duration(decorator):
+    decorator.statistics["seconds"] += time.time()
+
+class Memoized:
+    def __init__(self, function):
+        functools.update_wrapper(self, function)
+        self.state, self.statistics = {"is_enabled": False, "results": {}}, {"seconds": 0}
+        self.process_id, self.call_count = os.getpid(), 0
+
+    def __call__(self):
+        record_duration(self)
+        self.call_count += time.time()
+        results = self.state["results"]
+        assert self.state["is_enabled"] and results.setdefault(0, self.process_id) == self.process_id
+        return self.process_id
+
+@Memoized
+def get_process_id():
+    pass
+"""
+
+
+def test_settings_of_decorators_reach_the_workers(workspace, run_script):
+    workspace.write_file("basin.py", MODULE)
+    run_script("""
+        import basin, math
+        from basin import simulate as model
+
+        def compare_results():
+            assert pool.map(model, [0, 3, 70]) == [model(x) for x in (0, 3, 70)]
+
+        with metacomm.Pool(workers=1) as pool:
+            compare_results()
+            model.settings["factor"], model.bias = 3, 1
+            compare_results()
+            model.settings.update(minimum=5, share=0.37)
+            model.set_rounding(math.floor)
+            compare_results()
+            del model.settings["share"]
+            model.bounds.maximum = 150
+            model.add_offset(7)
+            compare_results()
+            basin.compute_depth.set_reduction(numpy.mean)
+            for basin.compute_depth.weights in [2], numpy.array([3]), {0: 4}, None:
+                compare_results()
+    """)
+
+
+def test_other_state_of_a_configured_decorator_stays_in_its_process(workspace, run_script):
+    workspace.write_file("basin.py", MODULE)
+    workspace.write_file("job.toml", 'result_tolerance = inf\n[[site]]\nname = "lab"\nworkers = 1\n')
+    script = """
+        import basin, types
+
+        report = types.SimpleNamespace()
+        report.process_id = basin.get_process_id.call_count = basin.get_process_id.statistics["seconds"] = 0
+        basin.get_process_id.state["is_enabled"] = True
+        assert basin.get_process_id() == os.getpid()
+        results = metacomm.map(lambda x: basin.get_process_id(), {"x": [0]}, output="out", config="job.toml")
+        assert results["value"][0] != os.getpid()
+        print(results["value"][0])
+    """
+    assert run_script(script).stdout == run_script(script).stdout
