@@ -24,4 +24,4 @@ a descendant has been blocked in a read of it for a second.
 
 ## Cost
 
-A master that waits in another thread or in `poll`, or whose `/proc/PID/syscall` is hidden, keeps waiting, with a message in the log.
+A master that waits in another thread or with a timeout, or whose `/proc/PID/syscall` is hidden, keeps waiting, with a message in the log.

@@ -19,9 +19,10 @@ checkpoint_history.cc, IsOutdated: exempts a file that has always grown (2740108
 
 ## Fix
 
-Open: a correct model that writes an initial restart file, and then appends to its output before each further one, makes
-the same writes. Taking the order of the first writes as that of a version was tried, and left that model without
-checkpoints (`initial_restart_file_stops_checkpoints`).
+Open: no rule on the writes can be right. The model of `initial_restart_file_stops_checkpoints` makes the same ones: a
+restart file, a row after a long pause, a restart file after a short one. It can be continued only after the restart
+file, and this model only after the row. Following the order of the first writes was tried, and left that model without
+checkpoints. Taking the longer pause for the computation was tried, and fails this script.
 
 To avoid it: append to the output immediately before writing the restart file.
 

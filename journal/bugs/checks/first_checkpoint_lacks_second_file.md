@@ -20,8 +20,9 @@ conflicts with stages_get_no_checkpoint).
 
 ## Fix
 
-Open: a wrapper whose stages each leave one file makes the same writes, and needs this checkpoint. Waiting for a match
-of each pattern was tried, and undone (`stages_get_no_checkpoint`).
+Open: no rule on the writes can be right. Until its second stage ends, the wrapper of `stages_get_no_checkpoint` looks
+the same: it has written the first named file once, and no other. It needs that checkpoint, and this model must not get
+it. Waiting for a match of each pattern was tried, and undone.
 
 To avoid it: let the model start from the beginning unless all its restart files exist.
 

@@ -18,8 +18,9 @@ A checkpoint is continued only with the same variables, apart from those that en
 
 ## Fix
 
-Open: metacomm cannot see which variables a model reads, and continuing with a changed setting would give a wrong
-result.
+Open: `getenv` is no system call, and a shell or Python copies all variables when it starts. So a script that ignores
+`ALLOCATION_START` and one that scales its rain by it look alike. The first needs its checkpoint, and the second would
+get a wrong result from it.
 
 To avoid it: start the command with `env -u NAME`.
 

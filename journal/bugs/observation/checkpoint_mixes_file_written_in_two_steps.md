@@ -20,14 +20,9 @@ first close.
 
 ## Fix
 
-Open: files that are closed unequally often have no versions that can be paired from outside. The same writes come from
-a correct model with a log that it appends to before and after its restart file, or with an initial restart file. Two
-stricter rules were tried, and left such models without any checkpoint (`stages_get_no_checkpoint`,
-`initial_restart_file_stops_checkpoints`). Only the model knows which of its states can be continued.
-
-To avoid it: write the files of one state within 5 s, or under temporary names that are then renamed one after the
-other.
+A file that was written more often than the newer one is no longer exempt.
+`checkpoint_mixes_first_file_written_in_two_steps` has the form that remains.
 
 ## Cost
 
-None.
+A file that the model stops writing costs one checkpoint.

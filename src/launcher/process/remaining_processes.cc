@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -26,6 +27,29 @@ bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
   return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
 }
 
+// Returns the only descriptor whose input can end the system call of the process's main thread.
+std::optional<uint32_t> FindAwaitedDescriptor(pid_t pid) {
+  std::ifstream call(fmt::format("/proc/{}/syscall", pid));
+  long number = 0;
+  std::array<uint64_t, 5> arguments{};
+  call >> number >> std::hex;
+  for (uint64_t& argument : arguments) call >> argument;
+  if (!call) return std::nullopt;
+  if (number == SYS_read || number == SYS_readv) return arguments[0];
+  bool is_select = number == SYS_pselect6, is_endless_poll = number == SYS_ppoll && arguments[2] == 0;
+#ifdef SYS_poll
+  is_select |= number == SYS_select;
+  is_endless_poll |= number == SYS_poll && static_cast<int>(arguments[2]) < 0;
+#endif
+  if (is_select && arguments[0] == 1 && arguments[1] != 0 && arguments[4] == 0) return STDIN_FILENO;
+  if (!is_endless_poll || arguments[1] != 1) return std::nullopt;
+  const FileDescriptor memory(open(fmt::format("/proc/{}/mem", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  pollfd request{};
+  if (pread(memory.get(), &request, sizeof request, static_cast<off_t>(arguments[0])) <= 0)
+    return std::nullopt;
+  return (request.events & POLLIN) != 0 ? std::optional<uint32_t>(request.fd) : std::nullopt;
+}
+
 }  // namespace
 
 RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode) {
@@ -40,12 +64,8 @@ RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_ino
 bool IsWaitingForPipe(pid_t pid, int descriptor) {
   const Path pipe = ReadProcessLink(getpid(), fmt::format("fd/{}", descriptor));
   const auto is_waiting = [&](pid_t process) {
-    long call_number = 0;
-    unsigned first_argument = 0;
-    std::ifstream call(fmt::format("/proc/{}/syscall", process));
-    return call >> call_number >> std::hex >> first_argument &&
-           (call_number == SYS_read || call_number == SYS_readv) &&
-           ReadProcessLink(process, fmt::format("fd/{}", first_argument)) == pipe;
+    const std::optional<uint32_t> awaited_descriptor = FindAwaitedDescriptor(process);
+    return awaited_descriptor && ReadProcessLink(process, fmt::format("fd/{}", *awaited_descriptor)) == pipe;
   };
   return is_waiting(pid) || std::ranges::any_of(ListDescendants(pid), is_waiting);
 }

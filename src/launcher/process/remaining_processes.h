@@ -17,7 +17,7 @@ enum class RemainingProcesses : uint8_t {
 // `input_inode` has inherited the input of the child, and is no filter of its output.
 RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode);
 
-// Whether the main thread of the process, or of a descendant, is blocked in a read of the pipe `descriptor`.
+// Whether the main thread of the process, or of a descendant, waits for the pipe `descriptor` alone.
 bool IsWaitingForPipe(pid_t pid, int descriptor);
 
 }  // namespace metacomm

@@ -50,10 +50,9 @@ void CheckpointHistory::RecordFiles(const FileVersions& files) {
 }
 
 bool CheckpointHistory::IsOutdated(const Writes& file, const Writes& newer_file) const {
-  // Files that are written unequally often have no common versions.
+  // A file that is written less often is no part of each version.
   if (!newer_file.previous_time || !file.latest_time || !newer_file.latest_time ||
-      file.latest_time >= newer_file.latest_time || file.count > newer_file.count ||
-      file.count + 1 < newer_file.count)
+      file.latest_time >= newer_file.latest_time || file.count + 1 < newer_file.count)
     return false;
   const Duration tolerance =
       (*newer_file.latest_time - std::max(*newer_file.previous_time, start_time_)) / kPeriodDivisor;

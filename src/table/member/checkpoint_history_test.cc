@@ -36,6 +36,11 @@ TEST(CheckpointHistoryTest, SecondFileIsAwaitedHoweverLateItIs) {
   EXPECT_EQ(ClassifyWrites({{"r.0", 100}, {"r.1", 109}, {"r.1", 200}, {"r.0", 209}}), "++-+");
 }
 
+TEST(CheckpointHistoryTest, SecondFileMayBeClosedTwice) {
+  EXPECT_EQ(ClassifyWrites({{"a", 100}, {"b", 105}, {"b", 106}, {"a", 200}, {"b", 205}, {"b", 206}}),
+            "+++-++");
+}
+
 TEST(CheckpointHistoryTest, RestoredFilesAreOneVersion) {
   EXPECT_EQ(ClassifyWrites({{"grid", -900}, {"a", -509}, {"b", -500}, {"a", 0}, {"b", 9}}), "-+");
   EXPECT_EQ(ClassifyWrites({{"grid", -900}, {"a", -509}, {"b", -500}, {"b", 100}, {"a", 109}}), "-+");

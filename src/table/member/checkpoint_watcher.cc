@@ -28,6 +28,8 @@ constexpr size_t kRefusalsPerWarning = 2;
 
 // Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
 std::function<bool(const FileVersion&)> FindIncompleteFiles() {
+  // open(2) may wait for the disk after it has truncated a file, and before it installs the descriptor.
+  const bool may_be_truncating = ReadBlockedActivity(getpid()).has_value();
   std::vector<pid_t> pids = ListDescendants();
   // The tasks of a job step are no descendants of its srun.
   if (std::ranges::any_of(pids, [](pid_t pid) { return ReadProcessLink(pid, "exe").filename() == "srun"; })) {
@@ -40,9 +42,10 @@ std::function<bool(const FileVersion&)> FindIncompleteFiles() {
       inode_numbers.insert(ReadFileVersion(path).inode_number);
   }
   // A writer that has closed its files by dying is on the observer's list by now.
-  return [inode_numbers,
+  return [inode_numbers, may_be_truncating,
           abandoned = Observer::GetInstance().TakeSnapshot().abandoned_versions](const FileVersion& version) {
-    return inode_numbers.contains(version.inode_number) || abandoned.contains(version);
+    return inode_numbers.contains(version.inode_number) || abandoned.contains(version) ||
+           (may_be_truncating && version.size == 0);
   };
 }
 
@@ -205,14 +208,17 @@ bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state)
 
 void CheckpointWatcher::RecordVersions(FileVersions files) {
   if (files == recorded_files_) return;
-  std::erase_if(files, [is_incomplete = FindIncompleteFiles()](const auto& file) {
-    return is_incomplete(file.second);
+  const auto is_incomplete = FindIncompleteFiles();
+  // A file may have been completed and closed since it was listed.
+  const FileVersions current_files = ListEntries().files;
+  std::erase_if(files, [&](const auto& file) {
+    return is_incomplete(file.second) || !ContainsAll(current_files, {file});
   });
   history_.RecordFiles(recorded_files_ = std::move(files));
 }
 
 bool CheckpointWatcher::HasOutdatedFile(const FileVersions& files) {
-  history_.RecordFiles(files);
+  if (files.size() > 1 && !ContainsAll(recorded_files_, files)) return true;
   const std::optional<std::string> path = history_.FindOutdatedFile(files);
   if (path && std::exchange(refused_files_, files) != files &&
       ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
