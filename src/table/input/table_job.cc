@@ -62,6 +62,7 @@ TableJob ParseVersion1Job(const SharedBytes& bytes) {
   const auto read = [&](auto&... fields) { (ReadValue(reader, bytes, fields), ...); };
   TableJob job;
   MemberDefinition& definition = job.definition;
+  definition.counts_empty_footer_lines = false;
   read(job.table_path, job.table_sha256, job.working_directory, definition.column_names, definition.command,
        definition.site_programs, definition.output_abis);
   for (std::vector<InputFile>* files : {&definition.templates, &definition.shared_inputs}) {
@@ -127,6 +128,7 @@ Bytes SerializeWithMetadata(const T& value) {
   ByteWriter writer;
   WriteValue(writer, value);
   VisitMetadata(value, [&](const auto& field) { WriteValue(writer, field); });
+  if constexpr (std::is_same_v<T, MemberDefinition>) WriteValue(writer, value.counts_empty_footer_lines);
   return writer.TakeBytes();
 }
 
@@ -136,6 +138,8 @@ T DeserializeWithMetadata(const SharedBytes& bytes) {
   T value;
   ReadValue(reader, bytes, value);
   VisitMetadata(value, [&](auto& field) { ReadValue(reader, bytes, field); });
+  if constexpr (std::is_same_v<T, MemberDefinition>)
+    ReadValue(reader, bytes, value.counts_empty_footer_lines);
   return value;
 }
 
@@ -195,6 +199,7 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   const auto read = [&](auto& field) { ReadValue(reader, body, field); };
   TableJob job{.has_time_stamps = true};
   read(job);
+  job.definition.counts_empty_footer_lines = false;
   if (owner->starts_with(kVersion2Signature)) return job;
   std::set<uint64_t> text_columns;
   read(text_columns);
@@ -204,6 +209,7 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   read(job.cell_content_checksums);
   read(job.has_time_stamps);
   read(job.keeps_input_links);
+  job.definition.counts_empty_footer_lines = job.keeps_input_links;
   return job;
 }
 

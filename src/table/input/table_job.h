@@ -115,6 +115,8 @@ struct MemberDefinition {
                   failure_files, check_command, timeout, requires_finite_values, discards_standard_output,
                   scratch_directory, shared_directories, member_inputs, command_files, repeated_inputs)
   InputLinks shared_links;
+  // See OutputDeclaration. LoadTableJob derives it from TableJob::keeps_input_links.
+  bool counts_empty_footer_lines = true;
 
   // Returns the template or shared input whose target is `path`, or null.
   const InputFile* FindInputFile(const std::string& path) const;
@@ -137,7 +139,7 @@ struct TableJob {
   bool has_time_stamps =
       false;  // `input_stamps` are from an earlier version, and cover only sizes and times.
   // Not in a run that an earlier version began, whose log has the hashes of inputs without links. Such a run
-  // also keeps its rows.
+  // also keeps its rows, and its meaning of `footer`.
   bool keeps_input_links = false;
 };
 

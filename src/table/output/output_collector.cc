@@ -63,6 +63,8 @@ OutputCollector::OutputCollector(const MemberDefinition& definition, const std::
       has_check_(!definition.check_command.empty()) {
   if (const auto abi = definition.output_abis.find(site_name); abi != definition.output_abis.end())
     producer_abi_ = ParseAbi(abi->second);
+  for (OutputDeclaration& output : declarations_)
+    output.counts_empty_footer_lines = definition.counts_empty_footer_lines;
   const NameIndex columns(definition.column_names);
   for (const OutputDeclaration& output : declarations_)
     path_templates_.emplace_back(output.file, TextTemplate::Syntax::kBraces, "output " + output.name,

@@ -26,6 +26,7 @@ struct OutputDeclaration {
   std::string units;
   uint64_t header_size = 0;  // kArray: bytes to omit. kColumn: lines to omit.
   uint64_t trailer_size = 0;
+  bool counts_empty_footer_lines = true;  // Not in a run that a release up to 0.3.0 began.
   std::string column;  // kColumn: a name, a number from 1, or empty for every number in the file.
   bool has_declared_type = false, has_declared_shape = false;
   double precision = 0;

@@ -24,6 +24,12 @@ bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 bool IsComment(const RecordReader& reader) {
   const std::span<const std::string_view> cells = reader.cells();
   if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0])) return false;
+  // A formatter fills a cell with "#" if its value is too wide.
+  const auto is_number = [](std::string_view cell) { return ParseNumber<double>(cell).has_value(); };
+  const std::string_view line = TrimWhitespace(reader.line());
+  if (const size_t size = line.find_first_not_of('#');
+      size > 1 && size == line.find_first_of(",;|") && std::ranges::any_of(cells, is_number))
+    return false;
   const auto is_name = [](std::string_view cell) {
     return !IsMissingValueMarker(cell) && ClassifyLabel(cell) == LabelKind::kWord;
   };

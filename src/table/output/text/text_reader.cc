@@ -365,13 +365,15 @@ bool StartsWithColumnNumbers(std::string_view text) {
   return std::ranges::all_of(SplitText(line, ','), is_next) && text.find('.') != kNotFound;
 }
 
-// Empty lines count, except for those at the end of `text`.
-std::string_view RemoveFooter(std::string_view text, uint64_t line_count) {
+// The empty lines at the end of `text` never count.
+std::string_view RemoveFooter(std::string_view text, uint64_t line_count, bool counts_empty_lines) {
   if (line_count == 0) return text;
   std::vector<size_t> line_offsets;
   const std::string_view trimmed = text.substr(0, text.find_last_not_of(" \t\r\n") + 1);
-  for (std::string_view remaining = trimmed; !remaining.empty(); TakeLine(remaining))
-    line_offsets.push_back(trimmed.size() - remaining.size());
+  for (std::string_view remaining = trimmed; !remaining.empty();) {
+    const size_t offset = trimmed.size() - remaining.size();
+    if (!TrimWhitespace(TakeLine(remaining)).empty() || counts_empty_lines) line_offsets.push_back(offset);
+  }
   return text.substr(0,
                      line_count < line_offsets.size() ? line_offsets[line_offsets.size() - line_count] : 0);
 }
@@ -407,7 +409,7 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
   }
   text = RemoveFileMarks(text);
   for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) TakeLine(text);
-  text = RemoveFooter(text, declaration.trailer_size);
+  text = RemoveFooter(text, declaration.trailer_size, declaration.counts_empty_footer_lines);
   if (!declaration.allows_ragged_rows && EndsWithinNumber(text))
     throw InvalidOutput(
         "is incomplete: it has no final line end, and its last number has fewer digits than those above");
