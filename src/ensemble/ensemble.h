@@ -96,6 +96,9 @@ struct EnsembleDefinition {
   std::function<std::vector<std::string>(const std::string& stored_attributes)> compare_unobserved_inputs;
   // Optional. Precedes the replacement of a stored job. Throws kInvalidArgument to refuse the run.
   std::function<ResumePlan(const LogState& state)> plan_resume;
+  // Returns what `path` would be for unit 0, if it is made from parameters of `unit_id`. Called on the
+  // progress thread.
+  std::function<std::vector<std::string>(uint64_t unit_id, const std::string& path)> list_first_unit_paths;
   std::function<void()>
       handle_job_commit;  // Optional. Called on the progress thread once the job is durable.
   std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.

@@ -19,12 +19,10 @@ site_file_index.cc, AddDataFile: compares only equal paths.
 
 ## Fix
 
-Open: nothing shows that two paths are copies of one file, and the unit that is compared agrees. Pairing files by name
-would be a guess. Comparing further units was tried for equal paths, and refused a correct site
-(generator_seeded_once_fails_site.md).
-
-To avoid it: give all sites one copy of the data with `--shared-input`, or use the same relative path at each site.
+If all units of a site read a data file whose path and contents the reference's units do not share, a checked worker
+also reproduces the site's first unit, as for equal paths. No files are paired, and only a differing result fails the
+site. That unit is the first of its process, so generator_seeded_once_fails_site.md does not return.
 
 ## Cost
 
-None.
+One more execution for such a site. A difference that misses both compared units still passes.

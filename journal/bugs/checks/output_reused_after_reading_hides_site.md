@@ -20,12 +20,12 @@ did not write.
 
 ## Fix
 
-Open: every repetition returns the first execution's output, which metacomm must not remove. A correct site with its own
-settings file shows the same evidence, and an attempt to fail sites by a differing file was undone for that reason
-(queue_name_in_report_is_refused.md).
-
-To avoid it: let the member always replace its output; a resume already skips saved members.
+A repetition's answer says whether it has written a file. If none has, and they have read a file that the job has written
+and no other unit has used, the comparison is void. A site that differs only in data then fails, as in
+../known/reused_output_hides_differing_site.md. A file that other units use is a cache
+(`known/shared_cache_is_accepted_at_two_sites.sh`).
 
 ## Cost
 
-None.
+A job whose members reuse their outputs on a file system that both sites share is refused if a data file differs, even a
+harmless one such as a site's settings. No execution can show that it is harmless. `result_tolerance = inf` accepts it.

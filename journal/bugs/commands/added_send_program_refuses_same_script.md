@@ -19,10 +19,8 @@ a staged script is identified by its target path (DescribeStagedFile), which cha
 
 ## Fix
 
-Open; not attempted.
-
-To avoid it: add `--accept-changes`.
+A staged file with the name and contents of one that is no longer read replaces nothing.
 
 ## Cost
 
-Unknown.
+None.

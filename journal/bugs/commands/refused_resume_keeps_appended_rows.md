@@ -19,10 +19,9 @@ the master commits the extended job record before it compares the inputs of save
 
 ## Fix
 
-Open; not attempted. The audit would have to precede the job's record, and it may read every input file.
-
-To avoid it: restore the file, and run the longer table.
+Before it stores a longer table, `run` compares the checksums of the saved rows' `--input` files with those that a master
+has last verified, and refuses a difference itself.
 
 ## Cost
 
-Unknown.
+None: it has computed those checksums already.

@@ -18,10 +18,12 @@ unit's saved files.
 
 ## Fix
 
-Open: a warning cannot be told from the error of a check that lacks a file and still exits with 0.
+Open: two checks look alike and need opposite verdicts. `echo deprecated >&2; grep -q done` and
+`grep -q done && ! grep -q ERROR model.log`, where `model.log` was not saved, both write a line to standard error and
+exit with 0. Both fail on an empty result. Accepting the second would pass results that it has not checked.
 
 To avoid it: add `2>/dev/null` to the check.
 
 ## Cost
 
-Unknown.
+None.

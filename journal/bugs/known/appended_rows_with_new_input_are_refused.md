@@ -19,10 +19,9 @@ that.
 
 ## Fix
 
-Open: no observation tells this from a replaced input, and accepting that would mix results.
-
-To avoid it: add `--accept-changes`, which keeps the saved results.
+A new file of an appended row replaces nothing if its path, with the first row's cells in place of that row's, is the
+path that is no longer read. `appended_rows_accept_replaced_input.sh` shows that another new file is still refused.
 
 ## Cost
 
-Unknown.
+None. A path that a model computes from a cell, without the cell's text, still needs `--accept-changes`.

@@ -19,13 +19,10 @@ comparison. The resumed context becomes `kUnchecked`.
 
 ## Fix
 
-Open: the log has only digests of the earlier values, which may be credentials, so no execution can have them. Three
-fixes were rejected without a trial. Repeating a saved unit would overwrite its files with wrong numbers. Running a new
-unit without the changed variables would make `rm -r $WORK/$ID` act on other paths. Refusing every changed variable, or
-those that the model's files name, would refuse a resume with another `PATH` or scratch directory.
-
-To avoid it: pass settings as arguments or in files, or resume with the same variables.
+The log keeps short values, which their 32-bit digests would reveal anyway. A resumed worker runs an unsaved unit with the
+earlier short values, and then with its own. `resume_with_side_effects_accepts_harmless_variables.sh` is a correct resume.
+Long values remain open: resume_with_side_effects_accepts_long_variable.md.
 
 ## Cost
 
-Unknown.
+A resume with side effects and another short value runs one unit three more times.

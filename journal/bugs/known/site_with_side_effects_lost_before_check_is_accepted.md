@@ -14,11 +14,12 @@ A saved unit with side effects never runs again, so no checked worker can reprod
 
 ## Fix
 
-Open: only the held result could be compared, and the lost site's lease on its unit passes to another site, which would
-run it at the same time as the check.
+The master keeps the held result. Once another site has computed the unit, that site's batch is held, so no worker runs
+the unit, and a checked worker reproduces the lost site's result.
 
-To avoid it: if the summary names an unchecked site, run `metacomm retry --site` for it, and resume.
+The site stays unchecked, with a warning, if the master restarts meanwhile, or if that result exceeds 1 MiB or was
+continued from a checkpoint.
 
 ## Cost
 
-None.
+If the lost site is correct, its held unit runs two more times.

@@ -284,6 +284,9 @@ BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
       batch_context.is_new = context->record.is_resume && !context->record.IsTrusted();
       batch_context.working_directory = context->record.working_directory;
     }
+    if (ensemble_.list_first_unit_paths)
+      batch_context.list_first_unit_paths =
+          std::bind_front(std::cref(ensemble_.list_first_unit_paths), batch.units.front());
     const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
     if (!comparison.differences.empty()) {
       const std::string rejection =

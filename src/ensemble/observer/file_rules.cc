@@ -374,7 +374,9 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
 }
 
 FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode) {
-  Output& output = outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp}).first->second;
+  Output& output =
+      outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp, .had_contents = file.size > 0})
+          .first->second;
   if (!unit_id_) {
     environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
       return previous && previous->is_running ? std::nullopt : std::optional(WriterMark{attempt_id_});
@@ -674,6 +676,7 @@ void FileRules::RemoveFile(const std::string& path) {
     return;
   } else if (unit_id_ && !IsInSharedMemory(file.path)) {
     report_.has_side_effects = true;
+    report_.has_erased_file |= file.size > 0;
   }
   if (file.type == Type::kDirectory) return;
   const auto mark = environment_.UpdateMark(file.path, [&](const std::optional<WriterMark>& previous) {
@@ -810,6 +813,7 @@ void FileRules::FinishOutput(const std::string& path, Output& output) {
     const FileState file = environment_.ReadState(path);
     const bool is_lock_file = locked_files_.contains(path) && file.size <= kMaxLockFileSize;
     if (file.stamp != output.initial_stamp && !is_lock_file) report_.has_side_effects = true;
+    report_.has_erased_file |= output.had_contents && file.size == 0 && !is_lock_file;
   }
   CheckConflict(path, output);
   if (!output.is_overwritten && !output.is_appended) return;

@@ -210,6 +210,7 @@ class FileRules {
   };
   struct Output {
     uint64_t initial_stamp = 0;
+    bool had_contents = false;
     bool is_overwritten = false;
     bool is_appended = false;
     bool is_replaced = false;               // It is a new entry, was truncated, or is the target of a rename.

@@ -24,6 +24,13 @@ std::vector<uint64_t> ListMissingKeys(const std::set<uint64_t>& keys, const Obse
   return missing_keys;
 }
 
+// Identifies the last component of a staged file's target, which follows a slash or its kind.
+uint32_t ComputeNameKey(const ObservedFile& file) {
+  return file.kind == Kind::kStaged
+             ? static_cast<uint32_t>(ComputePathKey(file.path.substr(file.path.find_last_of("/ ") + 1)))
+             : 0;
+}
+
 uint64_t ComputeDirectoryKey(const std::string& site, const std::string& other_site,
                              const std::string& path) {
   return ComputeChecksum(AsBytes(std::filesystem::path(path).parent_path().native()),
@@ -86,6 +93,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
       }
       Entry entry{file.digest,       file.stamp,      file.change_time,
                   record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
+      entry.name_key = ComputeNameKey(file);
       if (const Entry* previous = FindEntry(sites_, record.site, file))
         entry.check_count = previous->check_count;
       if (site.entries.insert_or_assign(key, entry).second) CountEntry(site, key);
@@ -173,8 +181,29 @@ PathChange InputFileMonitor::DescribeNewFile(const ObservedFile& file, bool is_r
   return {"the new file " + file.path, IsBeforeAcceptance(file), is_replacement};
 }
 
+void InputFileMonitor::EraseSubstitutedKeys(const Site& site, const LoggedObservation& record,
+                                            const BatchContext& context, std::vector<uint64_t>& keys) {
+  // Otherwise a saved unit shows whether the new file matters.
+  if (context.can_repeat_unit) return;
+  for (const ObservedFile& file : record.files) {
+    if (keys.empty() || !file.is_input() || site.entries.contains(ComputePathKey(file.path))) continue;
+    // The name of a staged script depends on whether it was sent to the site.
+    if (file.kind == Kind::kStaged) {
+      std::erase_if(keys, [&](uint64_t key) {
+        const auto entry = site.entries.find(key);
+        return entry != site.entries.end() && entry->second.digest == file.digest &&
+               entry->second.name_key == ComputeNameKey(file);
+      });
+    }
+    // An appended row selects the file by a cell, as the first row has selected the other one.
+    if (record.first_unit < site.initial_unit_count || !context.list_first_unit_paths) continue;
+    for (const std::string& path : context.list_first_unit_paths(file.path))
+      std::erase(keys, ComputePathKey(path));
+  }
+}
+
 std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const LoggedObservation& record,
-                                                            bool is_new_context,
+                                                            const BatchContext& context,
                                                             bool has_other_staged_files) {
   const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
   if (list == record.files.end()) return std::nullopt;
@@ -184,13 +213,14 @@ std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const Lo
   if (!site.common_inputs || !site.has_several_units) return std::nullopt;
   std::vector<uint64_t> unused_keys = ListMissingKeys(*site.common_inputs, *list);
   std::erase_if(unused_keys, [&](uint64_t key) { return output_keys_.contains(key); });
+  EraseSubstitutedKeys(site, record, context, unused_keys);
   if (unused_keys.empty()) return std::nullopt;
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     const auto entry = site.entries.find(key);
     if (entry == site.entries.end()) {
       // Another PATH also selects a program that was always there.
-      const bool is_selected_code = is_first_report && is_new_context && file.kind != Kind::kData;
+      const bool is_selected_code = is_first_report && context.is_new && file.kind != Kind::kData;
       // A staged file that was only edited has been in every member's directory.
       if (file.is_input() && (file.kind != Kind::kStaged || has_other_staged_files || is_selected_code) &&
           (file.change_time > std::max(site.start_time, site.replacement_time) || is_selected_code))
@@ -344,7 +374,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     if (file.kind == Kind::kStaged && has_other_staged_files) file.change_time = site.start_time + 1ns;
   }
   std::optional<PathChange>& change = comparison.path_change =
-      FindReplacement(site, record, context.is_new, has_other_staged_files);
+      FindReplacement(site, record, context, has_other_staged_files);
   if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};

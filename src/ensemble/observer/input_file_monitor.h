@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <unordered_map>
 
 #include "ensemble/observer/logged_inputs.h"
@@ -25,6 +26,8 @@ class InputFileMonitor {
     // A record with new or removed files is not applied, since a check may have run without that change.
     bool precedes_check = false;
     std::string working_directory;
+    // EnsembleDefinition::list_first_unit_paths for the batch's first unit. May be empty.
+    std::function<std::vector<std::string>(const std::string& path)> list_first_unit_paths;
   };
   // The site's units find other files than its earlier units did.
   struct PathChange {
@@ -78,6 +81,7 @@ class InputFileMonitor {
     bool is_of_this_start = false;  // The acceptance no longer covers it.
     bool is_removed = false;
     uint8_t check_count = 0;  // Of a listing: how often its change has caused a check.
+    uint32_t name_key = 0;    // From ComputeNameKey.
   };
   struct Site {
     std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the other keys.
@@ -113,8 +117,11 @@ class InputFileMonitor {
   bool MayChange(const LoggedObservation& record, const ObservedFile& file, const Entry& entry) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
-  std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record, bool is_new_context,
-                                            bool has_other_staged_files);
+  // Removes the common inputs from `keys` for which a new file of `record` is an expected substitute.
+  static void EraseSubstitutedKeys(const Site& site, const LoggedObservation& record,
+                                   const BatchContext& context, std::vector<uint64_t>& keys);
+  std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record,
+                                            const BatchContext& context, bool has_other_staged_files);
   std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
   bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
   static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);

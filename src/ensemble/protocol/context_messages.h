@@ -2,6 +2,7 @@
 // and the master, they travel like those of admission.
 #pragma once
 
+#include "ensemble/context/former_variables.h"
 #include "ensemble/context/reproduction.h"
 
 namespace metacomm {
@@ -19,11 +20,12 @@ struct ContextTask {
   uint32_t context_id = 0;
   uint64_t unit_id = 0;
   ReproductionStage stage = ReproductionStage::kFirst;
-  double scale_factor = 1;    // For the floating-point inputs at kScaled.
-  bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
-  bool is_probe = false;      // It only asks for the ContextActivity.
-  SharedBytes tail;           // The packed input.
-  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
+  double scale_factor = 1;      // For the floating-point inputs at kScaled.
+  bool is_exclusive = false;    // If it is repeated, it stays with its worker, or fails if it has none.
+  bool is_probe = false;        // It only asks for the ContextActivity.
+  SharedBytes tail;             // The packed input.
+  VariableOverrides variables;  // For this execution only.
+  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe, variables)
 };
 
 struct ContextActivity {
@@ -41,7 +43,11 @@ struct ContextResult {
   std::optional<ContextActivity> activity;  // Only in the answer to a probe.
   bool is_lost = false;                     // The worker of an exclusive task is gone.
   std::vector<std::string> output_paths;    // The execution's files of the kind kOutput.
-  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost, output_paths)
+  bool has_side_effects = false;            // Of the execution. Known only with `input_keys`.
+  // It is no answer, but says that a failed execution of the context's task has erased a file.
+  bool has_erased_file = false;
+  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost, output_paths, has_side_effects,
+                  has_erased_file)
 };
 
 }  // namespace metacomm

@@ -117,7 +117,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
         (!state_.canary() || latest_unit_time_ <= directive_.unit_time))
       state_.SetCanary(progress.latest_unit);
   }
-  if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
+  if (PresumesSideEffects()) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
   if (!rewritten_units_.empty()) {

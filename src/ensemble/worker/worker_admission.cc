@@ -16,6 +16,7 @@ WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessCo
                .is_added = context.rank >= context.job.GetWorldSize()},
       site_name_(context.job.sites.at(context.site).name),
       context_id_(ComputeContextId(site_name_, request_.environment)) {
+  request_.short_values = SelectShortValues(request_.environment);
   std::error_code is_removed;
   request_.working_directory = std::filesystem::current_path(is_removed);
 }
@@ -49,6 +50,7 @@ void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sa
   if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
   ContextResult result{task_id, context_id_, std::move(sample)};
   if (report) {
+    result.has_side_effects = report->has_side_effects;
     result.input_keys.emplace();
     for (const ObservedFile& file : report->files) {
       if (file.is_input()) result.input_keys->insert(ComputePathKey(file.path));
@@ -56,6 +58,11 @@ void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sa
     }
   }
   environment_.Send(task_gateway_index_, result);
+}
+
+void WorkerAdmission::ReportErasedFile() {
+  if (task_)
+    environment_.Send(task_gateway_index_, ContextResult{.context_id = context_id_, .has_erased_file = true});
 }
 
 void WorkerAdmission::PrefetchVerdict(uint64_t ensemble_hash) {

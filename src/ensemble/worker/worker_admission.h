@@ -33,6 +33,8 @@ class WorkerAdmission {
 
   uint32_t context_id() const { return context_id_; }
   const std::optional<ContextTask>& task() const { return task_; }
+  // A failed execution of the task has AttemptReport::has_erased_file.
+  void ReportErasedFile();
   void AnswerTask(uint64_t task_id, std::optional<ValueSample> sample,
                   const std::optional<AttemptReport>& report = std::nullopt);
 

@@ -347,11 +347,14 @@ class WorkerProcess : private WorkerEnvironment {
     lock.unlock();
     Bytes result;
     observation_.BeginAttempt(task.unit_id);
+    std::optional<ScopedVariables> variables(task.variables);
     ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
+    variables.reset();
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
     std::optional<AttemptReport> report;
     if (ensemble_.isolates_units && observation_.report() != nullptr) report = *observation_.report();
+    const bool has_erased_file = observation_.report() != nullptr && observation_.report()->has_erased_file;
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
       sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);
@@ -363,6 +366,7 @@ class WorkerProcess : private WorkerEnvironment {
     ApplyObservation(lock);
     is_computing_ = false;
     node_.SetBusy(false);
+    if (!sample && has_erased_file) loop_.RunInline([&] { admission_.ReportErasedFile(); });
     if (!sample) return node_.BeginDrain();
     loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), report); });
   }

@@ -92,6 +92,10 @@ int RunTableMaster(const ProcessContext& context) {
     const std::scoped_lock lock(finder_mutex);
     return find_digest(name, is_master_site);
   };
+  ensemble.list_first_unit_paths = [&](uint64_t unit_id, const std::string& path) {
+    const std::scoped_lock lock(finder_mutex);
+    return ListFirstRowPaths(job->members, unit_id, path);
+  };
   ensemble.staged_code = ListStagedCode(*job);
   ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
@@ -123,9 +127,9 @@ int RunTableMaster(const ProcessContext& context) {
     if (!extended_job || !IsExtendedTableJob(*extended_job, *job))
       throw Error(ErrorCode::kSystem,
                   "table.bin was replaced by that of another run while rows were appended");
-    *job = std::move(*extended_job);
     {
       const std::scoped_lock lock(finder_mutex);
+      *job = std::move(*extended_job);
       find_digest = MakeStagedDigestFinder(*job);
     }
     input_source.emplace(*job, context.output_directory);

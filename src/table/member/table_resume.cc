@@ -124,6 +124,19 @@ std::optional<RangeSet> FindRowsWithChangedInputs(const TableJob& job, const Tab
   return rows;
 }
 
+// Returns the saved rows whose --input files differ from those that a master has compared with its log.
+RangeSet FindRowsWithEditedInputs(const TableJob& job, const TableJob& previous, const LogState& state) {
+  RangeSet rows;
+  if (job.has_time_stamps || previous.has_time_stamps ||
+      job.keeps_input_links != previous.keeps_input_links || !HaveSameInputOptions(job, previous) ||
+      state.inputs.verified_version != ComputeInputVersion(previous))
+    return rows;
+  for (uint64_t row = 0; row < std::min(job.input_stamps.size(), previous.input_stamps.size()); ++row) {
+    if (job.input_stamps[row] != previous.input_stamps[row]) rows.Insert(row);
+  }
+  return rows.Intersect(state.saved_units);
+}
+
 void ApplyAddedChecks(const ResultChecks& checks, const TableResumeOptions& options, TableUpdate& update) {
   const CheckOutcome outcome = options.check_saved_results(checks);
   const RangeSet& units = outcome.rejected_units;
@@ -164,6 +177,11 @@ TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const L
   if (!options.accepts_changes) rows = rows.Intersect(state.saved_units);
   if (!rows.empty())
     differences.push_back("the files that the cells of units " + FormatUnitIds(rows) + " name");
+  // The master logs appended rows before it compares the inputs.
+  if (previous != nullptr && row_count < job.members.row_count() && !options.accepts_changes) {
+    if (const RangeSet edited_rows = FindRowsWithEditedInputs(job, *previous, state); !edited_rows.empty())
+      differences.push_back("inputs (among units " + FormatUnitIds(edited_rows) + ")");
+  }
   TableUpdate update;
   bool recomputes_all = false;
   if (previous != nullptr && !job.definition.member_inputs.empty() && !HaveSameInputOptions(job, *previous)) {
@@ -219,6 +237,33 @@ ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input) {
           std::string(is_shared_input ? kSharedInputPrefix : "file ") + file.target,
           std::stoull(file.sha256.substr(0, kDigitCount), nullptr, 16), 0,
           time < std::chrono::system_clock::now().time_since_epoch() ? time : 0s};
+}
+
+std::vector<std::string> ListFirstRowPaths(const MemberTable& table, uint64_t row_index,
+                                           const std::string& path) {
+  // A short cell may occur in a path many times by chance.
+  constexpr size_t kMaxVariantCount = 4096;
+  if (row_index >= table.row_count()) return {};
+  std::vector<std::string_view> first_cells, cells;
+  SplitPackedRow(table.GetPackedRow(0), first_cells);
+  SplitPackedRow(table.GetPackedRow(row_index), cells);
+  std::vector<std::string> paths = {path};
+  for (size_t column = 0; column < cells.size() && paths.size() < kMaxVariantCount; ++column) {
+    const std::string_view cell = cells[column], first_cell = first_cells[column];
+    if (cell.empty() || cell == first_cell) continue;
+    // Each occurrence alone, and all of them.
+    for (const std::string& variant : std::vector(paths)) {
+      std::string replaced_prefix;
+      size_t end = 0;
+      for (size_t begin = 0; (begin = variant.find(cell, end)) != std::string::npos;
+           end = begin + cell.size()) {
+        paths.push_back(std::string(variant).replace(begin, cell.size(), first_cell));
+        replaced_prefix.append(variant, end, begin - end).append(first_cell);
+      }
+      if (variant.find(cell) != variant.rfind(cell)) paths.push_back(replaced_prefix + variant.substr(end));
+    }
+  }
+  return {paths.begin() + 1, paths.end()};
 }
 
 std::set<std::string> ListStagedCode(const TableJob& job) {

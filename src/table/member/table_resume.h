@@ -16,6 +16,9 @@ Fingerprint DescribeTableCode(const TableJob& job);
 
 // Returns what a member that has read a shared input, or a file that the command names, reports for it.
 ObservedFile DescribeStagedFile(const InputFile& file, bool is_shared_input);
+// Returns the variants of `path` in which cells of the row are replaced by those of the first row.
+std::vector<std::string> ListFirstRowPaths(const MemberTable& table, uint64_t row_index,
+                                           const std::string& path);
 // Returns EnsembleDefinition::staged_code.
 std::set<std::string> ListStagedCode(const TableJob& job);
 // Returns EnsembleDefinition::find_staged_digest.

@@ -17,7 +17,7 @@ namespace {
 // For a worker to start, and for the messages.
 constexpr Duration kResponseTimeout = 10s;
 // Bounds the cost of a variable that differs for every worker.
-constexpr ptrdiff_t kMaxNewContextsPerSite = 64;
+constexpr size_t kMaxNewContextsPerSite = 64;
 constexpr Duration kUpdateInterval = 20ms;
 constexpr size_t kMaxListedDifferenceCount = 12;
 constexpr const char* kUnobservedFiles = "any file that its units read unobserved";
@@ -69,6 +69,40 @@ std::optional<SiteIndex> ContextChecker::FindSite(const ContextRecord& record) c
   return site == job_.sites.end() ? std::nullopt : std::optional<SiteIndex>(site - job_.sites.begin());
 }
 
+bool ContextChecker::ExceedsContextLimit(const std::string& site_name, const Fingerprint& environment) {
+  std::vector<const ContextRecord*> records;
+  for (const auto& [id, context] : history().contexts()) {
+    if (context.record.site == site_name && context.record.epoch == log_.epoch())
+      records.push_back(&context.record);
+  }
+  // A failure shows that such a variable may change results.
+  if (records.size() < kMaxNewContextsPerSite ||
+      std::ranges::count(records, kFailed, &ContextRecord::verdict) > 0)
+    return false;
+  std::map<std::string, std::set<std::string>> digests;  // By variable. That of an unset one is empty.
+  for (const auto& [name, digest] : environment) digests.try_emplace(name);
+  for (const ContextRecord* record : records) {
+    for (const auto& [name, digest] : record->environment) {
+      if (!name.starts_with(kShortValuePrefix)) digests.try_emplace(name);
+    }
+  }
+  std::vector<std::string> varying_names;
+  for (auto& [name, known_digests] : digests) {
+    const auto get_digest = [&name = name](const Fingerprint& variables) {
+      return variables.contains(name) ? variables.at(name) : std::string();
+    };
+    for (const ContextRecord* record : records) known_digests.insert(get_digest(record->environment));
+    if (known_digests.contains(get_digest(environment))) continue;
+    if (known_digests.size() < kMaxNewContextsPerSite / 2) return false;
+    varying_names.push_back(name);
+  }
+  limit_warning_ =
+      fmt::format("site {} has workers with over {} values of {}, and the further ones were not checked",
+                  site_name, kMaxNewContextsPerSite,
+                  varying_names.empty() ? "their variables" : fmt::to_string(fmt::join(varying_names, ", ")));
+  return true;
+}
+
 std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const AdmissionRequest& request) {
   const std::string& site_name = job_.sites.at(site).name;
   const uint32_t id = ComputeContextId(site_name, request.environment);
@@ -85,8 +119,9 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
   auto site_records = history().contexts() | std::views::values |
                       std::views::transform(&ContextHistory::Context::record) |
                       std::views::filter([&](const ContextRecord& other) { return other.site == site_name; });
-  if (std::ranges::count(site_records, log_.epoch(), &ContextRecord::epoch) >= kMaxNewContextsPerSite)
-    return std::nullopt;
+  if (known == nullptr && ExceedsContextLimit(site_name, request.environment)) return std::nullopt;
+  Fingerprint environment = request.environment;
+  environment.insert(request.short_values.begin(), request.short_values.end());
   const bool follows_reference = std::ranges::any_of(site_records, [&](const ContextRecord& other) {
     return other.epoch < log_.epoch() && (other.verdict == kReference || other.is_resume);
   });
@@ -95,7 +130,7 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                 .site = site_name,
                 .host = request.host,
                 .working_directory = request.working_directory,
-                .environment = request.environment,
+                .environment = std::move(environment),
                 .master_environment_id = master_environment_id_,
                 .epoch = log_.epoch(),
                 .is_resume = is_resume,
@@ -216,6 +251,8 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
   Fingerprint unequal_variables;
   std::ranges::set_symmetric_difference(trusted.environment, record.environment,
                                         std::inserter(unequal_variables, unequal_variables.end()));
+  std::erase_if(unequal_variables,
+                [](const auto& entry) { return entry.first.starts_with(kShortValuePrefix); });
   std::ranges::copy(unequal_variables | std::views::keys, std::back_inserter(differences));
   if (differences.empty() && ((!shares_files && IsUnobserved(record)) ||
                               (IsUnobserved(trusted) && trusted.epoch < log_.state().launch_epoch)))
@@ -330,11 +367,29 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   const std::string change = fmt::format("changes {} in unit {}", outcome.description, unit_id);
   record.difference = outcome.difference;
   if (outcome.difference > 0) {
-    const char* predicate = check.is_reversed
-                                ? "has saved a result that a checked worker does not reproduce: that worker "
-                                : "does not reproduce a saved result: it ";
+    const bool is_saved = check.is_reversed && !check.uses_held_unit;
+    std::string predicate = "does not reproduce a saved result: it ";
+    if (check.uses_former_variables) predicate = "does not reproduce a result of the earlier variables: it ";
+    if (check.is_reversed) {
+      predicate = fmt::format("has {} a result that a checked worker does not reproduce: that worker ",
+                              is_saved ? "saved" : "computed");
+    }
     record.message = DescribeContext(record, predicate + change, check.differences);
-    return RecordFailure(std::move(record), check.is_reversed ? std::optional(unit_id) : std::nullopt);
+    return RecordFailure(std::move(record), is_saved ? std::optional(unit_id) : std::nullopt);
+  }
+  // Other variables may have changed too, and a linked program may have read them at its start.
+  if (check.uses_former_variables) {
+    record.verdict = kUnchecked;
+    return RecordUnchecked(std::move(record), check, kSideEffectReason);
+  }
+  if (const std::optional<std::string> path = FindReusedOutput(record, check)) {
+    record.difference = INFINITY;
+    record.message = DescribeContext(
+        record,
+        fmt::format("cannot be checked, because unit {} reuses its output {} when it is repeated", unit_id,
+                    *path),
+        check.differences);
+    return RecordFailure(std::move(record));
   }
   if (const std::optional<std::string> path = FindSkippedFile(record, check)) {
     record.difference = INFINITY;
@@ -441,7 +496,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     // The failure may have damaged the held unit's files. The peer, which has computed it once, shows whether
     // it can replace them.
     if (const ContextRecord* peer = check.uses_held_unit ? FindPeer(record) : nullptr) {
-      if (IsBusy(peer->id)) return true;
+      if (peer->id != check.task->context_id && IsBusy(peer->id)) return true;
       check.reproduction.reset();
       check.task->context_id = peer->id;
       check.task->stage = ReproductionStage::kFirst;
@@ -498,7 +553,7 @@ bool ContextChecker::IsAwaitingWorker() {
 }
 
 std::string ContextChecker::GetResumeWarning() const {
-  if (!worker_deadline_ || !IsNewEnvironment()) return "";
+  if (!worker_deadline_ || !IsNewEnvironment()) return limit_warning_;
   return "the results were saved with other environment variables, and no unit was computed again to compare";
 }
 
@@ -510,6 +565,7 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
   if (std::exchange(checked_revision_, log_.state().generations.GetRevision()) != checked_revision_) {
     checks_.clear();
     held_units_.clear();
+    held_results_.clear();
     samples_.clear();
     input_request_.reset();
     reference_.reset();

@@ -77,11 +77,17 @@ class ContextChecker {
   std::string GetResumeWarning() const;
 
  private:
+  static constexpr const char* kSideEffectReason = "units may write files outside their private directories";
+
   struct Check {
     std::vector<std::string> differences;  // From the trusted contexts.
     RangeSet failed_units;                 // They have failed in the context or in its peer.
     std::optional<Reference> peer_input;
     std::optional<std::set<uint64_t>> peer_input_keys;  // As in ContextResult.
+    // The files that an earlier execution has written and a repetition has read. It is nullopt once a
+    // repetition of this attempt has written a file, or was not observed.
+    std::optional<std::set<std::string>> reused_paths;
+    bool uses_former_variables = false;  // The context is its own peer.
     // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer, or follows its
     // failure.
     std::optional<ContextTask> task;
@@ -89,6 +95,7 @@ class ContextChecker {
     bool uses_held_unit = false;
     bool is_reversed = false;  // A peer reproduces a result that the context's site has saved.
     bool has_peer_failed = false;
+    bool has_erased_file = false;    // By a failed execution of this attempt.
     bool tests_replacement = false;  // The task only shows whether the held unit can replace its output.
     std::optional<TimePoint> absence_time;  // Since which the task's context has had no worker.
     std::optional<SessionId> session;       // To which the task was sent.
@@ -102,6 +109,12 @@ class ContextChecker {
     RangeSet units;  // Of its batch. The first is compared.
     std::optional<TimePoint> start_time;
     bool is_released = false;
+    bool is_recomputed =
+        false;  // The batch is another context's. A peer reproduces the entry of held_results_.
+  };
+  struct HeldResult {
+    uint64_t unit_id = 0;
+    ResultBatch batch;
   };
   // Of a context whose site may have other data than the reference's.
   struct Samples {
@@ -121,6 +134,8 @@ class ContextChecker {
   std::optional<SiteIndex> FindSite(const ContextRecord& record) const;
   // Logs `record` with its entry of repeated_units_.
   void AppendRecord(ContextRecord record);
+  // Whether the site has too many new contexts to record one that differs only in a variable of each worker.
+  bool ExceedsContextLimit(const std::string& site_name, const Fingerprint& environment);
   bool IsUnobserved(const ContextRecord& record) const;
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
@@ -162,6 +177,12 @@ class ContextChecker {
   // Returns the running context that computes the expected result for `record`, or null.
   const ContextRecord* FindPeer(const ContextRecord& record) const;
   bool NeedsHeldUnit(const ContextHistory::Context& context) const;
+  // Returns the overrides that give a resumed context the known variables of the context that it follows.
+  VariableOverrides ListFormerVariables(const ContextRecord& record) const;
+  ValueSample SampleHeldResult(uint32_t context_id) const;
+  void KeepHeldResult(const ResultBatch& batch, uint64_t unit_id);
+  // Returns whether `batch` is held for the check of another context, which has lost its held unit.
+  bool HoldRecomputedUnit(const ResultBatch& batch);
   void HoldUnits(uint32_t context_id, const RangeSet& units);
   HeldUnit* FindHeldUnit(uint32_t context_id);
   void RecordRepetition(uint32_t context_id, std::optional<uint64_t> unit_id);
@@ -186,6 +207,8 @@ class ContextChecker {
   std::string BeginSampleAttempt(const ContextRecord& record, Check& check);
   // Returns a differing file that the peer's execution has not read, although every unit has.
   std::optional<std::string> FindSkippedFile(const ContextRecord& record, const Check& check) const;
+  // Returns an output of the held unit that its repetitions have only read, at a site with other data.
+  std::optional<std::string> FindReusedOutput(const ContextRecord& record, const Check& check) const;
 
   const JobDescription& job_;
   ResultLog& log_;
@@ -203,6 +226,8 @@ class ContextChecker {
   std::map<uint32_t, HeldUnit> held_units_;  // By context id.
   // By the id of the checked context. No result of these units is saved, whichever context has computed it.
   std::map<uint32_t, uint64_t> repeated_units_;
+  std::map<uint32_t, HeldResult> held_results_;  // By context id: of its latest held unit.
+  std::string limit_warning_;                    // From ExceedsContextLimit.
   RangeSet formerly_held_units_;
   std::map<uint32_t, Samples> samples_;        // By context id.
   std::map<uint32_t, TimePoint> probe_times_;  // By context id: when the next one is due.

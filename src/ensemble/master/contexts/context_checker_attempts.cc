@@ -17,7 +17,6 @@ constexpr Duration kProbeInterval = 1s;
 // A context that has had no worker for this long is checked by a peer, or else not at all.
 constexpr Duration kReversalTimeout = 5s, kAbsentWorkerTimeout = 20s;
 constexpr int kHangTimeoutFactor = 16;
-constexpr const char* kSideEffectReason = "units may write files outside their private directories";
 
 using enum ContextVerdict;
 
@@ -38,8 +37,16 @@ void ContextChecker::HandleResult(const ContextResult& result) {
   if (result.activity) return HandleActivity(result.context_id, *result.activity);
   if (checked_revision_ != log_.state().generations.GetRevision()) return;
   for (auto& [id, check] : checks_) {
+    if (result.has_erased_file) {
+      check.has_erased_file |= check.task && check.task->context_id == result.context_id;
+      continue;
+    }
     if (!check.task || check.task->id != result.task_id) continue;
     check.task->id = 0;
+    check.task->variables.clear();
+    if (result.sample && (result.has_side_effects || !result.input_keys)) check.reused_paths.reset();
+    if (check.reused_paths)
+      check.reused_paths->insert(result.output_paths.begin(), result.output_paths.end());
     if (result.is_lost) {
       EndAttempt(id, check);
     } else if (check.reproduction) {
@@ -118,7 +125,7 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
   const auto has_input = [&] { return check.peer_input && units.Contains(check.peer_input->unit_id); };
   if (!has_input() && !std::exchange(is_loading_reference_, true)) {
     input_request_ = {record.id, units.front()};
-    if (check.is_reversed) {
+    if (check.is_reversed && !check.uses_held_unit) {
       environment_.LoadReference(RangeSet(units).TakeFirst(ContextHistory::kReferenceUnitCount));
     } else {
       environment_.LoadInput(units.front());
@@ -127,9 +134,15 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
   if (!has_input() || IsBusy(peer->id)) return "";
   check.task = {
       .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
-  if (check.is_reversed) BeginReproduction(record, check, check.peer_input->sample);
+  check.reused_paths.emplace();
+  check.peer_input_keys.reset();
+  check.uses_former_variables = peer->id == record.id;
+  if (check.uses_former_variables) check.task->variables = ListFormerVariables(record);
+  if (check.is_reversed)
+    BeginReproduction(record, check,
+                      check.uses_held_unit ? SampleHeldResult(record.id) : check.peer_input->sample);
   if (check.uses_held_unit) RecordRepetition(record.id, check.task->unit_id);
-  if (peer->verdict == kPending) {
+  if (peer->verdict == kPending && ListFormerVariables(*peer).empty()) {
     // Otherwise it would agree with the contexts that have agreed with it.
     ContextRecord unchecked = *peer;
     unchecked.verdict = kUnchecked;
@@ -146,11 +159,14 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
                : fmt::format("unit {} fails when it is repeated", check.failed_units.front());
   };
   if (!inherited_context_ids_.empty()) return "";
-  check.uses_held_unit = NeedsUnsavedUnit(record);
+  // The input of a held unit has no sample.
+  if (std::exchange(check.uses_held_unit, NeedsUnsavedUnit(record)) != NeedsUnsavedUnit(record))
+    check.peer_input.reset();
   if (check.uses_held_unit) {
-    if (std::exchange(check.is_reversed, false)) check.peer_input.reset();
+    check.is_reversed = false;
     const HeldUnit* held = FindHeldUnit(record.id);
     if (held != nullptr && !check.failed_units.Contains(held->units.front())) {
+      check.is_reversed = held->is_recomputed;
       // A replay may have yet to reach its round.
       return held->units.front() <= progress_.open_units.back()
                  ? BeginPeerAttempt(record, check, RangeSet::Of(held->units.front()))
@@ -198,7 +214,8 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
 
 void ContextChecker::FailAttempt(uint32_t context_id, Check& check, bool can_replace_output) {
   // The unit may refuse to replace its own output, and would then fail in another execution too.
-  if (!can_replace_output && repeated_units_.contains(context_id)) RecordRepetition(context_id, std::nullopt);
+  if (!can_replace_output && !check.has_erased_file && repeated_units_.contains(context_id))
+    RecordRepetition(context_id, std::nullopt);
   check.failed_units.Insert(check.task.value().unit_id);
   EndAttempt(context_id, check);
 }
@@ -214,7 +231,7 @@ void ContextChecker::EndAttempt(uint32_t context_id, Check& check) {
   if (check.task && check.task->id != 0) CancelTask(check.task->context_id);
   check.task.reset();
   check.reproduction.reset();
-  check.tests_replacement = false;
+  check.tests_replacement = check.has_erased_file = false;
   if (check.uses_held_unit) ReleaseHeldUnit(context_id);
 }
 

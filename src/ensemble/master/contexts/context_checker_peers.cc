@@ -19,10 +19,26 @@ bool ContextChecker::NeedsUnsavedUnit(const ContextRecord& record) const {
           !record.is_resume && !record.has_changed_files && !progress_.has_round_ended);
 }
 
+VariableOverrides ContextChecker::ListFormerVariables(const ContextRecord& record) const {
+  if (!record.is_resume || record.has_changed_files || !NeedsUnsavedUnit(record)) return {};
+  const ContextRecord* earliest = nullptr;
+  for (const auto& [id, context] : history().contexts()) {
+    const ContextRecord& other = context.record;
+    const bool follows_reference =
+        other.is_resume && (other.verdict == kAgreed || other.verdict == kUnchecked);
+    if (other.site == record.site && (other.verdict == kReference || follows_reference) &&
+        (earliest == nullptr || other.epoch < earliest->epoch))
+      earliest = &other;
+  }
+  return earliest != nullptr ? ListFormerValues(earliest->environment, record.environment)
+                             : VariableOverrides();
+}
+
 const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const {
   const auto get_priority = [&](const ContextRecord& other) {
     return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.master_site);
   };
+  const bool has_former_variables = !ListFormerVariables(record).empty();
   const ContextRecord* peer = nullptr;
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& other = context.record;
@@ -30,6 +46,8 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
     if (!running_context_ids_.contains(id) || !site ||
         (HasAgreedBefore(record.id) && other.site == record.site))
       continue;
+    // It may have agreed only with `record`.
+    if (has_former_variables && other.epoch >= log_.state().launch_epoch) continue;
     const SiteView view = environment_.GetSiteView(*site);
     // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
     const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
@@ -38,6 +56,8 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
         (peer == nullptr || get_priority(other) > get_priority(*peer)))
       peer = &other;
   }
+  if (peer == nullptr && has_former_variables && running_context_ids_.contains(record.id))
+    return &history().FindContext(record.id)->record;
   return peer;
 }
 
@@ -48,7 +68,8 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const
       !NeedsUnsavedUnit(record) || (check != checks_.end() && check->second.HasTriedEnoughUnits()))
     return false;
   if (!SelectReferenceUnits(log_.state()).empty())
-    return (!record.is_resume || FindPeer(record) != nullptr) && !CompareWithTrusted(context).empty();
+    return (!record.is_resume || FindPeer(record) != nullptr) &&
+           (!CompareWithTrusted(context).empty() || !ListFormerVariables(record).empty());
   // The reference has yet to be selected.
   const SiteDescription& master_site = job_.sites[job_.master_site];
   const auto is_candidate = [&](const ContextRecord& other) {
@@ -71,10 +92,13 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
     if (!batch.units.Contains(unit_id)) continue;
     // A new master checks the same unit again, which shows whether it can have a last run.
     if (id == batch.context_id && context != nullptr && !inherited_context_ids_.empty() &&
-        std::isfinite(job_.result_tolerance) && log_.state().SelectAcceptedUnits(batch).Contains(unit_id))
+        std::isfinite(job_.result_tolerance) && log_.state().SelectAcceptedUnits(batch).Contains(unit_id)) {
       HoldUnits(id, batch.units.Subtract({0, unit_id}));
+      KeepHeldResult(batch, unit_id);
+    }
     return BatchDecision::kHold;
   }
+  if (context != nullptr && HoldRecomputedUnit(batch)) return BatchDecision::kHold;
   if (context == nullptr || repeated_units_.contains(batch.context_id)) return BatchDecision::kAppend;
   const auto held = held_units_.find(batch.context_id);
   if (held != held_units_.end()) {
@@ -89,7 +113,38 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
   if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;
   HoldUnits(batch.context_id, units);
+  KeepHeldResult(batch, units.front());
   return BatchDecision::kHold;
+}
+
+void ContextChecker::KeepHeldResult(const ResultBatch& batch, uint64_t unit_id) {
+  // A model's restart file may not have its whole state.
+  if (!batch.fragment && batch.cost.restart_count == 0) held_results_[batch.context_id] = {unit_id, batch};
+}
+
+ValueSample ContextChecker::SampleHeldResult(uint32_t context_id) const {
+  const auto& [unit_id, batch] = held_results_.at(context_id);
+  return SampleValues(*ParseType(log_.state().types.at(batch.type_id)),
+                      SelectResults(batch, RangeSet::Of(unit_id)).payload);
+}
+
+// The unit has passed to another site. While that site's batch is held, no worker runs the unit.
+bool ContextChecker::HoldRecomputedUnit(const ResultBatch& batch) {
+  for (const auto& [id, result] : held_results_) {
+    const auto* context = batch.units.Contains(result.unit_id) ? history().FindContext(id) : nullptr;
+    if (context == nullptr || id == batch.context_id) continue;
+    if (const auto held = held_units_.find(id); held != held_units_.end()) {
+      if (held->second.is_recomputed && !held->second.is_released) return true;
+      if (held->second.is_recomputed || !held->second.is_released) continue;
+    }
+    if (context->units.empty() || !NeedsHeldUnit(*context) ||
+        !log_.state().SelectAcceptedUnits(batch).Contains(result.unit_id))
+      continue;
+    HoldUnits(id, batch.units.Subtract({0, result.unit_id}));
+    held_units_[id].is_recomputed = true;
+    return true;
+  }
+  return false;
 }
 
 void ContextChecker::HoldUnits(uint32_t context_id, const RangeSet& units) {

@@ -40,12 +40,19 @@ bool ContextChecker::HasAgreedBefore(uint32_t context_id) const {
 
 bool ContextChecker::QueueReadersOfOtherData(const ContextRecord& record) {
   bool has_new_unit = false;
-  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(record)) {
+  const auto queue_unit = [&](uint64_t unit_id) {
     Samples& samples = samples_[record.id];
-    if (samples.reader_units.Contains(difference.unit_id)) continue;
-    samples.reader_units.Insert(difference.unit_id);
-    samples.queued_units.Insert(difference.unit_id);
+    if (samples.reader_units.Contains(unit_id)) return;
+    samples.reader_units.Insert(unit_id);
+    samples.queued_units.Insert(unit_id);
     has_new_unit = true;
+  };
+  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(record))
+    queue_unit(difference.unit_id);
+  // A held unit is one of the site's own already.
+  if (const ContextRecord* reference = site_files_.HasOwnData() ? FindReferenceContext() : nullptr) {
+    const std::optional<uint64_t> unit_id = site_files_.FindReaderOfOwnData(reference->site, record.site);
+    if (unit_id && !NeedsUnsavedUnit(record)) queue_unit(*unit_id);
   }
   return has_new_unit;
 }
@@ -85,6 +92,17 @@ std::optional<std::string> ContextChecker::FindSkippedFile(const ContextRecord& 
     if (site_files_.IsReadByAllUnits(FindReferenceContext()->site, difference.path) &&
         !check.peer_input_keys->contains(ComputePathKey(difference.path)))
       return difference.path;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> ContextChecker::FindReusedOutput(const ContextRecord& record,
+                                                            const Check& check) const {
+  if (!check.uses_held_unit || !check.reused_paths || !check.peer_input_keys || !DiffersOnlyInData(record))
+    return std::nullopt;
+  for (const std::string& path : *check.reused_paths) {
+    // A file that other units use is a cache.
+    if (!site_files_.IsUsedByUnits(path)) return path;
   }
   return std::nullopt;
 }

@@ -17,6 +17,8 @@ void SiteFileIndex::SetRevision(uint32_t revision) {
   if (std::exchange(revision_, revision) == revision) return;
   sites_.clear();
   differences_.clear();
+  own_data_readers_.clear();
+  output_keys_.clear();
 }
 
 void SiteFileIndex::AddDifference(const std::string& trusted_site, const std::string& site,
@@ -39,6 +41,43 @@ void SiteFileIndex::AddDataFile(const LoggedObservation& record, const ObservedF
   }
 }
 
+bool SiteFileIndex::ReadsOwnData(const Site& trusted_site, const Site& site) {
+  if (!site.has_several_units || !trusted_site.common_keys) return false;
+  std::set<uint64_t> trusted_digests;
+  for (const uint64_t key : *trusted_site.common_keys) {
+    if (const auto file = trusted_site.data_files.find(key); file != trusted_site.data_files.end())
+      trusted_digests.insert(file->second.digest);
+  }
+  return std::ranges::any_of(site.common_keys.value(), [&](uint64_t key) {
+    const auto file = site.data_files.find(key);
+    return file != site.data_files.end() && !trusted_site.data_files.contains(key) &&
+           !trusted_digests.contains(file->second.digest);
+  });
+}
+
+void SiteFileIndex::UpdateOwnDataReaders() {
+  own_data_readers_.clear();
+  for (const auto& [trusted_name, trusted_site] : sites_) {
+    for (const auto& [name, site] : sites_) {
+      if (name != trusted_name && ReadsOwnData(trusted_site, site))
+        own_data_readers_[{trusted_name, name}] = site.first_unit;
+    }
+  }
+}
+
+std::optional<uint64_t> SiteFileIndex::FindReaderOfOwnData(const std::string& trusted_site,
+                                                           const std::string& site) const {
+  const auto reader = own_data_readers_.find({trusted_site, site});
+  return reader != own_data_readers_.end() ? std::optional(reader->second) : std::nullopt;
+}
+
+bool SiteFileIndex::IsUsedByUnits(const std::string& path) const {
+  const uint64_t key = ComputePathKey(path);
+  return output_keys_.contains(key) || std::ranges::any_of(sites_, [&](const auto& entry) {
+           return entry.second.data_files.contains(key);
+         });
+}
+
 void SiteFileIndex::ApplyRecord(const LoggedObservation& record) {
   SetRevision(record.revision);
   if (record.site.empty()) return;
@@ -47,7 +86,7 @@ void SiteFileIndex::ApplyRecord(const LoggedObservation& record) {
     std::erase_if(differences_, [&](const auto& entry) {
       return entry.first.first == record.site || entry.first.second == record.site;
     });
-    return;
+    return UpdateOwnDataReaders();
   }
   Site& site = sites_[record.site];
   for (const ObservedFile& file : record.files) {
@@ -56,14 +95,20 @@ void SiteFileIndex::ApplyRecord(const LoggedObservation& record) {
     } else if (file.is_input()) {
       if (site.code_digests.size() < kMaxComparedPathCount) site.code_digests.insert(file.digest);
     } else if (file.kind == Kind::kOutput) {
+      if (output_keys_.size() < kMaxComparedPathCount) output_keys_.insert(ComputePathKey(file.path));
       for (auto& [names, differences] : differences_)
         std::erase_if(differences,
                       [&](const DataDifference& difference) { return difference.path == file.path; });
     } else if (file.kind == Kind::kCommonInputs) {
       const auto keys = Deserialize<std::set<uint64_t>>(SharedBytes(nullptr, AsBytes(file.path)));
-      if (!site.common_keys) site.common_keys = keys;
+      if (!site.common_keys) {
+        site.common_keys = keys;
+        site.first_unit = record.first_unit;
+      }
       std::erase_if(*site.common_keys, [&](uint64_t key) { return !keys.contains(key); });
       site.has_consecutive_units |= file.digest != 0;
+      site.has_several_units |= file.digest != 0 || record.first_unit != site.first_unit;
+      UpdateOwnDataReaders();
     }
   }
 }

@@ -94,7 +94,8 @@ RangeSet LeaseScheduler::SelectReferenceUnits() const {
 
 // Returns whether the site has a canary, or is about to get one.
 bool LeaseScheduler::ProvideCanary(SiteRecord& site, TimePoint now) {
-  if (has_side_effects_ || !site.IsActive()) return false;
+  if (has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite()) || !site.IsActive())
+    return false;
   if (site.load.has_canary) return now < site.worker_time + timings_.silence_timeout;
   if (!site.load.needs_health_check) return false;
   // A program need not be able to make the inputs of an earlier round.

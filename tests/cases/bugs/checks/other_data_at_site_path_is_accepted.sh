@@ -3,7 +3,6 @@
 # capacity, which limits the flow of every member but the first.
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model and awk expand their variables.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

@@ -3,7 +3,6 @@
 # the site's own, and appends rows.
 # Expected: "the configuration may change freely", so all 20 members are saved.
 # CONTROL=1 leaves send_program off.
-# Expected failure: open
 source "$(dirname "$0")/../launchers/send_program_common.sh"
 
 mkdir archive

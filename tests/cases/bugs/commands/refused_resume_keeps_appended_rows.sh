@@ -3,7 +3,6 @@
 # --append is refused. The user restores the file and the table.
 # Expected: "a refused resume changes nothing": `verify` succeeds, and so does the original command.
 # CONTROL=1 causes the refusal by an edited row instead.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 write_inputs() { for row in 1 2 3 4 5; do echo $row > rain_$row.txt; done; }

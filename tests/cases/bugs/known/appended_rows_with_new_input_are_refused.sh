@@ -3,7 +3,6 @@
 # 2020. The user downloads that of 2021, and appends rows for that year.
 # Expected: status 0, and every member is saved.
 # CONTROL=1 writes no reports.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir data reports

@@ -3,7 +3,6 @@
 # it has saved a result, and before it has repeated its held unit.
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 mkdir reports
