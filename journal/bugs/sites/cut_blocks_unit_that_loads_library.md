@@ -21,10 +21,10 @@ loads the same library in main.
 
 ## Fix
 
-After 3 s without a verdict, the worker goes on with further units, and sends no result until it is admitted. A failure
-still waits for the verdict. `test_results_of_a_library_that_is_refused_late_are_not_saved` covers the refusal.
+After 3 s without a verdict, the worker goes on with further units. The master checks its fingerprint with each result
+(`cut_loses_results_after_library_load`). A failure still waits for the verdict.
+`test_results_of_a_library_that_is_refused_late_are_not_saved` covers the refusal.
 
 ## Cost
 
-Those results are only in the worker's memory. It idles once they fill its buffer of 1.5 MiB, because a gateway could
-not withdraw them.
+None.

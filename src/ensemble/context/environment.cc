@@ -23,6 +23,8 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "PBS_*", "LSB_*", "LSF_*", "LS_JOBPID", "LS_SUBCWD",
     "LS_EXEC_T", "LS_LICENSE_SERVER_*", "BSUB_*",
     "JOB_ID", "SGE_*", "_CONDOR_*", "OAR_*", "FLUX_JOB_*", "FLUX_URI",
+    // Slurm's plugins switch/hpe_slingshot and mpi/cray_shasta.
+    "SLINGSHOT_*", "PALS_APID", "PALS_APINFO", "PALS_*RANKID", "PALS_NODEID", "PALS_SPOOL_DIR",
     // ssh, a login session, its terminal and its shell.
     "SSH_*", "XDG_*", "DBUS_*", "KRB5CCNAME", "HOME", "USER", "LOGNAME", "MAIL", "MOTD_SHOWN", "HOST",
     "HOSTNAME", "TMPDIR", "TMP", "TEMP", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*", "TERMCAP", "COLORTERM",

@@ -259,6 +259,7 @@ TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {
             DescribeVariables("LOCAL=/scratch/8123\0SLURM_JOB_ID=8123\0RAIN_SCALE=10\0"sv, "n001"));
   EXPECT_EQ(environment,
             DescribeVariables("LOCAL=/scratch/8123\0LSB_JOBID=8123\0LS_JOBPID=9\0RAIN_SCALE=10\0"sv, "n001"));
+  EXPECT_EQ(environment, DescribeVariables("SLINGSHOT_VNIS=41\0PALS_APID=7.0\0RAIN_SCALE=10\0"sv, "n001"));
   EXPECT_NE(environment, DescribeVariables("LS_FACTOR=2\0RAIN_SCALE=10\0"sv, "n001"));
   EXPECT_NE(environment, DescribeVariables("RAIN_SCALE=1\0"sv, "n001"));
 }

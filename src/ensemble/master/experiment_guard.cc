@@ -273,6 +273,14 @@ void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& compa
 }
 
 BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
+  for (const ObservedFile& file : Deserialize<std::vector<ObservedFile>>(batch.observation)) {
+    if (file.kind != ObservedFile::Kind::kPendingAdmission) continue;
+    auto request = Deserialize<AdmissionRequest>(SharedBytes::Copy(AsBytes(file.path)));
+    request.host = batch.host;
+    const auto changed_files = files_.CompareStagedComponents(batch.site, request.fingerprint);
+    if (revisions_.CheckWorker(batch.site, request, changed_files).kind != AdmissionVerdict::Kind::kAdmitted)
+      return BatchDecision::kDiscard;
+  }
   ContextChecker& checker = contexts().checker();
   // A new revision makes the batch stale. The monitor reports each change once.
   while (log_.state().SelectStaleUnits(batch) != batch.units) {

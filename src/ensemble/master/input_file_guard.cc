@@ -200,11 +200,14 @@ InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFi
 
 InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,
                                                          const InputFileMonitor::BatchContext& context) {
+  auto files = Deserialize<std::vector<ObservedFile>>(batch.observation);
+  std::erase_if(files,
+                [](const ObservedFile& file) { return file.kind == ObservedFile::Kind::kPendingAdmission; });
   return AddRecord({.site = context_.job.sites.at(batch.site).name,
                     .host = batch.host,
                     .is_master_site = batch.site == context_.job.master_site,
                     .first_unit = batch.units.front(),
-                    .files = Deserialize<std::vector<ObservedFile>>(batch.observation)},
+                    .files = std::move(files)},
                    context);
 }
 

@@ -100,6 +100,8 @@ Bytes InputReporter::TakeObservation(uint64_t generation) {
     batch_files_.clear();
     AddProcessFiles({{ObservedFile::Kind::kUnobserved, "they use too many files"}});
   }
+  if (!pending_admission_.empty())
+    files.push_back({ObservedFile::Kind::kPendingAdmission, pending_admission_});
   if (files.empty()) return {};
   // In this order, the lists of different workers compress against each other.
   std::ranges::sort(files, {}, [](const ObservedFile& file) { return std::tie(file.kind, file.path); });

@@ -23,6 +23,8 @@ class InputReporter {
   void DropAttemptFiles() { attempt_files_.clear(); }
   // The attempt's result is part of the next batch.
   void AcceptAttempt();
+  // Every later batch has `request` as a kPendingAdmission, unless that is empty.
+  void SetPendingAdmission(const Bytes& request) { pending_admission_ = AsText(request); }
 
   // Returns ResultBatch::observation.
   Bytes TakeObservation(uint64_t generation);
@@ -46,6 +48,7 @@ class InputReporter {
   std::vector<uint64_t> latest_keys_;
   std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
   uint64_t generation_ = 0;
+  std::string pending_admission_;
 
   std::optional<Duration> start_time_;
   uint64_t attempt_count_ = 0;

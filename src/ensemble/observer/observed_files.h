@@ -38,6 +38,8 @@ struct ObservedFile {
     // read. `digest` is 1 if those are several attempts, and otherwise 0. `change_time` is the worker's
     // start.
     kCommonInputs,
+    // `path` is the serialized AdmissionRequest of code that has run without a verdict. It is not logged.
+    kPendingAdmission,
   };
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.

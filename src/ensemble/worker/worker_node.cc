@@ -485,7 +485,7 @@ void WorkerNode::Flush() {
   if (outbox_.entries().empty() || is_finished_) SendDelayedReturn();
   CutFragments();
   SelectRelay();
-  if (relay_ && !holds_results_) {
+  if (relay_) {
     outbox_.SendBatches(types_, [&](const Message& message, const ResultOutbox::Entry* entry) {
       if (entry != nullptr) {
         progress_.delivered_units.Insert(entry->units.Intersect(undelivered_units_));

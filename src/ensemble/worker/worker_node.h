@@ -54,8 +54,6 @@ class WorkerNode {
     ReturnQueuedUnits();
     CloseBatch();
   }
-  // While this is set, no result is sent.
-  void SetHoldsResults(bool holds_results) { needs_flush_ |= std::exchange(holds_results_, holds_results); }
   bool is_draining() const { return is_draining_; }
   // The worker has the shared files of the description with this content hash. Until then it takes no unit.
   void SetPreparedHash(uint64_t content_hash) {
@@ -189,7 +187,7 @@ class WorkerNode {
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.
   size_t input_size_ = 0, result_size_ = 0;  // Of the latest unit.
-  bool is_running_urgent_unit_ = false, holds_results_ = false;
+  bool is_running_urgent_unit_ = false;
   uint32_t batch_unit_count_ = 1;
   bool is_request_pending_ = false;
   bool was_assignment_short_ = false;  // The latest one had fewer units than requested.

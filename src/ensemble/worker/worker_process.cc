@@ -171,7 +171,7 @@ class WorkerProcess : private WorkerEnvironment {
     change();
     if (deferred_hash_ != 0 && !admission_.IsRequiredFor(deferred_hash_) &&
         admission_.pinned_revision() == revision_)
-      node_.SetHoldsResults(false);
+      node_.input_reporter().SetPendingAdmission({});
     if (node_.is_released()) record_.SetExitReason(ExitReason::kTimeLimit);
     node_.Flush();
     ScheduleTick();
@@ -254,7 +254,7 @@ class WorkerProcess : private WorkerEnvironment {
 
   // Presents the fingerprint, and returns true once it is admitted, or false if the description has changed
   // or the worker ends first. Does not return if it is turned away. With `may_defer`, a late verdict also
-  // gives true, and no result leaves the worker before its admission.
+  // gives true, and the master then checks the fingerprint with each result.
   bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash,
                         const Fingerprint& fingerprint, bool may_defer = false) {
     record_.ClearRunningUnit();
@@ -268,7 +268,10 @@ class WorkerProcess : private WorkerEnvironment {
     if (!is_deferred) work_available_.wait(lock, is_decided);
     is_awaiting_verdict_ = false;
     deferred_hash_ = is_deferred ? ensemble_hash : 0;
-    if (is_deferred) node_.SetHoldsResults(true);
+    if (is_deferred) {
+      node_.input_reporter().SetPendingAdmission(
+          Serialize(AdmissionRequest{.fingerprint = fingerprint, .pinned_revision = revision_}));
+    }
     if (!admission_.verdict()) return is_deferred;
     const AdmissionVerdict verdict = admission_.verdict().value();
     const bool is_admitted = verdict.kind == AdmissionVerdict::Kind::kAdmitted;
@@ -276,7 +279,7 @@ class WorkerProcess : private WorkerEnvironment {
     if (is_admitted && (revision_ == 0 || revision_ == verdict.revision || ensemble_.isolates_units)) {
       revision_ = verdict.revision;
       observation_.SetRevision(revision_);
-      node_.SetHoldsResults(false);
+      node_.input_reporter().SetPendingAdmission({});
       lock.unlock();
       code_.PinFiles(verdict.revision);
       lock.lock();
