@@ -19,8 +19,9 @@ retained_inputs.cc, ForgetChangedFiles (afb1797e): checks up to 2,048 files, not
 
 ## Fix
 
-The worker checks its files only after it has waited for work, or every 10 ms. It drops its caches after 256 files.
+The worker checks its files only after it has waited for work, or every 10 ms. It also dropped its caches after 256
+files, which was undone (usage/own_input_files_repeat_library_setup).
 
 ## Cost
 
-The script's modules are imported again after each 256 files.
+None.

@@ -34,6 +34,7 @@ class CallWorker {
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
     ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
     ensemble.forget_files = [this] {
+      if (is_table_) return;  // Only a Pool's later units may use a new version.
       ++file_change_count_;
       input_converter_.reset();
     };
@@ -64,6 +65,7 @@ class CallWorker {
   }
 
   void PrepareCall(ByteView changed_definition, bool is_table) {
+    is_table_ = is_table;
     changed_definition_ = SharedBytes::Copy(changed_definition);
     CallDefinition definition = PoolInput{changed_definition_}.GetDefinition(first_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
@@ -107,6 +109,7 @@ class CallWorker {
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
   std::deque<AbiConverter> result_converters_;
   uint64_t file_change_count_ = 0;
+  bool is_table_ = false;
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
 };

@@ -17,6 +17,10 @@ using Kind = ObservedFile::Kind;
 constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
 // A client that has waited for this worker's results finds it idle. Busy workers check less often.
 constexpr Duration kBusyCheckInterval = 10ms;
+// After a wait, it checks this many of its first files, and as many of its latest.
+constexpr size_t kIdleCheckCount = 2048;
+constexpr int kFullCheckIntervalFactor = 20;  // Checks of all files take at most 5% of the time.
+constexpr size_t kMaxForgettableInputCount = 500'000;
 
 }  // namespace
 
@@ -32,12 +36,17 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
     if (file.kind == Kind::kOutput && inputs_.erase(file.path) > 0) open_paths_.erase(file.path);
     if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
     max_report_size_ = std::max(max_report_size_, ++data_count);
-    if (const auto input = inputs_.find(file.path); input != inputs_.end()) {
-      if (input->second.digest == file.digest) input->second.stamp = file.stamp;
+    // A version that ForgetChangedFiles has found replaces the entry.
+    if (const auto input = inputs_.find(file.path);
+        input != inputs_.end() &&
+        (input->second.stamp == file.stamp || input->second.checked_stamp != file.stamp)) {
+      if (input->second.digest == file.digest) input->second.stamp = input->second.checked_stamp = file.stamp;
     } else {
       if (is_open(file.path)) open_paths_.insert(file.path);
-      if (can_forget_ || inputs_.size() < kMaxInputCount || open_paths_.contains(file.path))
-        inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number};
+      if (inputs_.size() < (can_forget_ ? kMaxForgettableInputCount : kMaxInputCount) ||
+          open_paths_.contains(file.path))
+        inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number,
+                              file.stamp, next_index_++};
     }
   }
   if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
@@ -58,15 +67,25 @@ void RetainedInputs::ReopenEditedFiles() const {
 bool RetainedInputs::ForgetChangedFiles() {
   if (inputs_.empty()) return false;
   const TimePoint now = GetMonotonicTime();
-  if (!std::exchange(was_idle_, false) && now - check_time_ < kBusyCheckInterval) return false;
+  const bool was_idle = std::exchange(was_idle_, false);
+  if (!was_idle && now - check_time_ < kBusyCheckInterval) return false;
   check_time_ = now;
-  const bool has_changed = inputs_.size() > kMaxInputCount + max_report_size_ ||
-                           std::ranges::any_of(inputs_, [](const auto& input) {
-                             const uint64_t stamp = ReadFileState(input.first, true).stamp;
-                             return stamp != 0 && stamp != input.second.stamp;
-                           });
-  if (has_changed) *this = RetainedInputs(can_forget_);
-  return has_changed;
+  const bool checks_all = now >= full_check_time_;
+  const size_t count = (was_idle ? kIdleCheckCount : kMaxInputCount) + max_report_size_;
+  bool has_changed = false;
+  for (auto& [path, input] : inputs_) {
+    if (!checks_all && input.index >= count && input.index + count < next_index_ &&
+        !open_paths_.contains(path))
+      continue;
+    const uint64_t stamp = ReadFileState(path, true).stamp;
+    has_changed |= stamp != 0 && std::exchange(input.checked_stamp, stamp) != stamp;
+  }
+  if (checks_all) full_check_time_ = now + kFullCheckIntervalFactor * (GetMonotonicTime() - now);
+  if (!has_changed) return false;
+  // An installed package or a compiled library may still have a file open.
+  std::erase_if(inputs_, [&](const auto& input) { return !open_paths_.contains(input.first); });
+  next_index_ = 0;
+  return true;
 }
 
 }  // namespace metacomm

@@ -17,8 +17,8 @@ class RetainedInputs {
   // Counts as read each file that the process has kept open or mapped, and that was edited in place. The
   // observer then reports its new digest.
   void ReopenEditedFiles() const;
-  // Returns whether any file has changed, or there are too many to check, and then forgets them all. Call it
-  // before a unit.
+  // Returns whether any file has changed, and then forgets all that were not kept open. Call it before
+  // a unit.
   bool ForgetChangedFiles();
   void RecordIdleWait() { was_idle_ = true; }
   bool empty() const { return inputs_.empty(); }
@@ -26,14 +26,17 @@ class RetainedInputs {
  private:
   struct Input {
     uint64_t digest = 0, stamp = 0, inode_number = 0;
+    uint64_t checked_stamp = 0;  // The process has dropped its caches of earlier versions.
+    size_t index = 0;            // In the order of the first reads.
   };
 
   std::map<std::string, Input> inputs_;  // By path.
   std::set<std::string> open_paths_;
   bool can_forget_;
-  size_t max_report_size_ = 0;
+  size_t max_report_size_ = 0, next_index_ = 0;
   bool was_idle_ = false;
   TimePoint check_time_;
+  TimePoint full_check_time_;  // When all files may be checked again.
 };
 
 }  // namespace metacomm
