@@ -23,3 +23,15 @@ def test_large_input_is_a_private_pinned_regular_file_that_is_removed_at_the_end
         job.wait_for_exit()
         assert list_column(job, "stdout") == ["old"] * 6
         wait_until(lambda: not os.listdir(scratch_directory), description="the removal of the copy")
+
+
+def test_workers_without_a_member_leave_no_copy(workspace):
+    os.truncate(workspace.write_file("terrain", ""), 300 << 20)
+    configuration = workspace.write_configuration([{"name": "home", "workers": 32}])
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch_directory:
+        options = ["--shared-input", "terrain", "--scratch-directory", scratch_directory]
+        table = format_numbered_table(1)
+        start_table(
+            workspace, table, "true", "{x}", options=options, configuration=configuration
+        ).wait_for_exit()
+        wait_until(lambda: not os.listdir(scratch_directory), description="the removal of the copy")

@@ -18,4 +18,5 @@ if the copies would take more than half of the free space, or the file system ha
 
 ## Cost
 
-One copy of the large inputs for each host, on its scratch file system.
+One copy of the large inputs for each host, on its scratch file system. If idle workers are killed, it can stay until
+another worker starts there.

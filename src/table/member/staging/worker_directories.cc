@@ -84,6 +84,16 @@ WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time
   ReleaseSharedDirectories();
 }
 
+// A worker that has run no member has no reaper to do this.
+WorkerDirectories::~WorkerDirectories() {
+  try {
+    RemoveAll();
+    ReleaseSharedDirectories();
+  } catch (const std::exception& error) {
+    LogMessage(error.what());
+  }
+}
+
 bool WorkerDirectories::IsUnused(const std::string& path) const {
   struct stat status{};
   return lstat(path.c_str(), &status) == 0 && status.st_mtim.tv_sec == unused_time_.tv_sec &&

@@ -14,7 +14,7 @@ class WorkerDirectories {
   explicit WorkerDirectories(const std::filesystem::path& scratch_root);
   WorkerDirectories(const WorkerDirectories&) = delete;
   WorkerDirectories& operator=(const WorkerDirectories&) = delete;
-  ~WorkerDirectories() { RemoveAll(); }
+  ~WorkerDirectories();
 
   // Creates the directories unless they exist, empty.
   void PrepareAttempt();
