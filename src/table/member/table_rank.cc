@@ -87,7 +87,7 @@ int RunTableMaster(const ProcessContext& context) {
   // After an append, members still get the earlier version of a staged table. A result that has read it is
   // refused.
   std::mutex finder_mutex;
-  auto find_digest = MakeStagedDigestFinder(*job);
+  auto find_digest = MakeStagedDigestFinder(*job, false);
   ensemble.find_staged_digest = [&](const std::string& name, bool is_master_site) {
     const std::scoped_lock lock(finder_mutex);
     return find_digest(name, is_master_site);

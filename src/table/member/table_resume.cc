@@ -279,16 +279,19 @@ std::set<std::string> ListStagedCode(const TableJob& job) {
   return names;
 }
 
-std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job) {
+std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(
+    const TableJob& job, bool has_appended_rows) {
   const MemberDefinition& definition = job.definition;
   std::map<std::string, uint64_t> digests;
+  std::set<std::string> table_names;
   for (const auto* files : {&definition.shared_inputs, &definition.command_files.staged}) {
     for (const InputFile& file : *files) {
       const ObservedFile staged = DescribeStagedFile(file, files == &definition.shared_inputs);
       digests[staged.path] = staged.digest;
+      if (has_appended_rows && file.sha256 == job.table_sha256) table_names.insert(staged.path);
     }
   }
-  return [digests = std::move(digests), has_one_program = definition.site_programs.empty(),
+  return [digests = std::move(digests), table_names, has_one_program = definition.site_programs.empty(),
           links = definition.shared_links](const std::string& name,
                                            bool is_master_site) -> std::optional<uint64_t> {
     auto digest = digests.find(name);
@@ -299,7 +302,8 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
       return digest != digests.end() ? digest->second : kMissingFileDigest;
     }
     // Another site has its own data, but the same scripts.
-    const bool is_common = is_master_site || (has_one_program && HasScriptExtension(name));
+    const bool is_common =
+        is_master_site || table_names.contains(name) || (has_one_program && HasScriptExtension(name));
     return is_common && digest != digests.end() ? std::optional(digest->second) : std::nullopt;
   };
 }

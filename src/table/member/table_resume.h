@@ -21,8 +21,10 @@ std::vector<std::string> ListFirstRowPaths(const MemberTable& table, uint64_t ro
                                            const std::string& path);
 // Returns EnsembleDefinition::staged_code.
 std::set<std::string> ListStagedCode(const TableJob& job);
-// Returns EnsembleDefinition::find_staged_digest.
-std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(const TableJob& job);
+// Returns EnsembleDefinition::find_staged_digest. With `has_appended_rows`, a staged copy of the table must
+// be the same at every site.
+std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDigestFinder(
+    const TableJob& job, bool has_appended_rows = true);
 
 // Returns nullopt if the log has no job, or cannot be read.
 std::optional<LogState> ReadLogState(const std::string& output_directory);
