@@ -143,7 +143,15 @@ void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   delivered_size_ += update.removed_size;
   session_.pending_report().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
-  EndSavedLeases(update.saved_units);
+  // These results are the site's own, so only a repeated unit needs a search of the pool.
+  RangeSet repeated_units = update.saved_units.Intersect(repeated_units_);
+  for (const auto& [begin, end] : update.saved_units.ranges()) {
+    for (auto entry = state_.attempts().lower_bound(begin);
+         entry != state_.attempts().end() && entry->first < end; ++entry)
+      repeated_units.Insert(entry->first);
+  }
+  state_.RemoveLease(update.saved_units.Subtract(repeated_units));
+  EndSavedLeases(repeated_units);
 }
 
 // An execution that outlasts its unit's saved one may have truncated the unit's files. If it is interrupted,

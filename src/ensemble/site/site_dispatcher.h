@@ -126,9 +126,9 @@ class SiteDispatcher {
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;
   TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.
+  RangeSet rewritten_units_;     // Saved, but leased until an execution with side effects has succeeded here.
+  RangeSet unsaved_units_;       // Assigned, but withdrawn or failed, so their files do not matter.
   // Queued again while a worker may have had them. Only their workers' deaths need a search of the pool.
-  RangeSet rewritten_units_;  // Saved, but leased until an execution with side effects has succeeded here.
-  RangeSet unsaved_units_;    // Assigned, but withdrawn or failed, so their files do not matter.
   RangeSet repeated_units_;
   TimePoint starvation_time_;  // Since then, units have waited and none was assigned.
 

@@ -75,6 +75,7 @@ class WorkerNode {
   // No observer sees all that the units do.
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
+  bool IsCompletingUnit() const { return running_unit_ && !delayed_return_; }
   bool HasUndeliveredUnits() const { return !undelivered_units_.empty(); }
 
   // Sends what is due.

@@ -161,7 +161,8 @@ class WorkerProcess : private WorkerEnvironment {
 
   // An attempt with side effects outlasts the job, since it may have truncated a file of its saved unit.
   [[gnu::hot]] void PublishSideEffects() {
-    record_.SetRunningSideEffects(is_executing_unit_ && node_.NeedsTick() && node_.PresumesSideEffects());
+    record_.SetRunningSideEffects(is_executing_unit_ && node_.IsCompletingUnit() &&
+                                  node_.PresumesSideEffects());
   }
 
   // Applies a change to the node on the progress thread.
