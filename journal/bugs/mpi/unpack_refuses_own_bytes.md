@@ -18,7 +18,9 @@ A packed buffer does not record the origin of its bytes, so the process has one 
 
 Open (K58): a program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Two designs
 were rejected without being built. A mark in the buffer doubles packed bytes, which overflows buffers that are sized
-without MPI_Pack_size. A table of address ranges misses a memcpy, and then accepts foreign bytes. To avoid it: pack
+without MPI_Pack_size. A table of address ranges misses a memcpy, and then accepts foreign bytes. No rule outside the buffer can
+do better: a program that copies the received bytes away, and back after its MPI_Pack, makes the script's calls with the
+script's addresses and contents, and must be refused. To avoid it: pack
 MPI_UNSIGNED_CHAR instead, or set `portable_bytes`.
 
 ## Cost

@@ -38,7 +38,8 @@ struct NodeAgent::Process {
   const ProcessRange* range = nullptr;
   ProcessState state;
   TimePoint start_time;
-  TimePoint exit_time;              // Of the process, or of its last output filter.
+  TimePoint exit_time;  // Of the process, or of its last output filter.
+  bool has_killed_background_processes = false;
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
   bool is_completing_unit = false;  // One with side effects, after the end of the job.
@@ -339,6 +340,7 @@ void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   if (host_deadline_) host_deadline_->HandleChildExit(pid);
   if (const auto entry = running_processes_.find(pid); entry != running_processes_.end()) {
     entry->second->exit_time = GetMonotonicTime();
+    entry->second->has_killed_background_processes = false;
     ReadRecord(*entry->second);
     pending_exits_.emplace(pid, exit);
   }
@@ -365,15 +367,20 @@ void NodeAgent::FinishExitedProcesses() {
                                           : kNone;
     // A filter may close its input before it has written its output.
     if (remaining == kFilter) process.exit_time = GetMonotonicTime();
-    if (remaining != kNone && GetMonotonicTime() < process.exit_time + kBackgroundProcessTimeout) {
-      pending_exits_.emplace(pid, exit);
-      continue;
-    }
-    if (remaining != kNone) {
+    const auto is_overdue = [&] {
+      return GetMonotonicTime() >= process.exit_time + kBackgroundProcessTimeout;
+    };
+    if (remaining != kNone && is_overdue() && !std::exchange(process.has_killed_background_processes, true)) {
+      KillProcessesExceptFilters(pid, process.record->GetInputInode());
+      process.exit_time = GetMonotonicTime();  // The filters now read the end of their input.
       callbacks_.on_output(
           STDERR_FILENO,
           fmt::format("metacomm: killed the background processes of rank {}, {} s after its exit\n",
                       process.state.index, kBackgroundProcessTimeout.count()));
+    }
+    if (remaining != kNone && !is_overdue()) {
+      pending_exits_.emplace(pid, exit);
+      continue;
     }
     running_processes_.erase(pid);
     kill(-pid, SIGKILL);  // Its descendants.

@@ -17,11 +17,14 @@
 namespace metacomm {
 namespace {
 
+bool HasInputPipe(pid_t pid, uint64_t excluded_inode) {
+  const std::string target = ReadProcessLink(pid, "fd/0");
+  return target.starts_with("pipe:") && target != fmt::format("pipe:[{}]", excluded_inode);
+}
+
 bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
+  if (!HasInputPipe(pid, excluded_inode)) return false;
   const Path path = fmt::format("/proc/{}/fd/0", pid);
-  std::error_code has_exited;
-  const std::string target = std::filesystem::read_symlink(path, has_exited);
-  if (!target.starts_with("pipe:") || target == fmt::format("pipe:[{}]", excluded_inode)) return false;
   const FileDescriptor input(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{input.get(), POLLIN, 0};
   return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
@@ -59,6 +62,17 @@ RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_ino
   };
   return std::ranges::any_of(ListChildren(), is_filter) ? RemainingProcesses::kFilter
                                                         : RemainingProcesses::kOther;
+}
+
+void KillProcessesExceptFilters(pid_t group_id, uint64_t input_inode) {
+  for (const pid_t child : ListChildren()) {
+    if (getpgid(child) != group_id || HasInputPipe(child, input_inode)) continue;
+    const std::vector<pid_t> descendants = ListDescendants(child);
+    kill(child, SIGKILL);
+    for (const pid_t descendant : descendants) {
+      if (getpgid(descendant) == group_id) kill(descendant, SIGKILL);
+    }
+  }
 }
 
 bool IsWaitingForPipe(pid_t pid, int descriptor) {

@@ -1,0 +1,22 @@
+# Piped background process is awaited
+
+Class: crash or hang. Found by: developer, MPI.
+Test: `tests/cases/bugs/mpi/piped_background_process_is_awaited.sh`.
+
+## Symptom
+
+A rank's wrapper runs `echo 1 | monitor &`, and the monitor never ends. Nor does the job, until it is cancelled.
+
+## Cause
+
+The agent waits without a limit for a process whose standard input is a closed pipe, which it takes for an output filter.
+
+## Fix
+
+Open. A filter that has read all its input and waits for a slow upload is in the same state: asleep, with an empty, closed
+pipe. Any time limit would lose that filter's output, so none was built. To avoid it: end the monitor in the wrapper, or give it
+its input in a file.
+
+## Cost
+
+None.
