@@ -91,6 +91,12 @@ bool Channel::HandlePacket(const SharedBytes& packet, TimePoint now) {
 
 Incarnation Channel::GetSourceIncarnation(ByteView packet) { return ByteReader(packet).ReadVarint(); }
 
+Incarnation Channel::GetDestinationIncarnation(ByteView packet) {
+  ByteReader reader(packet);
+  reader.ReadVarint();
+  return reader.ReadVarint();
+}
+
 bool Channel::HasPacket(TimePoint now) const {
   return HasAcknowledgement() || state_->sender.HasSegment(now);
 }

@@ -47,6 +47,8 @@ class Channel {
   bool HandlePacket(const SharedBytes& packet, TimePoint now);
   // The sender's incarnation. Throws kProtocol.
   static Incarnation GetSourceIncarnation(ByteView packet);
+  // Returns 0 if the source has yet to receive a packet.
+  static Incarnation GetDestinationIncarnation(ByteView packet);
 
   // Whether there is data within the window, a probe or an acknowledgement to send.
   bool HasPacket(TimePoint now) const;

@@ -137,6 +137,14 @@ class Messenger::Implementation {
     ReportAbort(kFailureStatus, "rank " + std::to_string(context_.rank) + " cannot continue: " + cause);
   }
 
+  // Without a launch id, only a second process of either rank shows that a manual start was repeated.
+  bool IsFromAnotherStart(const PeerLink& link, ByteView packet) const {
+    if (context_.launch_id != 0 || context_.job.mpi_reissue.is_enabled()) return false;
+    const Incarnation destination = Channel::GetDestinationIncarnation(packet);
+    return (destination != 0 && destination != context_.incarnation) ||
+           (link.GetIncarnation() != 0 && link.GetIncarnation() != Channel::GetSourceIncarnation(packet));
+  }
+
   void HandleUplinkEvents() {
     const GatewayUplink::Events events = uplink_.TakeEvents();
     if (events.fatal_error) return ReportFatalError(events.fatal_error->what());
@@ -150,6 +158,11 @@ class Messenger::Implementation {
     for (const Packet& packet : events.packets) {
       PeerLink* link = FindOrReplaceLink(packet.source, Channel::GetSourceIncarnation(packet.payload));
       if (!link) continue;
+      if (IsFromAnotherStart(*link, packet.payload)) {
+        return ReportFatalError(
+            "rank " + std::to_string(link->peer()) +
+            " belongs to another start of the job; end the command on every host, and start them all again");
+      }
       link->HandlePacket(packet.payload);
       if (changed_ranks.empty() || changed_ranks.back() != link->peer())
         changed_ranks.push_back(link->peer());
@@ -266,6 +279,11 @@ bool Messenger::HasEnded(Rank rank) const { return implementation_->HasEnded(ran
 
 void Messenger::ExpectProcess(ProcessId process) {
   implementation_->FindOrReplaceLink(Endpoint::OfRank(process.rank), process.incarnation);
+}
+
+bool Messenger::IsIncarnationKnown(Rank rank) const {
+  const PeerLink* link = implementation_->FindLink(rank);
+  return link && link->GetIncarnation() != 0;
 }
 
 bool Messenger::HasMoved(Rank rank) const {

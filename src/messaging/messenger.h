@@ -72,6 +72,8 @@ class Messenger {
   void ExpectProcess(ProcessId process);
   // Whether `rank`, from which a message has arrived, runs at another site than its own.
   bool HasMoved(Rank rank) const;
+  // Whether a process of `rank` has answered, so that no other can receive this one's messages.
+  bool IsIncarnationKnown(Rank rank) const;
 
   bool IsDead(Rank rank) const;
   // Whether it is dead or finalized.

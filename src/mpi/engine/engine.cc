@@ -32,7 +32,15 @@ Engine::Engine(const ProcessContext& process, const std::atomic<bool>& is_tolera
       messenger_(process_, *this) {
   Lock lock = AcquireLock();
   messenger_.Start();
-  if (process_.job.mpi_reissue.is_enabled()) StartReissue(lock);
+  if (process_.job.mpi_reissue.is_enabled()) {
+    StartReissue(lock);
+  } else if (process_.launch_id == 0 && process_.rank != kMasterRank) {
+    // The process of rank 0 identifies a manual start.
+    SendControl(kMasterRank, MessageHeader(MessageKind::kCredit, 0));
+    messenger_.WaitUntil(lock, [this] {
+      return messenger_.IsIncarnationKnown(kMasterRank) || messenger_.HasEnded(kMasterRank);
+    });
+  }
 }
 
 Engine::~Engine() = default;
