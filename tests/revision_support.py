@@ -9,7 +9,7 @@ HELD_UNIT = 6
 class Probe:
     """./model in a workspace. `change` gives one part of the experiment a value, 1 at first."""
 
-    def __init__(self, workspace, part=None, round_count=1):
+    def __init__(self, workspace, part=None, round_count=1, extra_flags=()):
         self.workspace = workspace
         self.part = part
         self.round_count = round_count
@@ -23,6 +23,7 @@ class Probe:
         }.get(part, [])
         if self.flags or part == "wrapper":
             self.change(1)
+        self.flags += extra_flags
         self.build_model(1)
 
     def build_model(self, version, name="model"):

@@ -28,13 +28,11 @@ class ProbeWithFile(Probe):
 @pytest.mark.parametrize("has_contents", [False, True])
 @parametrize_observer
 def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_contents, is_observed):
-    # An edit of a file that observed units read would end the launch.
-    probe = ProbeWithFile(workspace, "summary" if is_observed else "external", is_observed)
+    probe = ProbeWithFile(workspace, "summary", is_observed)
     if has_contents:
         probe.change(1)
     job = probe.start_held()
     with (workspace.directory / probe.part).open("a") as file:
-        # The units' value stays 1.
         file.write("\nline" if has_contents else "1")
     if has_contents:
         [log_path] = job.output_directory.glob("log/*.log")
@@ -122,3 +120,18 @@ def test_edit_of_a_file_that_an_unobserved_member_copies_is_refused(workspace, s
     for contents, expected_status in [("1", 0), ("2", 2)]:
         workspace.write_file("data/rain", contents)
         workspace.run_job("sh", "run.sh", "{x}", expected_status=expected_status, **options)
+
+
+@pytest.mark.parametrize("is_master_killed", [False, True])
+def test_removal_of_an_input_stops_the_run(workspace, is_master_killed):
+    probe = Probe(workspace, "external")
+    probe.change(2)
+    job = probe.start_held()
+    with job.pause_process("master"):
+        (workspace.directory / "external").unlink()
+        if is_master_killed:
+            job.kill_process("master")
+    probe.release()
+    job.wait_for_exit(2)
+    assert "external" in job.read_output()
+    assert set(export_column(job, "external")) == {2}

@@ -81,7 +81,8 @@ def test_worker_whose_code_cannot_be_pinned_is_turned_away(workspace):
 
 @pytest.mark.parametrize("part", ["shared_input", "input"])
 def test_acceptance_does_not_cover_a_change_during_the_run(workspace, part):
-    probe = Probe(workspace, part)
+    # The observer exempts /proc. It would check the new size of `hold` on a worker, and all of them are held.
+    probe = Probe(workspace, part, extra_flags=['-DHOLD_PATH="/proc/self/cwd/hold"'])
     probe.run_half(2)
     workspace.write_file("hold", bytes(HELD_UNIT))
     job = probe.start("--accept-changes")

@@ -2,7 +2,7 @@
  * A result names everything that it was computed with: ARGUMENT, the macro VERSION, the library's version,
  * and the numbers in the files `shared_input`, `input` (plus the sum of the earlier rounds' `external`) and
  * `external`. With -DHAS_LIBRARY the library is linked, and with -DPLUGIN_PATH each unit loads it. Units from
- * the size of the file `hold` on wait; reading it would make it an input. The master prints the sum of
+ * the size of the file `hold` on wait. The master prints the sum of
  * `external` that it has handled. With -DREADS_CLOCK, `external` is the execution's Unix time in
  * microseconds. */
 #include <dlfcn.h>
@@ -15,6 +15,10 @@
 
 #ifndef VERSION
 #define VERSION 1
+#endif
+
+#ifndef HOLD_PATH
+#define HOLD_PATH "hold"
 #endif
 
 typedef struct {
@@ -66,12 +70,6 @@ static int make_input(uint64_t unit_id, void* input, void* context) {
   return 0;
 }
 
-// The observer exempts /proc, so a change of this gate causes no check of a saved unit.
-static int is_unit_held(uint64_t unit_id) {
-  struct stat hold;
-  return stat("/proc/self/cwd/hold", &hold) == 0 && (long)unit_id >= hold.st_size;
-}
-
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   (void)context;
   *(unit_result*)result = (unit_result){argument,
@@ -80,7 +78,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
                                         *(const long*)mc_get_shared_input(),
                                         *(const long*)input,
                                         read_external_value()};
-  while (is_unit_held(unit_id)) usleep(10000);
+  for (struct stat hold; stat(HOLD_PATH, &hold) == 0 && (long)unit_id >= hold.st_size;) usleep(10000);
   return 0;
 }
 

@@ -53,6 +53,34 @@ TEST(FailureTest, SlowLastAttemptIsNotCopiedEarly) {
   EXPECT_EQ(model.execution_counts[7], 3);
 }
 
+// Until the outage ends, its executions equal those of a bad last unit in a job whose units cannot run twice.
+TEST(FailureTest, LastUnitAwaitsTheStallTimeoutIfEveryCanaryFails) {
+  for (const double outage_end : {45.0, 1e9}) {
+    ModelOptions options = EndWhen(Ending::kFailure, [&](const Execution& execution) {
+      return execution.time < outage_end && (execution.unit_id == 5 || execution.attempt_index > 0);
+    });
+    options.job.stall_timeout = 100s;
+    JobModel model(MakeShape({{2}}, 6, {1}), options);
+    model.RunUntil(40);
+    EXPECT_LE(model.executions.size(), 40);
+    if (outage_end < 100) {
+      EXPECT_TRUE(EndsWithin(model, 80, 40));
+    } else {
+      model.RunUntil(115);
+      EXPECT_TRUE(model.scheduler().HasStallTimedOut());
+    }
+  }
+}
+
+TEST(FailureTest, BadLastUnitFailsAlthoughNoUnitCanRunTwice) {
+  ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
+    return execution.unit_id == 5 || execution.attempt_index > 0;
+  });
+  options.has_side_effects = true;
+  JobModel model(MakeShape({{2}}, 6, {1}), options);
+  EXPECT_TRUE(EndsWithin(model, 40, 40, 1));
+}
+
 TEST(FailureTest, BadLastUnitsWithSideEffectsFailWithoutACanary) {
   for (const auto& [unit_count, seconds] : {std::pair(6, 20), {25, 20}, {105, 450}}) {
     ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
