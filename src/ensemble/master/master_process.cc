@@ -68,7 +68,8 @@ class MasterProcess : private MasterResources, private MasterCore {
         loop, context_,
         {[this](uint64_t sequence, const CommitPoint& point) { HandleCommit(sequence, point); },
          [](const Error& error) { throw error; }, std::bind_front(&MasterProcess::ReportOpeningWait, this)},
-        LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss);
+        LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss,
+        MakeTableVersion(ensemble_.attributes, ensemble_.unit_count));
     Start(*opened_log, std::move(description), start_time);
     if (ensemble_.make_unit_source) {
       source_ = ensemble_.make_unit_source(

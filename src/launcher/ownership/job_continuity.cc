@@ -13,6 +13,7 @@
 #include "launcher/plan/launch_plan.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_query.h"
+#include "result_log/reader/log_snapshot.h"
 #include "result_log/reader/result_reader.h"
 #include "wire/directory_layout.h"
 
@@ -37,18 +38,16 @@ bool IsOtherDirectoryOfRun(const Path& candidate, const Path& output_directory) 
              ReadJobDescription(output_directory / kJobDirectory).job_id;
 }
 
-// Only a launch in an output directory begins a revision. So if the replicas have a later one, and no launch
-// here was cut short, this directory is a backup, and a master would replace its results.
-bool IsBackupOfEarlierRevision(const Path& output_directory, const HeldRun& run,
-                               const JobDescription& held_job) {
-  const uint32_t revision = run.revision > 1 ? ReadLogRevision(output_directory / kResultLogDirectory) : 0;
-  if (revision == 0 || revision >= run.revision) return false;
-  const auto accepts_changes = [](const SteeringCommand& command) {
-    return command.kind == SteeringCommand::Kind::kLaunch && (command.value != 0 || command.recomputes);
-  };
+// Returns whether `metacomm recover` has asked a restored backup to go on without the replicas of `run`.
+// Otherwise the master refuses it. For another revision, that is certain before any file changes.
+bool IsRecoveredBackup(const Path& output_directory, const HeldRun& run) {
   const LogDirectory log = GetLogDirectory(output_directory);
-  return std::ranges::none_of(log.ListCommands(), accepts_changes) &&
-         (log.IsKnownLatest() || held_job.origin_inode != ReadInode(output_directory));
+  const LogLineage lineage = ReadLogLineage(log);
+  if (run.lineage.last_epoch < lineage.last_epoch || !lineage.ConflictsWith(run.lineage, log.ListCommands()))
+    return false;
+  if (ReadRequestedSteering(output_directory).is_recovery_requested) return true;
+  if (run.lineage.revision > lineage.revision) ThrowLineageConflict(output_directory, lineage, run.lineage);
+  return false;
 }
 
 // The directory that has used the replicas last is the original. It may be on another host, or removed.
@@ -74,14 +73,7 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const C
     if ((!is_own || ReadOriginDirectory(output_directory) != output_directory) &&
         IsOtherDirectoryOfRun(run.origin_directory, output_directory))
       return run.origin_directory;
-    if (is_own && IsBackupOfEarlierRevision(output_directory, run, job)) {
-      if (ReadRequestedSteering(output_directory).is_recovery_requested) return held_location;
-      throw Error(
-          ErrorCode::kInvalidArgument,
-          fmt::format("the replicas of {0} have the later revision {1}. Add --adopt to replace the results "
-                      "of {0} with theirs, or use `metacomm recover {0}` to go on without them",
-                      output_directory.string(), run.revision));
-    }
+    if (is_own && IsRecoveredBackup(output_directory, run)) return held_location;
     if (!is_own) other_job = std::move(job);
   }
   if (!other_job) return std::nullopt;

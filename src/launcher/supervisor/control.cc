@@ -185,8 +185,12 @@ void SubmitCommand(const Path& holder_directory, const SteeringCommand& command)
                           FormatDuration(timeout)));
 }
 
-void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes) {
+void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes, bool adopts_run) {
   RemoveCancellations(output_directory);
+  GetLogDirectory(output_directory).RemoveCommands([](const SteeringCommand& command) {
+    return command.kind == SteeringCommand::Kind::kAdopt;
+  });
+  if (adopts_run) QueueCommand(output_directory, {SteeringCommand::Kind::kAdopt});
   QueueCommand(output_directory, {.kind = SteeringCommand::Kind::kLaunch,
                                   .value = accepts_changes ? GetUnixMicroseconds() : 0,
                                   .recomputes = recomputes});

@@ -15,7 +15,7 @@ void CheckOutputDirectory(const Path& path);
 void SubmitCommand(const Path& holder_directory, const SteeringCommand& command);
 
 // Before a launch: ends a cancellation, and says whether its master may begin a revision.
-void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes);
+void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomputes, bool adopts_run);
 
 // Stops the job and waits until its processes have exited. Returns false if it was not running. Throws
 // kSystem if it may go on elsewhere.

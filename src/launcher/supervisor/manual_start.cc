@@ -113,7 +113,7 @@ class ForegroundRun {
     files[kJobFile] = FormatJobDescription(job);
     WriteJobFiles(directory_ / kJobDirectory, files);
     std::filesystem::remove(directory_ / kLaunchPlanFile);
-    QueueLaunch(directory_, options.accepts_changes, options.recomputes);
+    QueueLaunch(directory_, options.accepts_changes, options.recomputes, options.adopts_run);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
                                   .adopts_run = options.adopts_run});

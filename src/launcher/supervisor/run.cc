@@ -75,7 +75,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   if (!options.job_directory.empty()) ImportJobFiles(options.job_directory, directory / kJobDirectory);
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
-  QueueLaunch(directory, options.accepts_changes, options.recomputes);
+  QueueLaunch(directory, options.accepts_changes, options.recomputes, options.adopts_run);
   for (const char* name : {kRunStatusFile, kProcessesFile, kHolderStateFile})
     std::filesystem::remove(directory / name);
   for (const char* name : {kStandardOutputFile, kStandardErrorFile}) {

@@ -72,7 +72,7 @@ std::vector<SteeringCommand> ListReplicaCommands(const Path& output_directory) {
   std::vector<SteeringCommand> queue = GetLogDirectory(output_directory).ListCommands();
   std::erase_if(queue, [](const SteeringCommand& command) {
     return command.kind == Kind::kLaunch || command.kind == Kind::kCancel || command.kind == Kind::kRecover ||
-           command.kind == Kind::kSetFiles;
+           command.kind == Kind::kSetFiles || command.kind == Kind::kAdopt;
   });
   return queue;
 }

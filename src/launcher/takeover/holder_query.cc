@@ -13,7 +13,7 @@
 #include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
-#include "result_log/reader/result_reader.h"
+#include "result_log/reader/log_snapshot.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -110,7 +110,8 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
       run.master_command = master->command;
     if (query.reads_call_files && job.job_id == query.job_id) run.call_files.merge(ReadCallFiles(holder));
     if (job.job_id == query.job_id)
-      run.revision = std::max(run.revision, ReadLogRevision(holder / kResultLogDirectory));
+      run.lineage =
+          std::ranges::max(run.lineage, ReadLogLineage(GetLogDirectory(holder)), {}, &LogLineage::last_epoch);
     const HolderState state = ReadHolderState(holder);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;
@@ -138,14 +139,6 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
 }
 
 }  // namespace
-
-uint32_t ReadLogRevision(const Path& log_directory) {
-  try {
-    return ResultReader(GetPosixFileSystem(), log_directory).state().generations.GetRevision();
-  } catch (const Error&) {
-    return 0;
-  }
-}
 
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
                               const HolderQuery& query, Duration timeout) {

@@ -4,6 +4,7 @@
 #include "launcher/config/config.h"
 #include "launcher/config/job_files.h"
 #include "result_log/reader/stored_runs.h"
+#include "result_log/state/log_lineage.h"
 #include "result_log/state/steering.h"
 
 namespace metacomm {
@@ -32,8 +33,8 @@ struct HeldRun {
   // The run has gone on or has stopped without its output directory, which may so lack saved results.
   bool awaits_origin = false;
   std::map<std::string, std::string> call_files;  // By name, if the query has reads_call_files.
-  uint32_t revision = 0;  // 0 unless the query has its job_id, and its log is readable.
-  METACOMM_FIELDS(stored, revision, job_id, job_files, origin_directory, master_command, is_live,
+  LogLineage lineage;  // Empty unless the query has its job_id, and its log is readable.
+  METACOMM_FIELDS(stored, lineage, job_id, job_files, origin_directory, master_command, is_live,
                   awaits_origin, call_files)
 };
 
@@ -48,9 +49,6 @@ struct HolderAnswer {
   std::string error;         // Why a host has not answered.
   bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
 };
-
-// Returns the current revision of a log, or 0 if it is missing or damaged.
-uint32_t ReadLogRevision(const Path& log_directory);
 
 constexpr Duration kHolderQueryTimeout = 60s;
 

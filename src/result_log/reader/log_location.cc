@@ -9,9 +9,10 @@
 #include "base/checksum.h"
 #include "base/files/process_lock.h"
 #include "base/text.h"
-#include "result_log/storage/log_directory.h"
+#include "result_log/reader/log_snapshot.h"
 #include "status/takeover_status.h"
 #include "wire/directory_layout.h"
+#include "wire/job_description.h"
 #include "wire/run_identity.h"
 
 namespace metacomm {
@@ -43,6 +44,24 @@ std::string GetLinkName(const Path& holder_directory) {
 
 CommitPoint ReadCommitPoint(const Path& directory) {
   return LogDirectory(GetPosixFileSystem(), directory / kResultLogDirectory).ReadCommitPoint();
+}
+
+// Whether the output directory `path` is a copy or a backup of the one that `holder` serves. Both keep the
+// run id.
+bool IsCopyOfOrigin(const Path& path, const Path& holder) {
+  const LogDirectory log(GetPosixFileSystem(), path / kResultLogDirectory);
+  const LogDirectory holder_log(GetPosixFileSystem(), holder / kResultLogDirectory);
+  const auto read_job = [](const Path& directory) {
+    return ParseJobDescription(ReadFile(directory / kJobDirectory / kJobFile));
+  };
+  try {
+    if (log.ReadCommitPoint().epoch < holder_log.ReadCommitPoint().epoch &&
+        ReadLogLineage(log).IsBackupOf(ReadLogLineage(holder_log), log.ListCommands()))
+      return true;
+    return read_job(path).directory_salt != read_job(holder).directory_salt;
+  } catch (const Error&) {
+    return false;  // `path` has lost files.
+  }
 }
 
 constexpr Duration kCatchUpTimeout = 5s;
@@ -117,7 +136,8 @@ std::vector<Path> ListLocalHolders(const Path& path) {
       const Path directory = fs::canonical(entry.path(), is_missing);
       const std::optional<RunFile> run_file = is_missing ? std::nullopt : ReadRunFile(directory);
       if (run_file &&
-          (!IsOutputDirectory(path) || ReadRunFile(path).value_or(RunFile()).run.id == run_file->run.id))
+          (!IsOutputDirectory(path) || (ReadRunFile(path).value_or(RunFile()).run.id == run_file->run.id &&
+                                        !IsCopyOfOrigin(path, directory))))
         directories.push_back(directory);
     }
   }

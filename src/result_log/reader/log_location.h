@@ -17,7 +17,7 @@ std::string FindResultDirectory(const std::string& path);
 
 // Returns the directories of the replicas on this host for which `path` stands: the path of their output
 // directory, which need not exist here, or the directory of their agent. If `path` has a run, only those of
-// it.
+// it, and none if `path` is a separated copy or a restored backup.
 std::vector<std::filesystem::path> ListLocalHolders(const std::filesystem::path& path);
 bool IsOutputDirectory(const std::filesystem::path& path);
 

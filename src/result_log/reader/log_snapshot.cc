@@ -28,6 +28,14 @@ uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state) {
   return steering.GetUnitLimit();
 }
 
+LogLineage ReadLogLineage(const LogDirectory& directory) {
+  try {
+    return GetLogLineage(LogSnapshot(directory, false).state());
+  } catch (const Error&) {
+    return {};
+  }
+}
+
 LogSnapshot::LogSnapshot(LogDirectory directory, bool applies_limit)
     : directory_(std::move(directory)), applies_limit_(applies_limit) {
   LogBounds bounds = ReadLogBounds(directory_);

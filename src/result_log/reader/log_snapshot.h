@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "result_log/state/log_lineage.h"
 #include "result_log/storage/log_directory.h"
 
 namespace metacomm {
@@ -18,6 +19,9 @@ LogBounds ReadLogBounds(const LogDirectory& directory);
 
 // Returns the limit of `state`, or one that is queued for the next master.
 uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state);
+
+// Returns a default value if the log is missing or damaged.
+LogLineage ReadLogLineage(const LogDirectory& directory);
 
 // Immutable and thread-safe. With `applies_limit`, it lacks the units above a limit.
 class LogSnapshot {

@@ -18,7 +18,8 @@ struct ReplicationOptions {
   Incarnation incarnation = 0;
   // A lower bound for the new epoch. The wall clock keeps epochs unique after every disk was rolled back.
   uint64_t minimum_epoch = 1;
-  bool accept_loss = false;  // See ResultLog::Open.
+  bool accept_loss = false;   // See ResultLog::Open.
+  TableVersion launch_table;  // Likewise.
   // A voter that is silent, or stores nothing, for this long is replaced, if there is a spare.
   Duration holder_timeout = 10s;
   // Whether another holder can become the master. This one then commits a heartbeat record when it is idle.
@@ -105,6 +106,7 @@ class LogReplicator {
   // Of the latest log among the holders that have promised.
   HolderSet GetLatestHolderSet() const;
   void Recover();
+  void CheckLineage(const LogLineage& latest) const;
   bool AdoptLatestLog();
   void AdoptRecords(HolderIndex source, const SharedBytes& records);
   void BeginEpoch();
@@ -160,6 +162,7 @@ class LogReplicator {
   uint64_t next_steering_position_ = 0;
   uint64_t idle_position_ = 0;  // The log has ended here since idle_time_.
   TimePoint idle_time_;
+  const LogLineage initial_lineage_ = store_.GetSummary().lineage;
   const bool has_latest_marker_ = store_.directory().HasLatestMarker();
   const bool had_ended_ = store_.state().steering.end.has_value();  // The epoch record clears the end.
   bool is_unproven_ =

@@ -65,12 +65,25 @@ void LogReplicator::Recover() {
   BeginEpoch();
 }
 
+// The output directory may be a restored backup, with the only copy of its results.
+void LogReplicator::CheckLineage(const LogLineage& latest) const {
+  if (own_index_ != kOriginHolder) return;
+  const std::vector<SteeringCommand> queue = store_.directory().ListCommands();
+  const auto is_queued = [&](SteeringCommand::Kind kind) {
+    return std::ranges::count(queue, kind, &SteeringCommand::kind) != 0;
+  };
+  if (is_queued(SteeringCommand::Kind::kLaunch) && !is_queued(SteeringCommand::Kind::kAdopt) &&
+      initial_lineage_.ConflictsWith(latest, queue, options_.launch_table))
+    ThrowLineageConflict(GetParentDirectory(store_.directory().path()), initial_lineage_, latest);
+}
+
 // Takes one step towards the latest log. Returns true if this disk has it.
 bool LogReplicator::AdoptLatestLog() {
   const std::vector<LogSummary> summaries = GetSummaries();
   const LogSummary& local = summaries.front();
   const LogHistory& latest = SelectLatestLog(summaries).history;
   if (&latest == &local.history) return true;
+  CheckLineage(SelectLatestLog(summaries).lineage);
   const uint64_t divergence = local.history.FindDivergence(latest);
   if (divergence < local.history.end_position) {
     if (divergence < local.commit.position && !options_.accept_loss) {

@@ -32,10 +32,12 @@ class ResultLog {
   // Throws kFenced if another master has the directory, kInvalidArgument for the log of another job or an
   // unknown format version, and kCorruption if saved records are damaged and no replica has them. With
   // `accept_loss`, it instead drops such records, so that their units have no outcome, and does not wait for
-  // a holder that is silent.
-  // The destructor writes a checkpoint. Destroy the log while `loop` exists and is not running.
+  // a holder that is silent. Throws kInvalidArgument, and keeps the log, if LogLineage::ConflictsWith holds
+  // for the latest log and `launch_table`. The destructor writes a checkpoint. Destroy the log while `loop`
+  // exists and is not running.
   static std::unique_ptr<ResultLog> Open(EventLoop& loop, const ProcessContext& context,
-                                         LogCallbacks callbacks, bool accept_loss = false);
+                                         LogCallbacks callbacks, bool accept_loss = false,
+                                         const TableVersion& launch_table = {});
   virtual ~ResultLog() = default;
 
   // ---- For the code that drives the log. ----

@@ -192,7 +192,8 @@ void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEn
 }
 
 std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext& context,
-                                           LogCallbacks callbacks, bool accept_loss) {
+                                           LogCallbacks callbacks, bool accept_loss,
+                                           const TableVersion& launch_table) {
   struct OpenStatus {
     bool is_open = false;
     std::optional<Error> error;
@@ -205,6 +206,7 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
   };
   ReplicationOptions options = MakeReplicationOptions(context);
   options.accept_loss = accept_loss;
+  options.launch_table = launch_table;
   options.has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value();
   for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
     try {

@@ -46,6 +46,8 @@ void SteeringState::Apply(const SteeringCommand& command) {
     case kEnd:
       end = command.end;
       break;
+    case kAdopt:
+      break;
     default:
       throw Error(ErrorCode::kProtocol,
                   "unknown steering command of kind " + std::to_string(static_cast<int>(command.kind)));

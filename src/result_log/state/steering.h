@@ -49,6 +49,7 @@ struct SteeringCommand {
                     // A nonzero `value` is the number of rows that they have now.
     kEnd = 10,      // Sets `end`. It is never queued.
     kLimit = 11,    // Only the units below `value` are needed, or all if it is 0.
+    kAdopt = 12,    // While it is queued, a launch takes the latest log despite a conflict of lineages.
   };
 
   Kind kind = Kind::kPause;

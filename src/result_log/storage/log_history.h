@@ -2,7 +2,7 @@
 // record are equal up to where the first of them leaves that epoch.
 #pragma once
 
-#include "result_log/state/log_state.h"
+#include "result_log/state/log_lineage.h"
 
 namespace metacomm {
 
@@ -30,7 +30,8 @@ struct LogSummary {
   CommitPoint commit;    // The latest point that this disk knows to be saved.
   HolderSet holder_set;  // At the end of `history`.
   uint64_t token = 0;
-  METACOMM_FIELDS(history, commit, holder_set, token)
+  LogLineage lineage;
+  METACOMM_FIELDS(history, commit, holder_set, token, lineage)
 
   bool IsEmpty() const { return history.end_position == 0; }
   uint64_t GetSavedSize() const { return std::min(commit.position, history.end_position); }

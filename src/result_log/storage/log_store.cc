@@ -119,7 +119,9 @@ void LogStore::OverwriteRange(uint64_t begin, uint64_t end, const std::function<
 LogSummary LogStore::GetSummary() const {
   LogHistory history = GetHistory();
   const CommitPoint commit = history.RemoveEmptyEpochs(commit_point_);
-  return {std::move(history), commit, state_.holder_set, token_};
+  LogLineage lineage = GetLogLineage(state_);
+  lineage.last_epoch = std::max(lineage.last_epoch, commit_point_.epoch);  // Damage may hide epochs.
+  return {std::move(history), commit, state_.holder_set, token_, lineage};
 }
 
 void LogStore::SetPromise(uint64_t epoch, Incarnation master_incarnation) {

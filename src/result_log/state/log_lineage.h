@@ -1,0 +1,42 @@
+// Distinguishes a restored backup of an output directory from a directory whose log is merely behind
+// (docs/internals/ownership.md).
+#pragma once
+
+#include "result_log/state/log_state.h"
+
+namespace metacomm {
+
+// Of the rows and the definition of a table run. Any other job has constant attributes.
+struct TableVersion {
+  uint64_t attributes_checksum = 0;
+  uint64_t unit_count = 0;
+  METACOMM_FIELDS(attributes_checksum, unit_count)
+};
+
+TableVersion MakeTableVersion(std::string_view job_attributes, uint64_t unit_count);
+
+struct LogLineage {
+  uint64_t last_epoch = 0;
+  uint64_t launch_epoch = 0;   // In which the latest launch began.
+  uint64_t acceptance_id = 0;  // Of that launch.
+  uint32_t revision = 0;
+  TableVersion table;
+  bool has_results = false;
+  METACOMM_FIELDS(last_epoch, launch_epoch, acceptance_id, revision, table, has_results)
+
+  // Whether this log of an output directory has results, and `other` has a launch that was not made there.
+  // `queue` has the directory's queued commands.
+  bool IsBackupOf(const LogLineage& other, const std::vector<SteeringCommand>& queue) const;
+  // Whether adopting `other` would replace the directory's revision, or leave it without the table that its
+  // log describes. `launch_table` is that of the current launch, if it is known.
+  bool ConflictsWith(const LogLineage& other, const std::vector<SteeringCommand>& queue,
+                     const TableVersion& launch_table = {}) const;
+};
+
+LogLineage GetLogLineage(const LogState& state);
+
+// Throws kInvalidArgument with the remedies for a conflict of `own` with `other`.
+[[noreturn]] void ThrowLineageConflict(const std::string& output_directory, const LogLineage& own,
+                                       const LogLineage& other);
+
+}  // namespace metacomm
