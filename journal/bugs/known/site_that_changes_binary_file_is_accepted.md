@@ -22,6 +22,9 @@ was undone, because a site's own settings are such a file too, so it refused cor
 a path (../checks/date_in_binary_output_fails_site.md, ../checks/site_path_in_binary_output_is_refused.md). A checksum
 cannot tell those from other numbers.
 
+No rule can pass this script: its file has 8 bytes without a format, and a correct model that writes the `threads` of its
+site.cfg there gives the same observations. Comparing the variables of a NetCDF file was not tried; it would cover only that format.
+
 To avoid it: save the important numbers as arrays or columns too.
 
 ## Cost

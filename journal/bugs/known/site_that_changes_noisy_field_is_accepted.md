@@ -23,6 +23,9 @@ times its variation and a factor of 5. It was undone, because a site's own setti
 correct sites that report their run time (../checks/slow_site_with_duration_column_is_refused.md). An unlabelled run
 time may differ by any factor.
 
+No rule can pass this script: a correct model that prints its run time, at a site whose site.cfg makes it slower, gives the
+same observations.
+
 To avoid it: seed the model from `{seed}` or the unit id.
 
 ## Cost

@@ -21,6 +21,9 @@ Open: an attempt failed a site with the same code and a differing data file for 
 undone, because a site's own settings are such a file too, so it refused correct sites whose report echoes a setting
 (../checks/queue_name_in_report_is_refused.md). Nothing tells such a word from an outcome.
 
+No rule can pass this script: a correct model that prints `stage 7 batch` and `stage 7 normal`, with the queue of each site.cfg,
+gives the same observations.
+
 To avoid it: save the outcome as a number, or as an output of its own.
 
 ## Cost
