@@ -15,6 +15,7 @@ The log has only the digest of a long value, which may be a credential.
 ## Fix
 
 Open: no execution can have the earlier value. Refusing every changed variable would refuse a resume with another `PATH`.
+Short values that have changed with it are not compared either (resume_check_removes_other_files.md).
 
 To avoid it: pass settings as arguments or in files, or resume with the same variables.
 

@@ -47,18 +47,18 @@ std::map<std::string, std::string> SelectShortValues(const Fingerprint& environm
 
 VariableOverrides ListFormerValues(const Fingerprint& former, const Fingerprint& current) {
   VariableOverrides overrides;
-  for (const auto& [key, value] : former) {
-    if (!key.starts_with(kShortValuePrefix)) continue;
-    const std::string name = key.substr(1);
-    const auto digest = current.find('$' + name);
-    if (digest == current.end() || digest->second != ComputeVariableDigest(name, value))
-      overrides[name] = value;
+  for (const auto& [key, digest] : former) {
+    if (!key.starts_with('$') || (current.contains(key) && current.at(key) == digest)) continue;
+    const auto value = former.find(kShortValuePrefix + key.substr(1));
+    if (value == former.end()) return {};
+    overrides[key.substr(1)] = value->second;
   }
-  // A long value may be a directory, without which "$WORK/$ID" would name other files.
-  for (const auto& [key, value] : current) {
-    if (key.starts_with(kShortValuePrefix) && value.find('/') == std::string::npos &&
-        !former.contains('$' + key.substr(1)))
-      overrides[key.substr(1)] = std::nullopt;
+  for (const auto& [key, digest] : current) {
+    if (!key.starts_with('$') || former.contains(key)) continue;
+    // `former` also lacks a variable whose value was the directory of an allocation.
+    const auto value = current.find(kShortValuePrefix + key.substr(1));
+    if (value == current.end() || value->second.find('/') != std::string::npos) return {};
+    overrides[key.substr(1)] = std::nullopt;
   }
   return overrides;
 }

@@ -18,8 +18,8 @@ constexpr char kShortValuePrefix = '=';
 // `environment` is this process's, from DescribeEnvironment.
 std::map<std::string, std::string> SelectShortValues(const Fingerprint& environment);
 
-// Returns the overrides that undo the changes from `former` to `current`, apart from those whose former value
-// is unknown. Both have digests and short values.
+// Returns the overrides that undo all changes from `former` to `current`, which have digests and short
+// values. It returns none if a long value has changed: in a mix of both, "$WORK/$RUN" could name other files.
 VariableOverrides ListFormerValues(const Fingerprint& former, const Fingerprint& current);
 
 // Overrides variables of this process during its lifetime. Only the thread that computes units may use it.
