@@ -121,10 +121,6 @@ void FaultInjector::FailLink() {
   for (uint64_t count = events_.Draw(3) == 0 ? 4 : 1; count > 0; --count) {
     ScheduleUndo(delay, [set_cut] { set_cut(true); });
     ScheduleUndo(delay += DrawOutage(), [set_cut] { set_cut(false); });
-    for (const SiteIndex site : {source, destination}) {
-      TimePoint& end_time = world_.history.cut_end_times[site];
-      end_time = std::max(end_time, events_.now() + delay);
-    }
     delay += events_.DrawDuration(500ms);
   }
 }

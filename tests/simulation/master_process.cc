@@ -32,10 +32,7 @@ class MasterProcess::Core : public MasterCore {
     process_.SendToGateway(gateway_index, message);
   }
 
-  void MakeInputs(InputRequest request) override {
-    if (request.kind == LeaseKind::kCopy) process_.RecordCopies(request.units, request.session.gateway.site);
-    MasterCore::MakeInputs(std::move(request));
-  }
+  void MakeInputs(InputRequest request) override { MasterCore::MakeInputs(std::move(request)); }
 
   bool ReadsPayloads() const override { return true; }
 
@@ -273,10 +270,6 @@ void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
   if (!is_serving_) return;
   if (const auto* results = std::get_if<Results>(&message))
     received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
-  if (const auto* envelope = std::get_if<SiteEnvelope>(&message);
-      envelope != nullptr && !std::holds_alternative<DirectiveRequest>(DecodeMessage(envelope->tail))) {
-    contact_times_[envelope->session.gateway.site] = now();
-  }
   Guard([&] { core_->HandleMessage(gateway_index, message); })();
 }
 
@@ -345,18 +338,6 @@ void MasterProcess::RecordOutcomes(const RangeSet& units) {
   REQUIRE(ended_units_.Intersect(units).empty(), "unit {} has two outcomes",
           ended_units_.Intersect(units).front());
   ended_units_.Insert(units);
-}
-
-void MasterProcess::RecordCopies(const RangeSet& units, SiteIndex site) {
-  units.ForEach([&](uint64_t unit_id) {
-    const auto previous = copy_sites_.find(unit_id);
-    const TimePoint start_time = now() - SchedulerTimings().silence_timeout;
-    if (previous != copy_sites_.end() && contact_times_[previous->second] <= start_time &&
-        world_.history.cut_end_times[previous->second] > start_time) {
-      ++world_.history.cut_copy_counts[unit_id];
-    }
-    copy_sites_[unit_id] = site;
-  });
 }
 
 }  // namespace metacomm::simulation

@@ -54,7 +54,6 @@ class MasterProcess : public RankProcess {
   bool IsOutdated() const;
   void RecordAcknowledgement(uint16_t gateway_index, const BatchAcknowledgement& acknowledgement);
   void RecordOutcomes(const RangeSet& units);
-  void RecordCopies(const RangeSet& units, SiteIndex site);
 
   const size_t log_node_;
   EnsembleDefinition ensemble_;
@@ -70,8 +69,6 @@ class MasterProcess : public RankProcess {
   std::map<std::pair<uint16_t, uint64_t>, RangeSet> received_units_;  // By gateway and batch id.
   RangeSet ended_units_;                                              // With durable outcomes.
   size_t generation_count_ = 0;                                       // That RecordGenerations has seen.
-  std::map<SiteIndex, TimePoint> contact_times_;                      // Of each site's latest report.
-  std::map<uint64_t, SiteIndex> copy_sites_;                          // By unit: where its latest copy went.
 };
 
 }  // namespace metacomm::simulation

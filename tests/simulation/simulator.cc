@@ -120,11 +120,10 @@ void RunSeed(uint64_t seed, bool adds_units) {
   CheckLog(world, SimulatedLogCluster::kMasterNode);
   for (uint64_t unit_id = 0; is_mild && unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
-    // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy. A
-    // further copy needs the site of the previous one to be cut off, which nothing tells from its loss.
+    // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy.
     const uint64_t wasted_count =
         world.history.interruption_counts[unit_id] + world.history.lost_result_counts[unit_id];
-    const uint64_t limit = 2 + wasted_count + world.history.cut_copy_counts[unit_id];
+    const uint64_t limit = 2 + wasted_count;
     REQUIRE(count <= limit, "unit {} ran {} times; the limit is {}", unit_id, count, limit);
   }
 }

@@ -70,11 +70,7 @@ class History {
 
   std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
   std::map<uint64_t, uint64_t> lost_result_counts;   // By unit: unacknowledged results whose worker died.
-  // By unit: further copies that were leased when the site of the previous copy had been cut, and silent for
-  // silence_timeout.
-  std::map<uint64_t, uint64_t> cut_copy_counts;
-  std::map<SiteIndex, TimePoint> cut_end_times;  // Of the last cut of any of the site's links.
-  RangeSet acknowledged_units;                   // The master has acknowledged their batches.
+  RangeSet acknowledged_units;                       // The master has acknowledged their batches.
   RangeSet retried_units;
   uint64_t retry_generation = 0;  // The latest committed one.
   uint64_t latest_epoch = 0;      // Of the masters that have opened the log.
