@@ -20,7 +20,10 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
   const bool is_own_process = !outcome.observation;
   retained_inputs_.ReopenEditedFiles();
   report_ = is_own_process ? observer_.TakeReport() : *std::move(outcome.observation);
-  if (is_own_process) retained_inputs_.AddFiles(report_.files);
+  if (is_own_process) {
+    retained_inputs_.AddFiles(report_.files);
+    retained_inputs_.AddOutputReads(report_.output_reads);
+  }
   observer_.PrepareForLog(report_.files);
   if (is_own_process) {
     if (const int number = observer_.GetOutsideSignal()) report_.interruption = DescribeOutsideSignal(number);

@@ -33,7 +33,11 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
     return open_files->contains(std::filesystem::canonical(path, error));
   };
   for (const ObservedFile& file : files) {
-    if (file.kind == Kind::kOutput && inputs_.erase(file.path) > 0) open_paths_.erase(file.path);
+    if (file.kind == Kind::kOutput) {
+      open_paths_.erase(file.path);
+      // Otherwise ForgetChangedFiles must notice the process's own write.
+      if (!can_forget_) inputs_.erase(file.path);
+    }
     if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
     max_report_size_ = std::max(max_report_size_, ++data_count);
     // A version that ForgetChangedFiles has found replaces the entry.
@@ -52,6 +56,16 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
   if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
     std::erase_if(open_paths_,
                   [&](const std::string& path) { return !is_open(path) && inputs_.erase(path) > 0; });
+}
+
+void RetainedInputs::AddOutputReads(const std::map<std::string, uint64_t>& stamps) {
+  for (const auto& [path, stamp] : stamps) {
+    if (stamp == 0) {
+      inputs_.erase(path);
+    } else if (can_forget_ && inputs_.size() < kMaxForgettableInputCount && !inputs_.contains(path)) {
+      inputs_[path] = {.checked_stamp = stamp, .index = next_index_++};
+    }
+  }
 }
 
 // Closing a second descriptor would release the process's locks on the file.

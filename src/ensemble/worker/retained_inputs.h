@@ -14,6 +14,8 @@ class RetainedInputs {
 
   // Takes the files of a report, with absolute paths.
   void AddFiles(const std::vector<ObservedFile>& files);
+  // Takes AttemptReport::output_reads. Those files matter only to ForgetChangedFiles.
+  void AddOutputReads(const std::map<std::string, uint64_t>& stamps);
   // Counts as read each file that the process has kept open or mapped, and that was edited in place. The
   // observer then reports its new digest.
   void ReopenEditedFiles() const;
