@@ -138,6 +138,8 @@ struct EnsembleDefinition {
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.
   // Optional. Called before a unit if a data file that an earlier one has read has changed since.
   std::function<void()> forget_files;
+  // With forget_files: whether the unit may have been added after all that this worker has run.
+  std::function<bool(uint64_t unit_id)> may_be_added_later;
   // Appends the packed result to `output`. `type` is the master's input type.
   std::function<ExecutionOutcome(uint64_t unit_id, const TypePtr& type, ByteView input, Bytes& output)>
       compute_result;

@@ -1,6 +1,9 @@
 """Values without a typed form: functions in results and checkpoints, sets, and exceptions."""
 
 import pytest
+from checkpoint_support import wait_for_checkpoint
+from harness import Job
+from python_scripts import write_script
 
 MODULE = """
 SETTINGS, offset = {"rain": 0}, 0
@@ -44,10 +47,10 @@ def test_returned_function_keeps_the_variables_that_its_unit_has_set(workspace, 
     """)
 
 
-def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(workspace, run_script):
+def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(workspace, python):
     workspace.write_file("basin.py", MODULE)
     workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
-    run_script("""
+    script = """
         import basin
         from basin import SETTINGS
 
@@ -70,6 +73,9 @@ def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(works
                 state["total"] += state["get_inflow"]() + basin.get_rain() + OUTLET[0]
                 metacomm.save_checkpoint(state)
                 if dies and day == 18 and not os.path.isdir("has_died"):
+                    while not os.path.isdir("may_die"):
+                        time.sleep(0.01)
+                        metacomm.save_checkpoint(state)
                     os.mkdir("has_died")
                     os.kill(os.getpid(), 9)
             if first_day:
@@ -79,7 +85,11 @@ def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(works
         results = metacomm.map(simulate, {"rate": [2, 3]}, output="output", config="job.toml")
         assert results["value"][:].tolist() == [simulate(rate, False) for rate in (2, 3)]
         assert os.path.isdir("has_died") and not os.path.isdir("has_continued")
-    """)
+    """
+    process = workspace.start_command(python, write_script(workspace, script))
+    wait_for_checkpoint(workspace)
+    (workspace.directory / "may_die").mkdir()
+    Job(workspace, workspace.directory / "output", process).wait_for_exit()
     assert "the unit starts again" in (workspace.directory / "output/logs/lab.log").read_text()
 
 

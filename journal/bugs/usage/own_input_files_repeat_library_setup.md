@@ -14,8 +14,8 @@ time, and 342 of 600 rows are wrong.
 
 ## Fix
 
-Only a real change drops them, and only in a Pool. To bound the cost, a worker checks its first and its latest files each
-time, and all of them within 5% of its time.
+Only a real change drops them, and only in a Pool. To bound the cost, a worker checks its first and its latest files for
+each new call, which a Pool's input now shows, and all of them within 5% of its time.
 
 ## Cost
 

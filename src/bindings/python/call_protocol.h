@@ -11,6 +11,8 @@ struct PoolInput {
   SharedBytes definition;
   SharedBytes row;
   METACOMM_FIELDS(definition, row)
+  // The end of the units that were added with this one. It follows the fields, unless it is 0.
+  uint64_t end_unit = 0;
 
   CallDefinition GetDefinition(const CallDefinition& first) const {
     return definition.empty() ? first : Deserialize<CallDefinition>(definition);
@@ -36,8 +38,10 @@ inline Bytes SerializeChangedDefinition(const StoredCall& first_call, const Stor
   return is_unchanged ? Bytes() : Serialize(definition);
 }
 
-inline void AppendPoolInput(const SharedBytes& definition, ByteView row, Bytes& output) {
-  AppendBlob(Serialize(PoolInput{definition, {nullptr, row}}), output);
+inline void AppendPoolInput(const SharedBytes& definition, ByteView row, Bytes& output,
+                            uint64_t end_unit = 0) {
+  const PoolInput input{definition, {nullptr, row}};
+  AppendBlob(end_unit == 0 ? Serialize(input) : Serialize(std::pair(input, end_unit)), output);
 }
 
 // Returns the blob at the start of `packed`, and moves `packed` past it.
@@ -49,7 +53,12 @@ inline ByteView TakeBlob(ByteView& packed) {
 }
 
 inline PoolInput ParsePoolInput(ByteView packed) {
-  return Deserialize<PoolInput>({nullptr, TakeBlob(packed)});
+  const SharedBytes body(nullptr, TakeBlob(packed));
+  ByteReader reader(body);
+  PoolInput input;
+  ReadValue(reader, body, input);
+  if (!reader.remaining().empty()) ReadValue(reader, body, input.end_unit);
+  return input;
 }
 
 }  // namespace metacomm::python

@@ -79,9 +79,11 @@ void CallStore::MakeInput(uint64_t unit_id, Bytes& output) {
   if (call_end == record_->call_ends.end())
     throw Error(ErrorCode::kCorruption, fmt::format("the log has lost the input of unit {}", unit_id));
   const InputBlock& call = record_->calls.record.calls[call_end - record_->call_ends.begin()];
+  // The inputs of an earlier release's run must keep their hashes.
+  const uint64_t end_unit = first_call_.function_record.has_legacy_digests ? 0 : record_->calls.end_unit;
   AppendPoolInput(definition_record_ ? definition_record_->calls.record.definition.value().changed_definition
                                      : SharedBytes(),
-                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output);
+                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output, end_unit);
 }
 
 void CallStore::MakeFileInput(uint64_t unit_id, Bytes& output) {

@@ -34,10 +34,10 @@ class CallWorker {
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
     ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
     ensemble.forget_files = [this] {
-      if (is_table_) return;  // Only a Pool's later units may use a new version.
       ++file_change_count_;
       input_converter_.reset();
     };
+    ensemble.may_be_added_later = [this](uint64_t unit_id) { return unit_id >= known_unit_count_; };
     return ensemble;
   }
 
@@ -65,7 +65,6 @@ class CallWorker {
   }
 
   void PrepareCall(ByteView changed_definition, bool is_table) {
-    is_table_ = is_table;
     changed_definition_ = SharedBytes::Copy(changed_definition);
     CallDefinition definition = PoolInput{changed_definition_}.GetDefinition(first_definition_);
     if (definition.function.empty()) definition.function = first_definition_.function;
@@ -81,9 +80,11 @@ class CallWorker {
   void ScaleInput(const Type& type, Bytes& packed, double factor) const {
     if (type.kind() == Type::Kind::kRecord) return ScaleFloats(type, packed, factor);
     const PoolInput input = ParsePoolInput(packed);
-    // The row ends the input.
     const TypePtr row_type = ParseType(input.GetDefinition(first_definition_).input_type);
-    ScaleFloats(*row_type, std::span(packed).last(input.row.size()), factor);
+    ScaleFloats(
+        *row_type,
+        std::span(packed).subspan(static_cast<size_t>(input.row.data() - packed.data()), input.row.size()),
+        factor);
   }
 
   ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {
@@ -91,6 +92,8 @@ class CallWorker {
     // The script of a Pool may rebuild its model between two calls.
     Observer::GetInstance().SetChildCodePinning(is_table);
     const PoolInput input = is_table ? PoolInput{.row = {nullptr, packed}} : ParsePoolInput(packed);
+    // Only a Pool's later units may use a new version of a file.
+    known_unit_count_ = is_table ? UINT64_MAX : std::max(known_unit_count_, input.end_unit);
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);
@@ -109,7 +112,7 @@ class CallWorker {
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
   std::deque<AbiConverter> result_converters_;
   uint64_t file_change_count_ = 0;
-  bool is_table_ = false;
+  uint64_t known_unit_count_ = 0;
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
 };

@@ -25,6 +25,7 @@ class AttemptObservation {
         (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
     observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
     observer_.SetChildCodePinning(!is_added);
+    if (ensemble_.forget_files && ensemble_.may_be_added_later(unit_id)) retained_inputs_.RequestCheck();
     if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
     observer_.BeginAttempt(unit_id);
   }

@@ -79,13 +79,14 @@ void RetainedInputs::ReopenEditedFiles() const {
 }
 
 bool RetainedInputs::ForgetChangedFiles() {
-  if (inputs_.empty()) return false;
+  if (!needs_check_) return false;
   const TimePoint now = GetMonotonicTime();
   const bool was_idle = std::exchange(was_idle_, false);
   if (!was_idle && now - check_time_ < kBusyCheckInterval) return false;
   check_time_ = now;
   const bool checks_all = now >= full_check_time_;
   const size_t count = (was_idle ? kIdleCheckCount : kMaxInputCount) + max_report_size_;
+  needs_check_ = !checks_all && next_index_ > 2 * count;
   bool has_changed = false;
   for (auto& [path, input] : inputs_) {
     if (!checks_all && input.index >= count && input.index + count < next_index_ &&
