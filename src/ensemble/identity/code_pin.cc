@@ -16,6 +16,7 @@
 #include "base/system/file_descriptor.h"
 #include "base/text.h"
 #include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/host_files.h"
 
 namespace metacomm {
 namespace {
@@ -184,6 +185,12 @@ void CodePin::PinFile(const fs::path& path) const {
     unlink(partial_copy.c_str());
     LogMessage("cannot keep a copy of " + path.string() + ": " + error.code().message());
   }
+}
+
+bool CodePin::IsLaterVersion(const fs::path& path, const fs::path& other_path) const {
+  const Duration change_time = ReadFileState(path, true).change_time;
+  return change_time > ReadFileState(GetCopyPath(other_path), true).modification_time &&
+         change_time <= ReadFileState(GetCopyPath(path), true).modification_time;
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {

@@ -70,6 +70,9 @@ class CodePin {
   std::filesystem::path GetOriginalPath(const std::filesystem::path& path) const;
   std::filesystem::path GetCopyPath(const std::filesystem::path& path) const;
   std::vector<std::filesystem::path> ListOriginals() const;
+  // Whether the copy of `path` has a version that was written after the copy of `other_path` was made. The
+  // two copies may then be of different builds.
+  bool IsLaterVersion(const std::filesystem::path& path, const std::filesystem::path& other_path) const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 

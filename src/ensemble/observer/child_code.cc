@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 namespace metacomm {
@@ -38,8 +39,16 @@ std::optional<FileState> ChildCode::FindCopy(const std::string& path, bool is_ex
   const FileState original = files_.ReadState(files_.ResolvePath(path, true));
   FileState copy = files_.ReadState(pin_.GetCopyPath(original.path));
   if (copy.type != FileState::Type::kRegular || !rules_.IsChangedInput(original, copy)) return std::nullopt;
+  const auto is_later = [&](const fs::path& other) { return pin_.IsLaterVersion(other, original.path); };
+  if (std::ranges::any_of(pin_.ListOriginals(), is_later)) return std::nullopt;
+  replaced_paths_.insert(original.path);
   if (is_executed) executed_paths_.insert({path, original.path});
   return copy;
+}
+
+bool ChildCode::IsOfLaterBuild(const std::string& resolved_path) const {
+  return std::ranges::any_of(
+      replaced_paths_, [&](const std::string& other) { return pin_.IsLaterVersion(resolved_path, other); });
 }
 
 std::string ChildCode::PrepareExecutable(const std::string& path, const FileState& copy) const {

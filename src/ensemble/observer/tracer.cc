@@ -109,8 +109,9 @@ bool IsWarningSignal(int signal_number) {
 // Whether the call reads the status of the file that open(2) would give. Both must get the same version: cp
 // compares the inodes, and Python caches bytecode under the source's time.
 bool ReadsTargetStatus(const SystemCallStop& stop, const FilteredCall& call, const std::string& path) {
-  return call.operation == Operation::kReadStatus &&
-         ReadFileState(path, FollowsLink(stop)).type == FileState::Type::kRegular;
+  if (call.operation != Operation::kReadStatus) return false;
+  const FileState::Type type = ReadFileState(path, FollowsLink(stop)).type;
+  return type == FileState::Type::kRegular || type == FileState::Type::kMissing;
 }
 
 bool IsThreadOf(pid_t process_id, pid_t thread_id) {
@@ -203,9 +204,11 @@ class Tracer {
       return;
     const CodePin pin(options_.pin_directory);
     if (!options_.is_rank_filtered) return pin.PinFile(file.path);
-    std::future<void> copying = std::async(&CodePin::PinFile, &pin, files_.ResolvePath(file.path, true));
+    const std::string path = files_.ResolvePath(file.path, true);
+    std::future<void> copying = std::async(&CodePin::PinFile, &pin, path);
     while (copying.wait_for(5ms) == std::future_status::timeout) ContinueExemptCalls();
     copying.get();
+    if (child_code_.IsOfLaterBuild(path)) interruption_ = path + " has changed since the run started";
   }
 
   // Runs while a large file is read. The threads that send heartbeats and write the log must not wait for
@@ -507,7 +510,10 @@ class Tracer {
                          (stop.arguments[call.argument_index + 1] & (O_ACCMODE | O_PATH)) == O_RDONLY;
     if (!is_executed && !is_read && call.operation != Operation::kReadStatus) return false;
     const std::string source = FindBytecodeSource(path).value_or(path);
-    const std::optional<FileState> copy = child_code_.FindCopy(source, is_executed);
+    // A shell reads the status of a program to find it in PATH.
+    const std::optional<FileState> copy =
+        child_code_.FindCopy(source, is_executed || (!is_read && !HasScriptExtension(source) &&
+                                                     ClassifyReadFile(source) == ObservedFile::Kind::kData));
     if (!copy || (!is_executed && !is_read && !ReadsTargetStatus(stop, call, path))) return false;
     // Bytecode may be of the new version. The copy has none.
     std::string new_path = source == path ? copy->path : copy->path + 'c';

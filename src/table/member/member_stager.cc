@@ -79,12 +79,14 @@ void MemberStager::OpenScratchCache() {
   const FileCache& site_cache = *options_.cache;
   const uint64_t key = ComputePathKey(site_cache.directory());
   fs::create_directories(ResolvePinnedPath(options_.scratch_root));
-  // Half of the space is left to the members' outputs.
-  if (!AreOnDifferentMounts(site_cache.directory(), options_.scratch_root) ||
-      (sharing_.size > fs::space(options_.scratch_root).available / 2 &&
-       !fs::exists(directories_.GetSharedPath(key))))
-    return;
+  if (!AreOnDifferentMounts(site_cache.directory(), options_.scratch_root)) return;
   directories_.AcquireSharedDirectory(key);
+  // Half of the space is left to the members' outputs. Other sites and hosts may be about to copy too. The
+  // lock file shows that another worker has begun this copy.
+  const uint64_t total_size = sharing_.size * directories_.CountSharedDirectories();
+  if (total_size > fs::space(options_.scratch_root).available / 2 &&
+      !fs::exists(directories_.GetSharedPath(key) + "/lock"))
+    return directories_.ReleaseSharedDirectories();
   scratch_cache_.emplace(directories_.GetSharedPath(key),
                          [&site_cache](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
                            ReadBlocks(site_cache.StoreFile(file), offset, consume);

@@ -165,6 +165,12 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
             entry.is_in_search_path ? std::ranges::find_if(files, displaces_entry) : files.end();
         file != files.end())
       return Change{fmt::format("{} (which precedes {} in PATH)", file->path, path), true, entry.is_changed};
+    const auto is_later = [&](const ObservedFile& file) {
+      return IsPinnedCode(file) && pin_.IsLaterVersion(file.path, path);
+    };
+    if (const auto file = entry.is_changed ? std::ranges::find_if(files, is_later) : files.end();
+        file != files.end())
+      return Change{file->path, true, true};
     if (entry.is_changed && !change) change = {path, false, true};
   }
   return change;

@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "base/checksum.h"
 
@@ -13,6 +14,18 @@ namespace fs = std::filesystem;
 
 // A write within this time of a file's date may leave that unchanged.
 constexpr Duration kMaxTimeResolution = 2s;
+
+// Whether `contents` are text in which no word starts with a digit.
+bool IsHeaderOnly(std::string_view contents) {
+  bool is_in_name = false;
+  for (const unsigned char character : contents) {
+    if ((std::iscntrl(character) != 0 && std::isspace(character) == 0) ||
+        (std::isdigit(character) != 0 && !is_in_name))
+      return false;
+    is_in_name = std::isalnum(character) != 0 || character == '_' || character == '^';
+  }
+  return true;
+}
 
 Duration GetUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -61,7 +74,7 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   const bool has_values = std::ranges::any_of(value_outputs_, [&](const std::string& glob) {
     return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME) == 0;
   });
-  if ((has_values || IsReserved(target)) && version.size > 0)
+  if (version.size > 0 && (IsReserved(target) || (has_values && !IsHeaderOnly(AsText(MapFile(path))))))
     old_output_checksums_[target] = ComputeChecksum(MapFile(path));
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <csignal>
 #include <random>
 #include <set>
@@ -158,6 +159,14 @@ void WorkerDirectories::AcquireSharedDirectory(uint64_t key) const {
   fs::create_directories(path / kUsersName / fs::path(private_path_).filename());
   // This fails for another user's directory.
   fs::permissions(path, fs::perms::owner_all);
+}
+
+size_t WorkerDirectories::CountSharedDirectories() const {
+  return std::ranges::count_if(
+      fs::directory_iterator(fs::path(private_path_).parent_path()), [](const fs::directory_entry& entry) {
+        const std::string name = entry.path().filename();
+        return name.starts_with("metacomm-") && name.find(".shared.") != std::string::npos;
+      });
 }
 
 void WorkerDirectories::ReleaseSharedDirectories() const {

@@ -33,6 +33,8 @@ class WorkerDirectories {
   std::string GetSharedPath(uint64_t key) const;
   // Creates it, and keeps it until ReleaseSharedDirectories or this process's end. Throws filesystem_error.
   void AcquireSharedDirectory(uint64_t key) const;
+  // Includes those of other hosts.
+  size_t CountSharedDirectories() const;
   // Also removes the shared directories that no worker keeps.
   void ReleaseSharedDirectories() const;
 

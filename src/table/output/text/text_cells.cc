@@ -176,14 +176,29 @@ std::vector<size_t> ListFieldIndexes(std::string_view line) {
   return indexes;
 }
 
+// Whether each word of `row` starts or ends where that of `header` does.
+bool AreWordsAligned(std::string_view header, std::string_view row) {
+  const auto find_word = [](std::string_view line, size_t offset) {
+    const size_t begin = line.find_first_not_of("# ", offset);
+    return std::pair(begin, std::min(line.find(' ', begin), line.size()));
+  };
+  for (auto name = find_word(header, 0), value = find_word(row, 0); name.first != kNotFound;
+       name = find_word(header, name.second), value = find_word(row, value.second)) {
+    if (name.first != value.first && name.second != value.second) return false;
+  }
+  return true;
+}
+
 // A name and a value may each have a space, as "Flow (m3/s)" and "2020-05-01 06:00" have. Refuses a text in
 // which that reading fits every row, and gives another column.
 void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& header, size_t column_index,
                        std::string_view text) {
   std::vector<size_t> header_indexes;
+  std::string_view header_text;
   bool has_rows = false;
   for (RecordReader reader(text, header.delimiter); reader.ReadRecord();) {
     if (reader.line_number() == header.header_line) {
+      header_text = reader.line();
       header_indexes = ListFieldIndexes(
           reader.line().substr(std::min(reader.line().find_first_not_of("# \t"), reader.line().size())));
       if (header_indexes.size() != header.column_names.size()) return;
@@ -191,7 +206,8 @@ void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& 
       const std::vector<size_t> indexes = ListFieldIndexes(reader.line());
       if (indexes.size() != header_indexes.size() || indexes.back() != header_indexes.back() ||
           indexes[column_index] == header_indexes[column_index] ||
-          std::ranges::count(indexes, header_indexes[column_index]) != 1)
+          std::ranges::count(indexes, header_indexes[column_index]) != 1 ||
+          AreWordsAligned(header_text, reader.line()))
         return;
       has_rows = true;
     }
