@@ -14,8 +14,8 @@ so a member ran with variables that the user never had.
 
 ## Fix
 
-The check runs only if it can restore every variable that has changed.
+That fix is undone.
 
 ## Cost
 
-A short value is not compared if a long one has changed too (resume_with_side_effects_accepts_long_variable.md).
+resume_with_side_effects_accepts_changed_variable.md is open again.

@@ -19,10 +19,19 @@ comparison. The resumed context becomes `kUnchecked`.
 
 ## Fix
 
-The log keeps short values, which their 32-bit digests would reveal anyway. A resumed worker runs an unsaved unit with the
-earlier short values, and then with its own. `resume_with_side_effects_accepts_harmless_variables.sh` is a correct resume.
-Long values remain open: resume_with_side_effects_accepts_long_variable.md.
+Open: an attempt kept short values in the log, and ran an unsaved unit with the earlier values and then with the new ones.
+It passed this script, and was undone because it harmed correct resumes (see ../agreement/):
+
+- a member waited for ever with a licence port that the user had corrected (resume_with_corrected_variable_hangs.md);
+- any unread variable repeated members that refuse to replace their output, or that append to it
+  (resume_from_other_shell_fails_finished_members.md, resume_from_other_shell_multiplies_appended_rows.md);
+- the log revealed short passwords (log_stores_short_password.md);
+- a mix of both environments removed other files (former_variables_remove_other_directory.md).
+
+Repeating a saved unit would overwrite its files. Refusing every changed variable would refuse a resume with another `PATH`.
+
+To avoid it: pass settings as arguments or in files, or resume with the same variables.
 
 ## Cost
 
-A resume with side effects and another short value runs one unit three more times.
+None.

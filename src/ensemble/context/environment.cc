@@ -43,11 +43,6 @@ bool IsPathOfAllocation(const std::string& value, const std::string& job_id) {
 
 }  // namespace
 
-// The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
-std::string ComputeVariableDigest(const std::string& name, const std::string& value) {
-  return ComputeDigest(AsBytes(fmt::format("{}={}", name, value))).substr(0, 8);
-}
-
 Fingerprint DescribeVariables(std::string_view entries, const std::string& host) {
   std::map<std::string, std::string> variables;
   std::istringstream stream{std::string(entries)};
@@ -64,9 +59,10 @@ Fingerprint DescribeVariables(std::string_view entries, const std::string& host)
     const auto matches_name = [&name = name](const char* pattern) {
       return fnmatch(pattern, name.c_str(), 0) == 0;
     };
+    // The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
     if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) && value != host &&
         !IsPathOfAllocation(value, job_id))
-      environment['$' + name] = ComputeVariableDigest(name, value);
+      environment['$' + name] = ComputeDigest(AsBytes(fmt::format("{}={}", name, value))).substr(0, 8);
   }
   return environment;
 }

@@ -13,8 +13,6 @@ Fingerprint DescribeEnvironment(const std::string& host);
 // `entries` has "NAME=VALUE" entries, each followed by a zero byte.
 Fingerprint DescribeVariables(std::string_view entries, const std::string& host);
 
-std::string ComputeVariableDigest(const std::string& name, const std::string& value);
-
 // Identifies the context of a site's workers that have `environment`. Not zero.
 uint32_t ComputeContextId(const std::string& site_name, const Fingerprint& environment);
 

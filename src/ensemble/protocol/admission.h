@@ -18,11 +18,10 @@ struct AdmissionRequest {
   bool is_admitted = false;  // Tells a gateway the verdict that another one has passed on.
   Fingerprint environment;   // From DescribeEnvironment.
   std::string working_directory;
-  bool is_added = false;                            // The worker is not one of the configured ones.
-  uint64_t min_generation = 0;                      // Of the verdict, if is_admitted.
-  std::map<std::string, std::string> short_values;  // From SelectShortValues.
+  bool is_added = false;        // The worker is not one of the configured ones.
+  uint64_t min_generation = 0;  // Of the verdict, if is_admitted.
   METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted, environment,
-                  working_directory, is_added, min_generation, short_values)
+                  working_directory, is_added, min_generation)
 
   // Equal for requests that get the same verdict at one site.
   uint64_t ComputeId() const;

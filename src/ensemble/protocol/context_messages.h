@@ -2,7 +2,6 @@
 // and the master, they travel like those of admission.
 #pragma once
 
-#include "ensemble/context/former_variables.h"
 #include "ensemble/context/reproduction.h"
 
 namespace metacomm {
@@ -20,12 +19,11 @@ struct ContextTask {
   uint32_t context_id = 0;
   uint64_t unit_id = 0;
   ReproductionStage stage = ReproductionStage::kFirst;
-  double scale_factor = 1;      // For the floating-point inputs at kScaled.
-  bool is_exclusive = false;    // If it is repeated, it stays with its worker, or fails if it has none.
-  bool is_probe = false;        // It only asks for the ContextActivity.
-  SharedBytes tail;             // The packed input.
-  VariableOverrides variables;  // For this execution only.
-  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe, variables)
+  double scale_factor = 1;    // For the floating-point inputs at kScaled.
+  bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
+  bool is_probe = false;      // It only asks for the ContextActivity.
+  SharedBytes tail;           // The packed input.
+  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
 };
 
 struct ContextActivity {

@@ -16,7 +16,6 @@ WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessCo
                .is_added = context.rank >= context.job.GetWorldSize()},
       site_name_(context.job.sites.at(context.site).name),
       context_id_(ComputeContextId(site_name_, request_.environment)) {
-  request_.short_values = SelectShortValues(request_.environment);
   std::error_code is_removed;
   request_.working_directory = std::filesystem::current_path(is_removed);
 }

@@ -351,9 +351,7 @@ class WorkerProcess : private WorkerEnvironment {
     lock.unlock();
     Bytes result;
     observation_.BeginAttempt(task.unit_id);
-    std::optional<ScopedVariables> variables(task.variables);
     ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
-    variables.reset();
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
     std::optional<AttemptReport> report;

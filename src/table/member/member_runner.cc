@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/files/process_lock.h"
-#include "ensemble/context/former_variables.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "table/member/failure_message.h"
@@ -172,7 +171,6 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
 void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   std::vector<std::string>& environment = command_.process.environment;
   environment = common_variables_;
-  ScopedVariables::OverrideEntries(environment);
   environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
 }

@@ -82,9 +82,7 @@ bool ContextChecker::ExceedsContextLimit(const std::string& site_name, const Fin
   std::map<std::string, std::set<std::string>> digests;  // By variable. That of an unset one is empty.
   for (const auto& [name, digest] : environment) digests.try_emplace(name);
   for (const ContextRecord* record : records) {
-    for (const auto& [name, digest] : record->environment) {
-      if (!name.starts_with(kShortValuePrefix)) digests.try_emplace(name);
-    }
+    for (const auto& [name, digest] : record->environment) digests.try_emplace(name);
   }
   std::vector<std::string> varying_names;
   for (auto& [name, known_digests] : digests) {
@@ -120,8 +118,6 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                       std::views::transform(&ContextHistory::Context::record) |
                       std::views::filter([&](const ContextRecord& other) { return other.site == site_name; });
   if (known == nullptr && ExceedsContextLimit(site_name, request.environment)) return std::nullopt;
-  Fingerprint environment = request.environment;
-  environment.insert(request.short_values.begin(), request.short_values.end());
   const bool follows_reference = std::ranges::any_of(site_records, [&](const ContextRecord& other) {
     return other.epoch < log_.epoch() && (other.verdict == kReference || other.is_resume);
   });
@@ -130,7 +126,7 @@ std::optional<std::string> ContextChecker::AdmitContext(SiteIndex site, const Ad
                 .site = site_name,
                 .host = request.host,
                 .working_directory = request.working_directory,
-                .environment = std::move(environment),
+                .environment = request.environment,
                 .master_environment_id = master_environment_id_,
                 .epoch = log_.epoch(),
                 .is_resume = is_resume,
@@ -251,8 +247,6 @@ std::vector<std::string> ContextChecker::ListDifferences(const ContextRecord& tr
   Fingerprint unequal_variables;
   std::ranges::set_symmetric_difference(trusted.environment, record.environment,
                                         std::inserter(unequal_variables, unequal_variables.end()));
-  std::erase_if(unequal_variables,
-                [](const auto& entry) { return entry.first.starts_with(kShortValuePrefix); });
   std::ranges::copy(unequal_variables | std::views::keys, std::back_inserter(differences));
   if (differences.empty() && ((!shares_files && IsUnobserved(record)) ||
                               (IsUnobserved(trusted) && trusted.epoch < log_.state().launch_epoch)))
@@ -369,18 +363,12 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
   if (outcome.difference > 0) {
     const bool is_saved = check.is_reversed && !check.uses_held_unit;
     std::string predicate = "does not reproduce a saved result: it ";
-    if (check.uses_former_variables) predicate = "does not reproduce a result of the earlier variables: it ";
     if (check.is_reversed) {
       predicate = fmt::format("has {} a result that a checked worker does not reproduce: that worker ",
                               is_saved ? "saved" : "computed");
     }
     record.message = DescribeContext(record, predicate + change, check.differences);
     return RecordFailure(std::move(record), is_saved ? std::optional(unit_id) : std::nullopt);
-  }
-  // Other variables may have changed too, and a linked program may have read them at its start.
-  if (check.uses_former_variables) {
-    record.verdict = kUnchecked;
-    return RecordUnchecked(std::move(record), check, kSideEffectReason);
   }
   if (const std::optional<std::string> path = FindReusedOutput(record, check)) {
     record.difference = INFINITY;
@@ -496,7 +484,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
     // The failure may have damaged the held unit's files. The peer, which has computed it once, shows whether
     // it can replace them.
     if (const ContextRecord* peer = check.uses_held_unit ? FindPeer(record) : nullptr) {
-      if (peer->id != check.task->context_id && IsBusy(peer->id)) return true;
+      if (IsBusy(peer->id)) return true;
       check.reproduction.reset();
       check.task->context_id = peer->id;
       check.task->stage = ReproductionStage::kFirst;

@@ -77,8 +77,6 @@ class ContextChecker {
   std::string GetResumeWarning() const;
 
  private:
-  static constexpr const char* kSideEffectReason = "units may write files outside their private directories";
-
   struct Check {
     std::vector<std::string> differences;  // From the trusted contexts.
     RangeSet failed_units;                 // They have failed in the context or in its peer.
@@ -87,7 +85,6 @@ class ContextChecker {
     // The files that an earlier execution has written and a repetition has read. It is nullopt once a
     // repetition of this attempt has written a file, or was not observed.
     std::optional<std::set<std::string>> reused_paths;
-    bool uses_former_variables = false;  // The context is its own peer.
     // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer, or follows its
     // failure.
     std::optional<ContextTask> task;
@@ -177,8 +174,6 @@ class ContextChecker {
   // Returns the running context that computes the expected result for `record`, or null.
   const ContextRecord* FindPeer(const ContextRecord& record) const;
   bool NeedsHeldUnit(const ContextHistory::Context& context) const;
-  // Returns the overrides that give a resumed context the known variables of the context that it follows.
-  VariableOverrides ListFormerVariables(const ContextRecord& record) const;
   ValueSample SampleHeldResult(uint32_t context_id) const;
   void KeepHeldResult(const ResultBatch& batch, uint64_t unit_id);
   // Returns whether `batch` is held for the check of another context, which has lost its held unit.

@@ -17,6 +17,7 @@ constexpr Duration kProbeInterval = 1s;
 // A context that has had no worker for this long is checked by a peer, or else not at all.
 constexpr Duration kReversalTimeout = 5s, kAbsentWorkerTimeout = 20s;
 constexpr int kHangTimeoutFactor = 16;
+constexpr const char* kSideEffectReason = "units may write files outside their private directories";
 
 using enum ContextVerdict;
 
@@ -43,7 +44,6 @@ void ContextChecker::HandleResult(const ContextResult& result) {
     }
     if (!check.task || check.task->id != result.task_id) continue;
     check.task->id = 0;
-    check.task->variables.clear();
     if (result.sample && (result.has_side_effects || !result.input_keys)) check.reused_paths.reset();
     if (check.reused_paths)
       check.reused_paths->insert(result.output_paths.begin(), result.output_paths.end());
@@ -136,13 +136,11 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
       .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
   check.reused_paths.emplace();
   check.peer_input_keys.reset();
-  check.uses_former_variables = peer->id == record.id;
-  if (check.uses_former_variables) check.task->variables = ListFormerVariables(record);
   if (check.is_reversed)
     BeginReproduction(record, check,
                       check.uses_held_unit ? SampleHeldResult(record.id) : check.peer_input->sample);
   if (check.uses_held_unit) RecordRepetition(record.id, check.task->unit_id);
-  if (peer->verdict == kPending && ListFormerVariables(*peer).empty()) {
+  if (peer->verdict == kPending) {
     // Otherwise it would agree with the contexts that have agreed with it.
     ContextRecord unchecked = *peer;
     unchecked.verdict = kUnchecked;

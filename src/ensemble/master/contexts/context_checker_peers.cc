@@ -19,26 +19,10 @@ bool ContextChecker::NeedsUnsavedUnit(const ContextRecord& record) const {
           !record.is_resume && !record.has_changed_files && !progress_.has_round_ended);
 }
 
-VariableOverrides ContextChecker::ListFormerVariables(const ContextRecord& record) const {
-  if (!record.is_resume || record.has_changed_files || !NeedsUnsavedUnit(record)) return {};
-  const ContextRecord* earliest = nullptr;
-  for (const auto& [id, context] : history().contexts()) {
-    const ContextRecord& other = context.record;
-    const bool follows_reference =
-        other.is_resume && (other.verdict == kAgreed || other.verdict == kUnchecked);
-    if (other.site == record.site && (other.verdict == kReference || follows_reference) &&
-        (earliest == nullptr || other.epoch < earliest->epoch))
-      earliest = &other;
-  }
-  return earliest != nullptr ? ListFormerValues(earliest->environment, record.environment)
-                             : VariableOverrides();
-}
-
 const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const {
   const auto get_priority = [&](const ContextRecord& other) {
     return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.master_site);
   };
-  const bool has_former_variables = !ListFormerVariables(record).empty();
   const ContextRecord* peer = nullptr;
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& other = context.record;
@@ -46,8 +30,6 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
     if (!running_context_ids_.contains(id) || !site ||
         (HasAgreedBefore(record.id) && other.site == record.site))
       continue;
-    // It may have agreed only with `record`.
-    if (has_former_variables && other.epoch >= log_.state().launch_epoch) continue;
     const SiteView view = environment_.GetSiteView(*site);
     // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
     const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
@@ -56,8 +38,6 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
         (peer == nullptr || get_priority(other) > get_priority(*peer)))
       peer = &other;
   }
-  if (peer == nullptr && has_former_variables && running_context_ids_.contains(record.id))
-    return &history().FindContext(record.id)->record;
   return peer;
 }
 
@@ -68,8 +48,7 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const
       !NeedsUnsavedUnit(record) || (check != checks_.end() && check->second.HasTriedEnoughUnits()))
     return false;
   if (!SelectReferenceUnits(log_.state()).empty())
-    return (!record.is_resume || FindPeer(record) != nullptr) &&
-           (!CompareWithTrusted(context).empty() || !ListFormerVariables(record).empty());
+    return (!record.is_resume || FindPeer(record) != nullptr) && !CompareWithTrusted(context).empty();
   // The reference has yet to be selected.
   const SiteDescription& master_site = job_.sites[job_.master_site];
   const auto is_candidate = [&](const ContextRecord& other) {

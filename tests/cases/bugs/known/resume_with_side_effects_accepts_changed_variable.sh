@@ -3,6 +3,7 @@
 # has another value in the shell that resumes the job.
 # Expected: every result has the first value, or the resume has a nonzero status.
 # CONTROL=1 writes no reports.
+# Expected failure: open
 source "$(dirname "$0")/barrier_common.sh"
 
 mkdir reports
