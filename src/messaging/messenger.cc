@@ -139,9 +139,11 @@ class Messenger::Implementation {
 
   // Without a launch id, only a second process of either rank shows that a manual start was repeated.
   bool IsFromAnotherStart(const PeerLink& link, ByteView packet) const {
-    if (context_.launch_id != 0 || context_.job.mpi_reissue.is_enabled()) return false;
+    if (context_.launch_id != 0) return false;
     const Incarnation destination = Channel::GetDestinationIncarnation(packet);
-    return (destination != 0 && destination != context_.incarnation) ||
+    const bool is_for_other_process = destination != 0 && destination != context_.incarnation;
+    if (context_.job.mpi_reissue.is_enabled()) return is_for_other_process && context_.rank == kMasterRank;
+    return is_for_other_process ||
            (link.GetIncarnation() != 0 && link.GetIncarnation() != Channel::GetSourceIncarnation(packet));
   }
 

@@ -53,6 +53,15 @@ std::optional<uint32_t> FindAwaitedDescriptor(pid_t pid) {
   return (request.events & POLLIN) != 0 ? std::optional<uint32_t>(request.fd) : std::nullopt;
 }
 
+bool HoldsAnyPipe(pid_t pid, const std::set<Path>& pipes) {
+  std::error_code has_exited;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), has_exited), end;
+       entry != end; entry.increment(has_exited)) {
+    if (pipes.contains(std::filesystem::read_symlink(*entry, has_exited))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode) {
@@ -65,12 +74,18 @@ RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_ino
 }
 
 void KillProcessesExceptFilters(pid_t group_id, uint64_t input_inode) {
-  for (const pid_t child : ListChildren()) {
-    if (getpgid(child) != group_id || HasInputPipe(child, input_inode)) continue;
-    const std::vector<pid_t> descendants = ListDescendants(child);
-    kill(child, SIGKILL);
-    for (const pid_t descendant : descendants) {
-      if (getpgid(descendant) == group_id) kill(descendant, SIGKILL);
+  const std::vector<pid_t> children = ListChildren();
+  std::set<Path> filter_pipes;
+  for (const pid_t child : children) {
+    if (getpgid(child) == group_id && HasInputPipe(child, input_inode))
+      filter_pipes.insert(ReadProcessLink(child, "fd/0"));
+  }
+  for (const pid_t child : children) {
+    if (HasInputPipe(child, input_inode)) continue;
+    std::vector<pid_t> processes = ListDescendants(child);
+    processes.insert(processes.begin(), child);
+    for (const pid_t pid : processes) {
+      if (getpgid(pid) == group_id || HoldsAnyPipe(pid, filter_pipes)) kill(pid, SIGKILL);
     }
   }
 }

@@ -17,8 +17,8 @@ enum class RemainingProcesses : uint8_t {
 // `input_inode` has inherited the input of the child, and is no filter of its output.
 RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode);
 
-// Kills the processes of the group that may keep a filter's pipe open: those whose standard input is no such
-// pipe, and their descendants. The requirements are those of ClassifyRemainingProcesses.
+// Kills the processes that are in the group, or hold the pipe of one of its filters. It spares each orphan
+// that reads a pipe, and its descendants. The requirements are those of ClassifyRemainingProcesses.
 void KillProcessesExceptFilters(pid_t group_id, uint64_t input_inode);
 
 // Whether the main thread of the process, or of a descendant, waits for the pipe `descriptor` alone.

@@ -275,6 +275,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     auto header = Deserialize<WorkerHeader>(encoded);
     Worker& worker = workers_.at(sender);
     if (header.kind == WorkerHeader::Kind::kHello) return HandleHello(worker, header);
+    if (header.kind == WorkerHeader::Kind::kKeepalive) return;
     if (!worker.process) throw Error(ErrorCode::kProtocol, "the worker has not said hello");
     if (header.kind == WorkerHeader::Kind::kCode) return CheckCode(sender, Deserialize<RankCode>(payload));
     if (header.kind == WorkerHeader::Kind::kAcceptance) return RelayAcceptance(sender, header.envelope);

@@ -20,6 +20,7 @@ struct WorkerHeader {
     kDivergence,  // A repeated result differs; only in a trial.
     kCode,        // The payload is a RankCode.
     kMismatch,    // As in ReplayMismatch. The process sends nothing more, and awaits kExit.
+    kKeepalive,   // Lets the rank 0 of a later manual start detect this process.
   };
 
   Kind kind = Kind::kHello;

@@ -35,6 +35,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
       ExitIfJobHasEnded();
       return replay_ && next_position_ >= replay_size_;
     });
+    if (environment_.process.launch_id == 0) ScheduleKeepalive();
   }
 
   void ReportCode(const RankCode& code) override {
@@ -107,6 +108,13 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
  private:
+  void ScheduleKeepalive() {
+    environment_.messenger.StartTimer(environment_.process.job.reissue_timeout, [this] {
+      Transmit(kMasterRank, Serialize(WorkerHeader{.kind = WorkerHeader::Kind::kKeepalive}), {});
+      ScheduleKeepalive();
+    });
+  }
+
   // Rank 0 has finalized, so an earlier process of this rank has done all of its work.
   void ExitIfJobHasEnded() const {
     if (!environment_.messenger.HasEnded(kMasterRank)) return;
