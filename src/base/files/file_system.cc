@@ -27,6 +27,7 @@ namespace {
 // (journal/log-speed.md).
 constexpr size_t kMinDirectWriteSize = size_t{512} << 10;
 constexpr size_t kDirectBufferSize = size_t{8} << 20;
+constexpr size_t kCopyBufferSize = size_t{1} << 20;
 constexpr std::string_view kTemporaryMarker = ".tmp";
 
 // Consumes a sequence of byte ranges from the front.
@@ -159,6 +160,7 @@ class PosixFile : public File {
 class PosixFileSystem : public FileSystem {
  public:
   std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) override {
+    if (mode != OpenMode::kRead) BreakHardLink(path);
     const int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT);
     FileDescriptor descriptor(
         open(ResolvePinnedPath(path).c_str(), flags, mode == OpenMode::kWritePrivate ? 0600 : 0666));
@@ -214,6 +216,33 @@ class PosixFileSystem : public FileSystem {
     if (!descriptor || (fsync(descriptor.get()) != 0 && errno != EINVAL)) {
       ThrowSystemError("sync directory " + path);
     }
+  }
+
+ private:
+  // Atomically and durably replaces `path` with a copy, if it is a regular file with several hard links.
+  void BreakHardLink(const std::string& path) {
+    struct stat status{};
+    if (stat(ResolvePinnedPath(path).c_str(), &status) != 0 || !S_ISREG(status.st_mode) ||
+        status.st_nlink < 2)
+      return;
+    const std::unique_ptr<File> source = OpenFile(path, OpenMode::kRead);
+    if (!source) return;
+    const std::string temporary_path = MakeTemporaryPath(path);
+    try {
+      RemoveFile(temporary_path);
+      const std::unique_ptr<File> copy = OpenFile(temporary_path, OpenMode::kWritePrivate);
+      Bytes buffer(kCopyBufferSize);
+      for (uint64_t offset = 0; offset < source->GetSize(); offset += buffer.size())
+        copy->Write(offset, ByteView(buffer).first(source->Read(offset, buffer)));
+      if (chmod(ResolvePinnedPath(temporary_path).c_str(), status.st_mode & 0777) != 0)
+        ThrowSystemError("chmod " + temporary_path);
+      copy->Sync();
+      RenameFile(temporary_path, path);
+    } catch (const Error&) {
+      RemoveFile(temporary_path);
+      throw;
+    }
+    SyncDirectory(GetParentDirectory(path));
   }
 };
 

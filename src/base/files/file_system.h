@@ -49,7 +49,8 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // With kRead, returns null if the file does not exist.
+  // With kRead, returns null if the file does not exist. The other modes first replace a file that has
+  // several hard links with a copy, so that writes do not change a backup that was made with `cp -al`.
   virtual std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) = 0;
   // Returns the entry names in ascending order, or none if the directory does not exist.
   virtual std::vector<std::string> ListDirectory(const std::string& path) = 0;

@@ -133,6 +133,10 @@ void JoinLiveTableRun(const std::shared_ptr<TableJob>& job, const CheckpointOpti
   if (job->members.row_count() == stored->members.row_count() && !options.accepts_changes) {
     IgnoreAddedFiles(*job, *stored);
     options.program = MakeRankProgram(*job, checkpoint);
+  } else if (job->members.row_count() > stored->members.row_count()) {
+    // The added rows may need any other new file.
+    RemoveAddedTableBackups(job->definition, *stored);
+    options.program = MakeRankProgram(*job, checkpoint);
   }
   const uint64_t checksum = ComputeProgramChecksum(options.program), row_count = job->members.row_count();
   if (!IsExtendedTableJob(*job, *stored) ||
@@ -140,10 +144,11 @@ void JoinLiveTableRun(const std::shared_ptr<TableJob>& job, const CheckpointOpti
       (live_plan->program_checksum != checksum &&
        live_plan->program_checksum != ComputeProgramChecksum(MakeRankProgram(*stored, checkpoint)))) {
     if (!may_append || row_count <= stored->members.row_count()) return;
+    const std::optional<std::string> target = FindChangedStagedFile(*job, *stored);
     RefuseUsage(fmt::format(
         "--append: the job that is running in {0} has another command, other options or other versions of "
-        "its files; restore them, or end the job with `metacomm cancel {0}` and repeat this command",
-        directory.string()));
+        "its files{1}; restore them, or end the job with `metacomm cancel {0}` and repeat this command",
+        directory.string(), target ? fmt::format(" ({} is new or has changed)", *target) : ""));
   }
   // An earlier command may have been killed after it had stored the rows.
   if (row_count == stored->members.row_count() && (!may_append || HasRows(directory, row_count))) return;

@@ -26,9 +26,8 @@ constexpr Duration kConnectionTimeout = 5s;
 constexpr Duration kPausedTrialTimeout = 20s;
 // A remote site retains its results this long (BandwidthProbe), which does not count toward --wait.
 constexpr Duration kLinkMeasurementTime = 5s;
-// The durations of this many units stand for the others. A trial awaits them if they take at
-// most its timeout over kPredictionTimeDivisor.
-constexpr uint64_t kPredictionSampleCount = kTrialUnitCount;
+// The durations of SelectTrialUnits stand for the others. A trial awaits them if its first results predict
+// that they take at most its timeout over this divisor.
 constexpr int kPredictionTimeDivisor = 10;
 // Limit the results from which the compression is estimated.
 constexpr size_t kMaxSampleCount = 200, kMaxSampleSize = size_t{16} << 20;
@@ -60,14 +59,22 @@ void CollectFormats(const Type& type, std::set<std::string>& formats) {
 void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) {
   ResultReader reader(directory);
   const LogState& state = reader.state();
-  if (state.failed_units.Contains(0))
-    trial.problems.push_back("unit 0 failed: " + reader.ReadFailure(0).message);
+  const RangeSet trial_units = SelectTrialUnits(trial.status.unit_count);
+  if (const RangeSet failed_units = trial_units.Intersect(state.failed_units); !failed_units.empty()) {
+    const uint64_t unit_id = failed_units.ranges().begin()->first;
+    trial.problems.push_back(fmt::format("unit {} failed: {}", unit_id, reader.ReadFailure(unit_id).message));
+    if (failed_units.size() > 1) {
+      trial.problems.push_back(
+          fmt::format("{} of {} sampled units failed", failed_units.size(),
+                      failed_units.size() + trial_units.Intersect(state.saved_units).size()));
+    }
+  }
   if (!state.saved_units.Contains(0)) return;
   const StoredResult result = reader.ReadResult(0);
   trial.result = result.bytes;
   trial.result_type = ParseType(state.types.at(result.type_id));
   trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
-  if (const RangeSet units = SelectTrialUnits(trial.status.unit_count);
+  if (const RangeSet units = trial_units.Subtract(state.failed_units);
       units.Subtract(state.saved_units).empty()) {
     double total_seconds = 0;
     reader.ScanResults(
@@ -87,10 +94,19 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   trial.compression = EstimateCompression(trial.result_type, sample);
 }
 
-bool AwaitsPrediction(const SiteStatus& site, Duration timeout) {
-  return site.saved_count > 0 && site.saved_count < kPredictionSampleCount &&
-         kPredictionSampleCount * site.mean_unit_seconds <
-             static_cast<double>(site.worker_count) * ToSeconds(timeout / kPredictionTimeDivisor);
+bool IsSampleAffordable(const SiteStatus& site, Duration timeout) {
+  return kTrialUnitCount * site.mean_unit_seconds <
+         static_cast<double>(site.worker_count) * ToSeconds(timeout / kPredictionTimeDivisor);
+}
+
+// Whether unit 0 has failed, or it and, if `awaits_sample`, all of SelectTrialUnits have an outcome.
+bool HasTrialOutcomes(const Path& directory, uint64_t unit_count, bool awaits_sample) {
+  const ResultReader reader(directory);
+  const LogState& state = reader.state();
+  if (!awaits_sample || !state.saved_units.Contains(0)) return state.HasOutcome(0);
+  return SelectTrialUnits(unit_count).Subtract(state.saved_units).Subtract(state.failed_units).empty() ||
+         // In a job with rounds, the sample is that of the open round.
+         state.saved_units.size() >= kTrialUnitCount;
 }
 
 // Runs the job paused, so that it lasts until every hop is up. Returns false if the user interrupted it.
@@ -123,14 +139,18 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   options.is_temporary = true;
   TimePoint deadline = GetMonotonicTime() + timeout + (is_remote ? kLinkMeasurementTime : 0s);
   bool has_stopped = false;
+  // It stays true: in a sorted table, a sample that ends when the durations grow has only the short units.
+  std::optional<bool> awaits_sample;
   TrialConnections connections(options.config, site);
   options.should_stop = [&](const JobStatus& status) {
     const TimePoint now = GetMonotonicTime();
     trial.status = status;
     connections.RecordStatus(ReadJobStatus(directory.path(), /*includes_processes=*/true));
     trial.problems = connections.ListProblems();
-    if (status.saved_count + status.failed_count > 0 && !AwaitsPrediction(status.sites[site], timeout) &&
-        ResultReader(directory.path()).state().HasOutcome(0)) {
+    if (status.sites[site].mean_unit_seconds > 0 && awaits_sample != true)
+      awaits_sample = IsSampleAffordable(status.sites[site], timeout);
+    if (status.saved_count + status.failed_count > 0 &&
+        HasTrialOutcomes(directory.path(), status.unit_count, awaits_sample.value_or(true))) {
       const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
       deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
     }

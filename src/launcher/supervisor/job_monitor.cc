@@ -136,7 +136,12 @@ void JobMonitor::CheckMaster(const Entry& master) {
             fmt::format("{} (failure {} in a row without a new saved result)", DescribeFailure(master),
                         state.failure_count)});
   } else if (state.final_state) {
-    EndJob(GetFinalOutcome(state, master.agent->site));
+    const JobOutcome outcome = GetFinalOutcome(state, master.agent->site);
+    // This holder's log may lack the results of another holder's master. Leadership compares the two logs,
+    // and then provides the outcome.
+    const bool is_of_other_holder =
+        options_.holder_index && state.holder_index && state.holder_index != options_.holder_index;
+    if (!is_of_other_holder || outcome.exit_status > kExitFailure) EndJob(outcome);
   } else if (state.mode == ProcessMode::kUnknown && state.failure_count > 0) {
     EndJob({kExitInvalidUsage, DescribeFailure(master)});
   }

@@ -14,6 +14,8 @@ struct JobMonitorOptions {
   Duration linger = 0s;         // For processes that are not supervised here to learn that the job has ended.
   // An earlier supervisor has run this ensemble, so processes that cannot start now do not end it.
   bool is_continuation = false;
+  // The holder whose directory gets the outcome, if the agents include those of other holders.
+  std::optional<uint32_t> holder_index;
 };
 
 class JobMonitor {

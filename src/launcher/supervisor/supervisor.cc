@@ -78,7 +78,8 @@ class Supervisor {
         role_(output_directory, plan_),
         monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
                                 .linger = plan_.has_manual_sites ? 1s : 0s,
-                                .is_continuation = is_continuation_}),
+                                .is_continuation = is_continuation_,
+                                .holder_index = role_.holder_index()}),
         status_writer_(output_directory),
         links_(plan_.agents.size()) {
     if (agent_signals == nullptr) {
@@ -180,6 +181,15 @@ class Supervisor {
     return directive;
   }
 
+  // A replica's supervisor directs the origin's agent only while the holders do not hear it, so the origin's
+  // log may lack results.
+  Directive AdaptDirective(Directive directive, const AgentPlan& agent) const {
+    if (!role_.IsOrigin() && HasRole(agent, ProcessRole::kMaster) && directive.outcome &&
+        directive.outcome->exit_status <= kExitFailure)
+      directive.outcome = {kExitInterrupted, kMissingResultsMessage};
+    return directive;
+  }
+
   void SuperviseJob() {
     const TimePoint now = GetMonotonicTime();
     CheckDirectory(now);
@@ -192,7 +202,9 @@ class Supervisor {
     const Directive directive = GetDirective(now);
     if (std::exchange(directive_, directive) != directive) {
       for (AgentLink& link : links_) {
-        if (link.has_hello && link.is_assigned) link.stream->Send(AgentMessageType::kDirective, directive);
+        if (link.has_hello && link.is_assigned)
+          link.stream->Send(AgentMessageType::kDirective,
+                            AdaptDirective(directive, plan_.agents[link.index]));
       }
     }
     for (const std::string& warning : monitor_.TakeWarnings()) PrintMessage(warning);
@@ -392,7 +404,7 @@ class Supervisor {
     status_writer_.SetAgent(agent, hello.pid);
     StartRequest request{
         .session = plan_.session, .run = plan_.run, .plan = agent, .is_temporary = plan_.is_temporary};
-    request.directive = GetDirective(GetMonotonicTime());
+    request.directive = AdaptDirective(GetDirective(GetMonotonicTime()), agent);
     if (link.is_retired)
       std::erase_if(request.plan.ranges,
                     [](const auto& range) { return range.role != ProcessRole::kGateway; });

@@ -17,6 +17,7 @@ class SupervisorRole {
   // Reads the state of the holder, at most a few times a second unless `is_forced`.
   void RefreshState(TimePoint now, bool is_forced);
 
+  HolderIndex holder_index() const { return state_.index; }
   bool IsOrigin() const { return state_.index == kOriginHolder; }
   bool IsStandby() const { return state_.IsStandby(); }
   bool IsOwnAgent(const AgentPlan& agent) const { return agent.name == state_.agent_name; }

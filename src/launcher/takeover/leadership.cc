@@ -132,7 +132,8 @@ void Leadership::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   own_.phase = HolderPhase::kStopping;
   if (!outcome || outcome_) return;
   // Only the master's holder knows the end of the log that has every result.
-  if (outcome->exit_status <= kExitFailure && !is_master_ && own_.has_seen_master) {
+  if (outcome->message == kMissingResultsMessage ||
+      (outcome->exit_status <= kExitFailure && !is_master_ && own_.has_seen_master)) {
     outcome_ = own_.index == kOriginHolder ? JobOutcome{kExitInterrupted, kMissingResultsMessage} : *outcome;
   } else {
     AcceptNotice({*outcome, own_.epoch, own_.synced_epoch, own_.synced_position});

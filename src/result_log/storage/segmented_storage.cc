@@ -59,6 +59,7 @@ File& SegmentedStorage::OpenForWriting(uint64_t begin) {
   if (const auto entry = write_files_.find(begin); entry != write_files_.end()) return *entry->second;
   if (write_files_.size() >= kMaxOpenFileCount) Sync();
   auto file = file_system_.OpenFile(GetPath(begin), OpenMode::kWriteDirect);
+  read_files_.erase(begin);  // OpenFile may have replaced the inode.
   if (segments_.insert(begin).second) is_directory_synced_ = false;
   return *(write_files_[begin] = std::move(file));
 }

@@ -29,12 +29,28 @@ std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const Me
   return added_targets;
 }
 
+void RemoveAddedTableBackups(MemberDefinition& definition, const TableJob& running) {
+  const auto remove_backups = [&](std::vector<InputFile>& files,
+                                  const std::vector<InputFile>& running_files) {
+    std::erase_if(files, [&](const InputFile& file) {
+      return file.sha256 == running.table_sha256 &&
+             std::ranges::count(running_files, file.target, &InputFile::target) == 0;
+    });
+  };
+  remove_backups(definition.shared_inputs, running.definition.shared_inputs);
+  remove_backups(definition.command_files.staged, running.definition.command_files.staged);
+}
+
 MemberDefinition RestoreStagedTable(const TableJob& job, const TableJob& running) {
   MemberDefinition definition = job.definition;
   const auto restore_table = [&](InputFile& file, const std::vector<InputFile>& running_files) {
-    if (file.sha256 != job.table_sha256) return;
+    const bool is_backup = file.sha256 == running.table_sha256;
+    if (file.sha256 != job.table_sha256 && !is_backup) return;
     const auto earlier = std::ranges::find(running_files, file.target, &InputFile::target);
-    if (earlier != running_files.end() && earlier->sha256 == running.table_sha256) file = *earlier;
+    if (earlier == running_files.end()) return;
+    const bool has_added_rows = job.members.row_count() > running.members.row_count();
+    if (earlier->sha256 == running.table_sha256 || (is_backup && has_added_rows && earlier->is_inline()))
+      file = *earlier;
   };
   for (InputFile& file : definition.command_files.staged)
     restore_table(file, running.definition.command_files.staged);
@@ -43,6 +59,20 @@ MemberDefinition RestoreStagedTable(const TableJob& job, const TableJob& running
     if (file.is_inline()) restore_table(file, running.definition.shared_inputs);
   }
   return definition;
+}
+
+std::optional<std::string> FindChangedStagedFile(const TableJob& job, const TableJob& running) {
+  const MemberDefinition definition = RestoreStagedTable(job, running);
+  for (const auto& [files, running_files] :
+       {std::pair(&definition.shared_inputs, &running.definition.shared_inputs),
+        std::pair(&definition.command_files.staged, &running.definition.command_files.staged)}) {
+    std::set<std::pair<std::string, decltype(InputFile::sha256)>> versions;
+    for (const InputFile& file : *running_files) versions.emplace(file.target, file.sha256);
+    for (const InputFile& file : *files) {
+      if (!versions.contains({file.target, file.sha256})) return file.target;
+    }
+  }
+  return std::nullopt;
 }
 
 bool HasReadOtherVersion(const TableJob& job, const std::string& output_directory) {

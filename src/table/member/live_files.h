@@ -8,9 +8,16 @@ namespace metacomm {
 // Removes the staged files, directories and links that `running` lacks. Returns the targets of the files.
 std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const MemberDefinition& running);
 
-// The table may lie in a staged directory. Returns the definition of `job` with the version of `running`
-// there.
+// Removes the staged files that `running` lacks and that have the contents of its table, such as an editor's
+// backup.
+void RemoveAddedTableBackups(MemberDefinition& definition, const TableJob& running);
+
+// The table and its backup may lie in a staged directory. Returns the definition of `job` with the versions
+// of `running` there.
 MemberDefinition RestoreStagedTable(const TableJob& job, const TableJob& running);
+
+// Returns the target of a staged file, other than the table, that is new or changed in `job`.
+std::optional<std::string> FindChangedStagedFile(const TableJob& job, const TableJob& running);
 
 // Whether the log in `output_directory` shows that a member has read a staged file in another version than
 // `job` has.
