@@ -70,7 +70,7 @@ anywhere then, so only Slurm can act:
 | Option | Outcome |
 |---|---|
 | `sbatch` holds the allocation, and `srun --jobid` starts the tasks | Has no such instant. Tried with `--no-kill`: setting the first node down ended the whole job, which then waits in the queue again. Node failures are far likelier than a failure of one host within 0.1 s. Users' `srun` options would also have to suit `sbatch`. |
-| A small batch job that starts later, unless it is cancelled, and runs `scancel` | Not built. It needs a free processor, and counts against the user's job limits. |
+| A small batch job that starts later, unless it is cancelled, and runs `scancel` | Tried by hand. It stays pending without a free processor, and counts against the user's job limits. |
 | `InactiveLimit` | Does exactly this, but only an administrator can set it, and it is off by default. |
 
 ## When to request and release an allocation

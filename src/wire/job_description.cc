@@ -114,6 +114,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"links", job.links},
                                    {"replicas", job.replicas},
                                    {"replica_hosts", job.replica_hosts},
+                                   {"master_host", job.master_host},
                                    {"origin_host", job.origin_host},
                                    {"origin_directory", job.origin_directory},
                                    {"origin_alias", job.origin_alias},
@@ -161,6 +162,7 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("replicas").get_to(job.replicas);
     job.replica_hosts = document.value("replica_hosts", job.replica_hosts);
     job.origin_host = document.value("origin_host", "");
+    job.master_host = document.value("master_host", job.origin_host);
     job.origin_directory = document.value("origin_directory", "");
     job.origin_alias = document.value("origin_alias", "");
     job.earlier_origins = document.value("earlier_origins", job.earlier_origins);

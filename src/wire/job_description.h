@@ -100,8 +100,10 @@ struct JobDescription {
   // An empty host marks an unused index: the configuration no longer has that replica's host.
   std::vector<SocketAddress> replicas;
   std::vector<std::string>
-      replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
-  std::string origin_host;
+      replica_hosts;        // One per replica; empty at a local site, and before release 0.4.0.
+  std::string master_host;  // The name of the origin's host in the configuration, as in replica_hosts.
+  std::string
+      origin_host;  // GetHostName of the latest launch, which tells a copy on another host from the original.
   std::string origin_directory;  // The output directory of the latest launch; empty before the first.
   std::string origin_alias;      // Its absolute path as the user has given it, with symbolic links.
   std::set<std::string> earlier_origins;  // GetOriginLocation of the earlier launches.

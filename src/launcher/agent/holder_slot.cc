@@ -26,7 +26,7 @@ HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const J
       callbacks_(std::move(callbacks)),
       run_(options.run) {
   if (index_ != kOriginHolder) return;
-  StoreMasterVariables(options.directory, {options.plan.host, job.origin_host});
+  StoreMasterVariables(options.directory, {options.plan.host, job.master_host});
   if (has_takeover_) StartHolder();
 }
 

@@ -114,7 +114,8 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   job.master_site = config.master_site;
   job.metacomm_path = config.sites[config.master_site].metacomm_path;
   job.replica_hosts = config.replica_hosts;
-  job.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
+  job.origin_host = GetHostName();
+  job.master_host = config.master_host.empty() ? GetHostName() : config.master_host;
   DescribeNewSites(config, reservation, prepared, given_sites);
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,

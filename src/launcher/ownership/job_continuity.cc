@@ -211,7 +211,7 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
   const Path own_directory = output_directory / kJobDirectory;
   config.settings.origin_directory = output_directory;
   config.settings.origin_inode = ReadInode(output_directory);
-  config.settings.origin_host = config.master_host.empty() ? GetHostName() : config.master_host;
+  config.settings.origin_host = GetHostName();
   if (!HasJob(output_directory) || !fs::exists(own_directory / kConfigFile)) {
     // The job directory may have been lost, and other hosts accept only the run's job id.
     config.settings.job_id = ReadRunFile(output_directory).value_or(RunFile()).job_id;

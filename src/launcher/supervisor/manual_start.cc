@@ -109,6 +109,7 @@ class ForegroundRun {
     JobFiles files = ReadJobFiles(job_directory_, true);
     JobDescription job = ParseJobDescription(files[kJobFile]);
     job.earlier_origins = job.ListOriginLocations();
+    job.origin_host = GetHostName();
     job.origin_directory = directory_;
     files[kJobFile] = FormatJobDescription(job);
     WriteJobFiles(directory_ / kJobDirectory, files);

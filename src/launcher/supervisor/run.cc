@@ -40,7 +40,7 @@ constexpr Duration kAgentRestartTimeout = 10s;
 
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
   return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options.program) &&
-         live_plan->config_text != options.config.text && !options.accepts_changes;
+         live_plan->config_text != options.config.text;
 }
 
 // A running job keeps its code, so its results would not be those of the files that the command names now.
@@ -175,10 +175,10 @@ class Launcher {
                                 "command to reattach, or end it with `metacomm cancel {0}`",
                                 directory_.string()));
       }
-      if (options_.accepts_changes) {
-        console_->PrintMessage("a running job keeps its revision; cancel it first to accept other changes");
-      }
       console_->PrintMessage("reattached to the job that is running in " + directory_.string());
+    }
+    if (live_plan && options_.accepts_changes) {
+      console_->PrintMessage("a running job keeps its revision; cancel it first to accept other changes");
     }
     is_replica_ = ReadHolderState(directory_).IsReplica();
     if (!is_replica_ && !FindLockHolder(directory_ / kSupervisorLock))

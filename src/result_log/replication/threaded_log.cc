@@ -173,7 +173,7 @@ ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
   for (HolderIndex index = 1; index <= context.job.replica_hosts.size(); ++index) {
     if (context.job.IsRetiredHolder(index)) {
       options.retired_holders.insert(index);
-    } else if (context.job.replica_hosts[index - 1] == context.job.origin_host) {
+    } else if (context.job.replica_hosts[index - 1] == context.job.master_host) {
       options.colocated_holders.insert(index);
     }
   }
