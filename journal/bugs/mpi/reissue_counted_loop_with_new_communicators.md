@@ -14,9 +14,9 @@ replay has tasks only on the last.
 
 ## Fix
 
-A gap with several communicators causes a complete replay. If that is impossible, a worker that blocks before a replayed task
-is refused.
+The last task of a gap with several communicators is always replayed. A worker that blocks before it gets a complete replay,
+or else is refused.
 
 ## Cost
 
-A worker that takes consecutive tasks from different communicators repeats them all, even if it counts none.
+That worker repeats all its tasks.

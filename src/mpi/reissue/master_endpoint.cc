@@ -173,6 +173,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     std::string agent_name;            // Of its latest process.
     bool has_finalized = false;
     bool lacked_tasks_at_result = false;  // At the latest.
+    SharedBytes latest_task;              // It may be the stop message.
     bool needs_complete_replay = false;
     bool has_failed_complete_replay = false;
     bool has_left_loop = false;  // Its latest output is no result, and it asked for no task before it.
@@ -210,6 +211,7 @@ class MasterEndpoint final : public ReissueEndpoint {
   void AddInput(Rank sender, Envelope envelope, Block block) {
     Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
     const Step& input = worker.log.AddInput(envelope, std::move(block));
+    if (input.role == MessageRole::kTask) worker.latest_task = input.block.bytes;
     if (IsInWindow(input)) input_windows_.AddMessage(worker.rank, input.block.bytes.size());
     SendStep(worker, input);
     if (input.role != MessageRole::kTask && worker.log.size() >= kSpillingLogSize)
@@ -314,8 +316,11 @@ class MasterEndpoint final : public ReissueEndpoint {
     if (!held.current() || !held.current()->has_values) return false;
     std::set<uint64_t> intact_checksums;
     for (const Worker& other : workers_) {
+      const bool has_stopped =
+          other.has_left_loop || (other.log.FindUnansweredTask() == nullptr &&
+                                  std::ranges::equal(other.latest_task.view(), worker.latest_task.view()));
       const std::optional<LastAnswer> answer = other.log.FindLastAnswer();
-      if (answer && &other != &worker && other.has_left_loop && !other.lacked_tasks_at_result)
+      if (answer && &other != &worker && has_stopped && !other.lacked_tasks_at_result)
         intact_checksums.insert(answer->checksum);
     }
     return intact_checksums != std::set{held.current()->checksum};
@@ -427,13 +432,13 @@ class MasterEndpoint final : public ReissueEndpoint {
   void HandleHello(Worker& worker, const WorkerHeader& hello) {
     const bool has_other_agent = std::exchange(worker.agent_name, hello.agent_name) != hello.agent_name;
     if (worker.process) HandleDeath(worker, has_other_agent);
-    const bool is_complete =
-        (worker.needs_complete_replay || worker.log.has_mixed_gap()) && CanReplayCompletely(worker);
+    const bool is_complete = worker.needs_complete_replay && CanReplayCompletely(worker);
     worker.needs_complete_replay = is_complete;
     const std::vector<Step> steps =
         is_complete ? worker.log.MakeCompleteReplay(archive_.ReadSteps(worker.rank))
-                    : worker.log.MakeReplay(!trial_ && (std::isfinite(job_.result_tolerance) ||
-                                                        worker.log.HasAmbiguousResults()));
+                    : worker.log.MakeReplay(!trial_ &&
+                                            (std::isfinite(job_.result_tolerance) ||
+                                             worker.log.HasAmbiguousResults() || worker.log.has_mixed_gap()));
     const bool lacks_tasks = std::ranges::any_of(
         steps, [](const Step& step) { return step.kind == Step::Kind::kGap && step.count > 0; });
     worker.process = std::make_unique<Process>(Process{hello.checksum, lacks_tasks});
@@ -442,7 +447,8 @@ class MasterEndpoint final : public ReissueEndpoint {
                  .position = steps.size(),
                  .history = {{worker.log.has_started_tasks() && !trial_,
                               worker.log.has_dropped_persistent_messages() && !is_complete, is_complete,
-                              (lacks_tasks || is_complete) && CanReplayCompletely(worker)}}});
+                              (lacks_tasks || is_complete) && CanReplayCompletely(worker),
+                              worker.log.has_mixed_gap()}}});
     for (const Step& step : steps) SendStep(worker, step);
   }
 
@@ -451,6 +457,11 @@ class MasterEndpoint final : public ReissueEndpoint {
     const Step* const task = worker.log.FindCurrentTask();
     const std::string subject =
         task != nullptr ? "before it answered " + DescribeTask(*task) : "outside a task";
+    // One process may be unable to run all the tasks, as with a memory leak.
+    if (worker.needs_complete_replay && !is_host_loss && worker.death_count + 1 >= job_.max_attempts) {
+      worker.has_failed_complete_replay = true;
+      worker.death_count = 0;
+    }
     ++(is_host_loss ? worker.host_loss_count : worker.death_count);
     if (worker.host_loss_count / kHostLossesPerAttempt >= job_.max_attempts && !worker.has_finalized)
       AbortJob(

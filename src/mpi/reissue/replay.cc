@@ -283,8 +283,12 @@ void Replay::HandleStall(const Stall& stall) {
   }
 }
 
-void Replay::CheckDeadlock(const Stall& stall) const {
-  if (!has_omitted_inputs() || stall.kind != Stall::Kind::kExclusive) return;
+void Replay::CheckDeadlock(const Stall& stall) {
+  if (!has_omitted_inputs()) return;
+  if (history_.has_mixed_gap && history_.has_alternative && replayed_task_count_ > 0 &&
+      !has_unanswered_task() && ++stall_count_before_replayed_tasks_ > 2 * kBlockingPollCount)
+    ThrowMisuse("polls the communicator of an omitted task");
+  if (stall.kind != Stall::Kind::kExclusive) return;
   const bool awaits_reply = has_taken_filler_ && GetLane(stall.address) == Lane::kPointToPoint &&
                             !stall.Matches(fillers_.front().envelope);
   // No other input was consumed between the tasks of a gap.

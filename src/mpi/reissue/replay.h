@@ -35,7 +35,9 @@ class Replay {
     bool has_dropped_persistent_messages = false;
     bool is_complete = false;      // The steps are from the StepArchive, and each result must be identical.
     bool has_alternative = false;  // After a ReplayMismatch, rank 0 can try another replay.
-    METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages, is_complete, has_alternative)
+    bool has_mixed_gap = false;    // As in WorkerLog.
+    METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages, is_complete, has_alternative,
+                    has_mixed_gap)
   };
   struct Consumption {
     std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.
@@ -57,7 +59,7 @@ class Replay {
   void HandleStall(const Stall& stall);
   // The thread that takes the tasks is still in `stall`, even after HandleStall. Throws if that is a
   // deadlock.
-  void CheckDeadlock(const Stall& stall) const;
+  void CheckDeadlock(const Stall& stall);
 
   MessageRole ClassifyOutput(const Envelope& envelope) const;
   // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
@@ -68,6 +70,7 @@ class Replay {
     return role == MessageRole::kResult && opening_checksums_.contains(checksum);
   }
   bool has_alternative() const { return history_.has_alternative; }
+  bool has_mixed_gap() const { return history_.has_mixed_gap; }
   bool has_omitted_inputs() const { return CountOmittedInputs() > 0 || has_taken_filler_; }
   bool has_repeated_all_outputs() const { return expected_outputs_.empty(); }
   bool has_open_task() const { return has_open_task_; }
@@ -140,6 +143,7 @@ class Replay {
   // By result_count_: the scalars that changed when a single task was repeated, such as run times.
   std::map<uint64_t, std::set<size_t>> varying_offsets_;
   bool holds_several_tasks_ = false;  // When it took the latest.
+  uint32_t stall_count_before_replayed_tasks_ = 0;
   uint64_t latest_task_id_ = 0;
   uint64_t replayed_task_count_ = 0;  // The messages of earlier processes' tasks that are yet to be consumed.
   bool has_matched_since_task_ = false;     // A prerequisite.

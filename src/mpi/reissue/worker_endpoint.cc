@@ -35,6 +35,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
       ExitIfJobHasEnded();
       return replay_ && next_position_ >= replay_size_;
     });
+    // Such a program may block before its first task.
+    if (replay_->has_mixed_gap()) task_thread_ = std::this_thread::get_id();
     if (environment_.process.launch_id == 0) ScheduleKeepalive();
   }
 
@@ -95,6 +97,8 @@ class WorkerEndpoint final : public ReissueEndpoint {
       if (delivery_count_ == previous_count && task_thread_ == std::this_thread::get_id())
         replay_->CheckDeadlock(stall);
     });
+    // If those deliveries do not end the stall, it must be checked again.
+    if (delivery_count_ != previous_count) environment_.messenger.NotifyWaitersAfter(0s);
     if (has_been_idle_ || delivery_count_ != previous_count || !replay_->has_repeated_all_outputs()) return;
     has_been_idle_ = stall.kind != Stall::Kind::kPoll;
     if (has_been_idle_ || !std::exchange(has_polled_, true))

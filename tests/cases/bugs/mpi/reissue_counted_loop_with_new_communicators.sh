@@ -15,6 +15,7 @@ static int rank;
 static MPI_Comm comm;
 static int transfer_value(int value, int sender) {
   if (rank == sender) MPI_Send(&value, 1, MPI_INT, 1 - sender, 1 + sender, comm);
+  for (int is_ready = !IS_POLLING || rank == sender; !is_ready;) MPI_Iprobe(sender, 1 + sender, comm, &is_ready, MPI_STATUS_IGNORE);
   if (rank != sender) MPI_Recv(&value, 1, MPI_INT, sender, 1 + sender, comm, MPI_STATUS_IGNORE);
   return value;
 }
@@ -33,7 +34,7 @@ int main(int argc, char** argv) {
   return MPI_Finalize();
 }
 C
-compile_program model.c model
+compile_program model.c model -DIS_POLLING="${IS_POLLING:-0}"
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
 run_job 20 --config sites.toml -- ./model
 require_death
