@@ -24,7 +24,7 @@ start_job --config sites.toml --table table.csv -- sh model.sh '{x}'
 wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
 if ! is_control; then
   metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
-  wait_until 25 test -e barrier.repeated
+  wait_until 25 test -e barrier.repeated || report_setup_error "site s0 has repeated no member of s1"
   metacomm testbed heal out s1 > /dev/null
   wait_for_saved_count out 30
   sleep 2
