@@ -31,6 +31,8 @@ constexpr const char* kCodeDirectory = "run/code";  // Has the pinned code of ea
 constexpr const char* kLaunchPlanFile = "run/launch_plan";
 constexpr const char* kMasterCommandFile = "run/master_command";
 constexpr const char* kHolderStateFile = "run/holder_state";
+// In a replica that a later launch has dropped. It no longer stands for the output directory.
+constexpr const char* kRetiredHolderFile = "run/retired";
 constexpr const char* kLockExtension = ".owner";
 constexpr const char* kLauncherLock = "run/launcher.owner";
 constexpr const char* kSupervisorLock = "run/supervisor.owner";

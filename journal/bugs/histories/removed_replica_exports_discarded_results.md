@@ -8,7 +8,7 @@ Test: `tests/cases/bugs/histories/removed_replica_exports_discarded_results.sh`.
 A table run with replicas finishes. The user replaces one host in `hosts`, retries every row, and runs the job again.
 Then the user exports the original output path on the replaced host, which has had a replica. CONTROL=1 keeps the hosts.
 
-Expected: the current results, an error as in release 0.3.0, or the warning that the copy may be outdated.
+Expected: the current results, or an error as in release 0.3.0.
 
 Observed: status 0, no warning, and the discarded results.
 
@@ -19,9 +19,9 @@ trusts a committed end for ever. No launch tells a retired holder.
 
 ## Fix
 
-A reader of a stopped replica says that the copy is outdated if the job was resumed without its host. The replica cannot
-know that, since it may have been down then.
+A launch that drops a replica marks it as retired over ssh, and the output path then no longer leads to it. For a host that the
+launch cannot reach, see `unreachable_replica_exports_discarded_results.md`.
 
 ## Cost
 
-One more line on standard error.
+A launch that drops a silent replica host waits up to 5 s longer.

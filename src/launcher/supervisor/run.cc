@@ -16,6 +16,7 @@
 #include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
+#include "launcher/ownership/replica_retirement.h"
 #include "launcher/ownership/run_restoration.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/console.h"
@@ -72,6 +73,7 @@ void CheckUnitTimeout(const RunOptions& options) {
 LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   ContinueJob(directory, options.job_directory, options.adopts_run, options.config);
+  RetireDroppedReplicas(directory, options.config);
   if (!options.job_directory.empty()) ImportJobFiles(options.job_directory, directory / kJobDirectory);
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);

@@ -117,7 +117,8 @@ Path PrepareHolderDirectory(const Path& agent_directory, HolderIndex index, cons
   CreatePrivateDirectory(directory / kRunDirectory);
   ReplaceSymbolicLink(job_directory, directory / kJobDirectory);
   ReplaceSymbolicLink(log_directory, directory / kResultLogDirectory);
-  for (const char* name : {kMasterCommandFile, kRunStatusFile}) fs::remove(directory / name);
+  for (const char* name : {kMasterCommandFile, kRunStatusFile, kRetiredHolderFile})
+    fs::remove(directory / name);
   RemoveMasterInputs(directory);
   ReplaceFile(directory / kTakeoverFile, FormatJson(TakeoverStatus()), {.is_durable = false});
   RemoveCancellations(directory);

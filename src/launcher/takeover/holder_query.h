@@ -18,8 +18,9 @@ struct HolderQuery {
   std::set<std::string> origin_locations;  // Only holders that serve one of these do so.
   bool releases_run = false;               // They also remove kAwaitsOriginFile.
   bool reads_call_files = false;
+  std::set<HolderIndex> retired_holders;  // These holders of `run_id` create kRetiredHolderFile.
   METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run,
-                  reads_call_files)
+                  reads_call_files, retired_holders)
 };
 
 // A run of which a host has a replica.

@@ -134,6 +134,8 @@ std::vector<Path> ListLocalHolders(const Path& path) {
     for (const fs::directory_entry& entry : fs::directory_iterator(parent, is_missing)) {
       // A replica removes its link at any time, so it is followed only once.
       const Path directory = fs::canonical(entry.path(), is_missing);
+      if (parent != path / kHoldersDirectory && access((directory / kRetiredHolderFile).c_str(), F_OK) == 0)
+        continue;
       const std::optional<RunFile> run_file = is_missing ? std::nullopt : ReadRunFile(directory);
       if (run_file &&
           (!IsOutputDirectory(path) || (ReadRunFile(path).value_or(RunFile()).run.id == run_file->run.id &&

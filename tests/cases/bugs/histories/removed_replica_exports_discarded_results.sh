@@ -1,7 +1,7 @@
 #!/bin/bash
 # A table run with replicas finishes. The user replaces one host in `hosts`, retries every row, and runs the job again.
 # Then the user exports the original output path on the replaced host, which has had a replica.
-# Expected: the current results, an error as in release 0.3.0, or the warning that the copy may be outdated.
+# Expected: the current results, or an error as in release 0.3.0.
 # CONTROL=1 keeps the hosts.
 source "$(dirname "$0")/../log/hosts_common.sh"
 
@@ -23,5 +23,4 @@ run_table "$new_host"
 run_on_host 127.0.0.1 metacomm export "$output_directory" > origin.csv 2> /dev/null || report_setup_error "the export has failed"
 run_on_host 127.0.0.3 metacomm export "$output_directory" > replica.csv 2> stderr || report_pass "the export is refused"
 cmp -s origin.csv replica.csv && report_pass "the export is current"
-grep -qv '^Exported' stderr && report_pass "the export warns: $(head -n 1 stderr)"
 report_failure "exit status 0 and discarded results, with only: $(cat stderr)"
