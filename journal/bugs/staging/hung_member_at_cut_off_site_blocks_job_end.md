@@ -16,8 +16,8 @@ The end of a job waits for executions with side effects. The hang check ended on
 
 ## Fix
 
-Once the agent has reported the job's end, a late attempt counts as hung after the check's period, even if it computes.
+Once the agent has reported the job's end, a late attempt that has opened no output counts as hung, even if it computes.
 
 ## Cost
 
-A very late copy that has truncated its file leaves it incomplete, as in sites/hang_at_cut_off_site_truncates_file.
+See restores/job_end_kills_long_member_at_cut_off_site.

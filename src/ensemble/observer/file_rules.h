@@ -179,6 +179,7 @@ class FileRules {
   bool HasReport() const;
   // Whether a second execution of the running unit would write the same files.
   bool has_fixed_output_path() const { return has_fixed_output_path_; }
+  bool HasOutputs() const { return !outputs_.empty(); }
   AttemptSnapshot TakeSnapshot();
   // Ends the attempt.
   AttemptReport TakeReport();

@@ -305,6 +305,8 @@ std::vector<ObservedFile> Observer::TakeLoggedFiles() {
   return files;
 }
 
+bool Observer::MayHaveOutputs() const { return !is_active() || page_->has_outputs; }
+
 bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fixed_output_path; }
 
 int Observer::GetOutsideSignal() const { return is_active() ? page_->outside_signal.load() : 0; }

@@ -67,6 +67,8 @@ class Observer {
 
   // These are as of now, since BeginAttempt.
   bool HasFixedOutputPath() const;
+  // Whether the running attempt may have opened a file outside its private directories for writing.
+  bool MayHaveOutputs() const;
   // A termination signal that a descendant got from outside the job, or 0.
   int GetOutsideSignal() const;
   // Whether this process has got SIGTERM from outside the job, whichever handler has taken it.

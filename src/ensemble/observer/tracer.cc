@@ -334,7 +334,7 @@ class Tracer {
     attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
-    page_.has_report = page_.has_fixed_output_path = false;
+    page_.has_report = page_.has_fixed_output_path = page_.has_outputs = false;
     return report;
   }
 
@@ -383,6 +383,7 @@ class Tracer {
     if (rules_.HasReport() || !interruption_.empty() || private_files_.has_storage_fault())
       page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
+    page_.has_outputs = rules_.HasOutputs();
     if (binding == Binding::kNone || signal_number != 0)
       return ContinueTracee(thread_id, tracee, signal_number);
     ContinueBoundTracee(thread_id, tracee, binding);

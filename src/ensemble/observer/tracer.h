@@ -42,6 +42,7 @@ struct ObserverPage {
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
+  std::atomic<bool> has_outputs;            // Likewise.
   std::atomic<bool> was_rank_terminated;    // The rank itself got SIGTERM from outside the job.
   std::atomic<int> outside_signal;  // A termination signal that a descendant got from outside the job.
   // In both directions.

@@ -400,7 +400,7 @@ void WorkerNode::RecordUnobserved() {
 
 bool WorkerNode::IsUnitHung(TimePoint now) {
   if (!hang_check_ || now < hang_check_->time + hang_check_->idle_timeout) return false;
-  if (has_job_ended_) return true;
+  if (is_unit_unneeded_) return true;
   const HangCheck previous = *hang_check_;
   hang_check_ = {previous.idle_timeout, environment_.MeasureProcessorTime(), now};
   // The progress thread uses less than this share. The time of a process that has left the tree is lost.

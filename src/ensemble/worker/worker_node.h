@@ -75,8 +75,8 @@ class WorkerNode {
   // No observer sees all that the units do.
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
-  // The job has ended without this worker's site. A late unit then counts as hung, even if it computes.
-  void RecordRemoteEnd() { has_job_ended_ = true; }
+  // If neither its result nor its files are needed, a late unit counts as hung even while it computes.
+  void SetUnitUnneeded(bool is_unneeded) { is_unit_unneeded_ = is_unneeded; }
   bool IsCompletingUnit() const { return running_unit_ && !delayed_return_; }
   bool HasUndeliveredUnits() const { return !undelivered_units_.empty(); }
 
@@ -185,7 +185,7 @@ class WorkerNode {
   };
   std::optional<HangCheck> hang_check_;
   std::optional<UnitReturn> delayed_return_;  // Of AbandonUnit.
-  bool are_timeouts_stopped_ = false, has_job_ended_ = false;
+  bool are_timeouts_stopped_ = false, is_unit_unneeded_ = false;
   RangeSet undelivered_units_, saved_units_;
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.

@@ -216,7 +216,7 @@ class WorkerProcess : private WorkerEnvironment {
       tick_interval_ = Duration::max();
       RestoreDrainHandler();
       if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
-      if (record_.IsFinished()) node_.RecordRemoteEnd();
+      node_.SetUnitUnneeded(record_.IsFinished() && !Observer::GetInstance().MayHaveOutputs());
       Update([&] { node_.Tick(GetMonotonicTime()); });
     });
   }

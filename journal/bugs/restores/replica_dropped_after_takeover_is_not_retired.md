@@ -1,0 +1,25 @@
+# Replica dropped after takeover is not retired
+
+Class: wrong answer. Found by: tester, backups and rebuilds.
+Test: `tests/cases/bugs/restores/replica_dropped_after_takeover_is_not_retired.sh`.
+
+## Symptom
+
+The master's host is lost, and a replica's host finishes the job. The user replaces a reachable replica host in the next
+launch, and later runs another model with --recompute. The replaced host still exports the discarded results.
+
+Expected: the current results, or an error, since ssh reached that host (docs/internals/ownership.md).
+
+Observed: status 0, with the notice that the copy may be outdated.
+
+## Cause
+
+`RetireDroppedReplicas` does nothing while the origin's log may be behind, and the next launch no longer knows the host.
+
+## Fix
+
+Open. Retiring it in that launch could hide the only copy of some results. No other fix has been tried.
+
+## Cost
+
+Unknown.
