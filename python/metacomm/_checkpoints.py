@@ -10,9 +10,7 @@ from ._function.definitions import WorkerObject
 from ._function.lazy_attributes import compute_state_digest
 from ._function.loading import DefinitionUnpickler, get_namespace, load_pickle
 from ._function.modules import source_finder
-from ._function.numeric_caches import find_computational_code, is_numeric_cache, is_used_only_by
 from ._function.unit_variables import list_unit_variables
-from ._function.unpacking import copy_container
 from ._library import ComputeFunction, check_status, library
 from ._pickling import ValuePickler
 
@@ -28,50 +26,30 @@ def pickle_checkpoint(value: Any) -> bytes:
         def persistent_id(self, item: Any) -> int | None:
             return indices.get(id(item))
 
-    caches = {index: dict(item.value) for index, item in enumerate(variables) if is_numeric_cache(item)}
-    caches = caches if caches and find_computational_code(value) else {}
-    CheckpointPickler(file := io.BytesIO(), source_finder.sources).dump((value, caches))
+    CheckpointPickler(file := io.BytesIO(), source_finder.sources).dump(value)
     digests = [
         (variable.module_name, variable.name, compute_state_digest(variable.value)) for variable in variables
     ]
-    return pickle.dumps(WorkerObject(unpickle_checkpoint, file.getvalue(), digests, list(caches)))
+    return pickle.dumps(WorkerObject(unpickle_checkpoint, file.getvalue(), digests))
 
 
-def report_changed_variable(name: str) -> None:
-    print(
-        "metacomm: the unit starts again, because a function in its checkpoint uses the global "
-        f"variable {name!r}, which has changed; keep that value in the checkpoint instead",
-        file=sys.stderr,
-    )
-
-
-def unpickle_checkpoint(
-    data: bytes, digests: list[tuple[str, str, str | None]], cache_indices: list[int]
-) -> Any:
-    """Returns None if a variable differs: it may be the unit's state, or describe the earlier process.
-
-    `data` has the items of the variables at `cache_indices`.
-    """
+def unpickle_checkpoint(data: bytes, digests: list[tuple[str, str, str | None]]) -> Any:
+    """Returns None if a variable differs: it may be the unit's state, or describe the earlier process."""
     values = [get_namespace(module_name).get(name) for module_name, name, _ in digests]
-    changed_indices = []
-    for index, (_, name, digest) in enumerate(digests):
-        if digest is None or compute_state_digest(values[index]) != digest:
-            if index not in cache_indices or type(values[index]) is not dict:
-                return report_changed_variable(name)
-            changed_indices.append(index)
+    for value, (_, name, digest) in zip(values, digests, strict=True):
+        if digest is None or compute_state_digest(value) != digest:
+            print(
+                "metacomm: the unit starts again, because a function in its checkpoint uses the global "
+                f"variable {name!r}, which has changed; keep that value in the checkpoint instead",
+                file=sys.stderr,
+            )
+            return None
 
     class CheckpointUnpickler(DefinitionUnpickler):
         def persistent_load(self, index: Any) -> Any:
             return values[index]
 
-    value, caches = CheckpointUnpickler(data).load()
-    code_objects = find_computational_code(value) if changed_indices else set()
-    for module_name, name, _ in (digests[index] for index in changed_indices):
-        if not is_used_only_by(code_objects, get_namespace(module_name), name):
-            return report_changed_variable(name)
-    for index in changed_indices:
-        copy_container(values[index], caches[index])
-    return value
+    return CheckpointUnpickler(data).load()
 
 
 def save_checkpoint(value: Any) -> None:

@@ -74,21 +74,19 @@ assert results["value"][0] == simulate("missing")
 
 
 @pytest.mark.parametrize(
-    ("statement", "setup", "is_continued"),
+    ("statement", "setup"),
     [
-        ("cache.setdefault(0, numpy.full(2, day))", "", True),
-        ("cache[0] = cache.get(0, 0) + day", "", True),
-        ("cache[0] = cache.get(0) or configure_library()", "", False),
-        ("pass", "cache[0] = cache.get(0) or configure_library()", False),
+        ("cache.setdefault(0, numpy.full(2, day))", ""),
+        ("cache[0] = cache.get(0, 0) + day", ""),
+        ("cache[0] = cache.get(0) or configure_library()", ""),
+        ("pass", "cache[0] = cache.get(0) or configure_library()"),
     ],
     ids=["cache", "accumulator", "setup_in_helper", "setup_in_unit"],
 )
-def test_checkpoint_restores_a_dict_unless_it_may_record_a_setup(
-    workspace, python, statement, setup, is_continued
-):
+def test_checkpoint_whose_function_uses_a_changed_dict_is_not_continued(workspace, python, statement, setup):
     script_path = write_script(workspace, CACHE_SCRIPT.format(statement=statement, setup=setup))
     process = workspace.start_command(python, script_path, write_configuration(workspace))
     wait_for_checkpoint(workspace)
     (workspace.directory / "may_die").mkdir()
     Job(workspace, workspace.directory / "output", process).wait_for_exit()
-    assert (workspace.directory / "has_continued").exists() == is_continued
+    assert not (workspace.directory / "has_continued").exists()

@@ -10,7 +10,7 @@ After a kill, the unit starts again, with a message in the site's log. Release 0
 
 ## Cause
 
-The dict is restored only if the checkpoint reaches nothing but computational modules
+A checkpoint is not continued if a global variable that its functions use has changed
 (calls/memo_dictionary_discards_checkpoint).
 
 ## Fix

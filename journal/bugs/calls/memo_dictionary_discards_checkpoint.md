@@ -1,7 +1,7 @@
 # Memo dictionary discards checkpoint
 
 Class: lost data. Found by: tester, clients.
-Test: `tests/cases/bugs/calls/memo_dictionary_discards_checkpoint.sh`, and `tests/python/test_python_checkpoints.py`.
+Test: `tests/cases/bugs/calls/memo_dictionary_discards_checkpoint.sh`.
 
 ## Symptom
 
@@ -18,10 +18,16 @@ never ends. Release 0.3.0 continued it, with a copy of the dict.
 
 ## Fix
 
-Restoring a variable is wrong only if it records something outside the checkpoint, such as a library's set-up
-(bindings/checkpoint_restores_setup_flag_of_dead_worker). So a changed dict of numbers or arrays is restored if only the
-checkpoint's functions use it, and those reach no handle and only computational modules (`numeric_caches.py`).
+Open: a cache cannot be told from a unit's state, or from the record of a process's set-up. Restoring the variables gave
+wrong answers, and copies for the lambda would skip a set-up too
+(bindings/checkpoint_restores_setup_flag_of_dead_worker).
+
+cff92059 restored only dicts of numbers or arrays that no other function uses, and was undone. It detached the unit's
+references to their arrays (replays/restored_cache_detaches_work_array), and copied large caches into each checkpoint
+(replays/checkpoint_copies_cached_terrain).
+
+To avoid it: keep lambdas and local functions out of the checkpoint, or use `functools.cache`.
 
 ## Cost
 
-Such a dict is part of each checkpoint, as in release 0.3.0. calls/cache_of_library_call_discards_checkpoint remains.
+None.

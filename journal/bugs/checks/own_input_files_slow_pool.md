@@ -19,7 +19,7 @@ retained_inputs.cc, ForgetChangedFiles (afb1797e): checks up to 2,048 files, not
 
 ## Fix
 
-The worker checks its files only after it has waited for work, or every 10 ms. It also dropped its caches after 256
+The worker checks its files only before its first unit of a new call. It also dropped its caches after 256
 files, which was undone (usage/own_input_files_repeat_library_setup).
 
 ## Cost

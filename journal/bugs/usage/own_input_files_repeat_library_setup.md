@@ -14,10 +14,9 @@ time, and 342 of 600 rows are wrong.
 
 ## Fix
 
-Only a real change drops them, and only in a Pool. To bound the cost, a worker checks its first and its latest files for
-each new call, which a Pool's input now shows, and all of them within 5% of its time.
+Only a real change drops them, and only in a Pool. A worker checks its files once for each new call, which a Pool's
+input now shows.
 
 ## Cost
 
-A Pool worker that has read over 4,096 files, or 512 if it is busy, may notice the edit of another one late, by up to 20
-times the duration of a full check.
+replays/many_input_files_slow_pool.

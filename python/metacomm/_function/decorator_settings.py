@@ -77,11 +77,17 @@ def list_scopes(source: bytes) -> list[Scope]:
     return scopes
 
 
+def get_entry_names(scope: Scope) -> tuple[str, ...]:
+    """Code that uses a class calls the special methods of its instances without naming them."""
+    is_special = scope.name.endswith("__") and scope.name not in ("__init__", "__post_init__")
+    return (scope.name, scope.outermost_name) if is_special else (scope.name,)
+
+
 def select_reachable_scopes(scopes: list[Scope], names: Iterable[str]) -> list[Scope]:
     reached_names, known_count = set(names), -1
     while known_count < len(reached_names):
         known_count = len(reached_names)
-        selected = [scope for scope in scopes if scope.name in reached_names]
+        selected = [scope for scope in scopes if not reached_names.isdisjoint(get_entry_names(scope))]
         reached_names.update(*(access.names for scope in selected for access in scope.accesses))
     return selected
 
@@ -129,7 +135,7 @@ def is_setting(
         return (access.is_change and not names.isdisjoint(path)) or not setter_names.isdisjoint(path)
 
     internal_names = {scope.name for scope in scopes if scope.outermost_name in use.decorator_names}
-    called_names = use.called_names | (use.used_names - internal_names - {""})
+    called_names = use.called_names | use.decorator_names | (use.used_names - internal_names - {""})
     return any(
         is_of_wrapper and is_change(access, path) for access, path, is_of_wrapper in list_accesses([""])
     ) and not any(

@@ -241,9 +241,6 @@ class DigestPickler(cloudpickle.CloudPickler):
             return value.__name__, value.__bases__, attributes
         if is_generic_function(value):
             return list(vars(value)["registry"].items())
-        return self.describe_function(value)
-
-    def describe_function(self, value: types.FunctionType) -> tuple[Any, ...]:
         variables, module_names = find_names(value.__code__)
         self.references.module_names |= module_names
         if "globals" in variables:

@@ -279,8 +279,17 @@ void CallMatcher::MatchCalls() {
   }
   RangeSet claimed_units;
   std::map<uint64_t, std::string> refusals;
+  const auto find_first_unit = [&](const CallKey& key) {
+    const auto call = unclaimed_calls_.lower_bound(key);
+    return call != unclaimed_calls_.end() && call->first == key ? call->second.begin : UINT64_MAX;
+  };
   std::erase_if(unsent_parts_, [&](const PartId& id) {
     Part& part = parts_.at(id);
+    // An earlier release may have logged an equal call under the other key. They match in the log's order.
+    if (part.definition && first_call_.function_record.has_legacy_digests &&
+        find_first_unit(part.alternative_key) < find_first_unit(part.key) &&
+        ClaimUnits(part, part.alternative_key, claimed_units))
+      return true;
     if (ClaimUnits(part, part.key, claimed_units) ||
         (part.definition && ClaimUnits(part, part.alternative_key, claimed_units)))
       return true;

@@ -18,15 +18,15 @@ class AttemptObservation {
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation(CheckpointInputs& checkpoint_inputs);
   void SetRevision(uint32_t revision) { revision_ = revision; }
-  void RecordIdleWait() { retained_inputs_.RecordIdleWait(); }
   void BeginAttempt(uint64_t unit_id) {
     // The units with which a job begins run in any order, so none of them can depend on another.
     const bool is_added =
         (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
     observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
     observer_.SetChildCodePinning(!is_added);
-    if (ensemble_.forget_files && ensemble_.may_be_added_later(unit_id)) retained_inputs_.RequestCheck();
-    if (ensemble_.forget_files && retained_inputs_.ForgetChangedFiles()) ensemble_.forget_files();
+    if (ensemble_.forget_files && ensemble_.may_be_added_later(unit_id) &&
+        retained_inputs_.ForgetChangedFiles())
+      ensemble_.forget_files();
     observer_.BeginAttempt(unit_id);
   }
   // Makes `outcome` an interruption if the attempt must be discarded.

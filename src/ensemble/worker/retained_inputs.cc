@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "base/system/process_status.h"
@@ -15,17 +14,11 @@ namespace {
 using Kind = ObservedFile::Kind;
 
 constexpr size_t kMaxInputCount = 256;  // Files that stay open or mapped may exceed it.
-// A client that has waited for this worker's results finds it idle. Busy workers check less often.
-constexpr Duration kBusyCheckInterval = 10ms;
-// After a wait, it checks this many of its first files, and as many of its latest.
-constexpr size_t kIdleCheckCount = 2048;
-constexpr int kFullCheckIntervalFactor = 20;  // Checks of all files take at most 5% of the time.
 constexpr size_t kMaxForgettableInputCount = 500'000;
 
 }  // namespace
 
 void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
-  size_t data_count = 0;
   std::optional<std::set<std::string>> open_files;
   const auto is_open = [&](const std::string& path) {
     if (!open_files) open_files = ListOpenOrMappedFiles(getpid());
@@ -39,7 +32,6 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
       if (!can_forget_) inputs_.erase(file.path);
     }
     if (file.kind != Kind::kData || file.path.find("/lib/python") != std::string::npos) continue;
-    max_report_size_ = std::max(max_report_size_, ++data_count);
     // A version that ForgetChangedFiles has found replaces the entry.
     if (const auto input = inputs_.find(file.path);
         input != inputs_.end() &&
@@ -50,7 +42,7 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
       if (inputs_.size() < (can_forget_ ? kMaxForgettableInputCount : kMaxInputCount) ||
           open_paths_.contains(file.path))
         inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number,
-                              file.stamp, next_index_++};
+                              file.stamp};
     }
   }
   if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
@@ -63,7 +55,7 @@ void RetainedInputs::AddOutputReads(const std::map<std::string, uint64_t>& stamp
     if (stamp == 0) {
       inputs_.erase(path);
     } else if (can_forget_ && inputs_.size() < kMaxForgettableInputCount && !inputs_.contains(path)) {
-      inputs_[path] = {.checked_stamp = stamp, .index = next_index_++};
+      inputs_[path] = {.checked_stamp = stamp};
     }
   }
 }
@@ -79,27 +71,14 @@ void RetainedInputs::ReopenEditedFiles() const {
 }
 
 bool RetainedInputs::ForgetChangedFiles() {
-  if (!needs_check_) return false;
-  const TimePoint now = GetMonotonicTime();
-  const bool was_idle = std::exchange(was_idle_, false);
-  if (!was_idle && now - check_time_ < kBusyCheckInterval) return false;
-  check_time_ = now;
-  const bool checks_all = now >= full_check_time_;
-  const size_t count = (was_idle ? kIdleCheckCount : kMaxInputCount) + max_report_size_;
-  needs_check_ = !checks_all && next_index_ > 2 * count;
   bool has_changed = false;
   for (auto& [path, input] : inputs_) {
-    if (!checks_all && input.index >= count && input.index + count < next_index_ &&
-        !open_paths_.contains(path))
-      continue;
     const uint64_t stamp = ReadFileState(path, true).stamp;
     has_changed |= stamp != 0 && std::exchange(input.checked_stamp, stamp) != stamp;
   }
-  if (checks_all) full_check_time_ = now + kFullCheckIntervalFactor * (GetMonotonicTime() - now);
   if (!has_changed) return false;
   // An installed package or a compiled library may still have a file open.
   std::erase_if(inputs_, [&](const auto& input) { return !open_paths_.contains(input.first); });
-  next_index_ = 0;
   return true;
 }
 

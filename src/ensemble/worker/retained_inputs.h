@@ -22,25 +22,17 @@ class RetainedInputs {
   // Returns whether any file has changed, and then forgets all that were not kept open. Call it before
   // a unit.
   bool ForgetChangedFiles();
-  // Otherwise ForgetChangedFiles checks no file.
-  void RequestCheck() { needs_check_ = !inputs_.empty(); }
-  void RecordIdleWait() { was_idle_ = true; }
   bool empty() const { return inputs_.empty(); }
 
  private:
   struct Input {
     uint64_t digest = 0, stamp = 0, inode_number = 0;
     uint64_t checked_stamp = 0;  // The process has dropped its caches of earlier versions.
-    size_t index = 0;            // In the order of the first reads.
   };
 
   std::map<std::string, Input> inputs_;  // By path.
   std::set<std::string> open_paths_;
   bool can_forget_;
-  size_t max_report_size_ = 0, next_index_ = 0;
-  bool was_idle_ = false, needs_check_ = false;
-  TimePoint check_time_;
-  TimePoint full_check_time_;  // When all files may be checked again.
 };
 
 }  // namespace metacomm

@@ -386,7 +386,6 @@ class WorkerProcess : private WorkerEnvironment {
         FlushFromComputeThread();
         if (!node_.HasUndeliveredUnits()) record_.ClearRunningUnit();
         work_available_.wait(lock, [&] { return HasWorkOrEnd(); });
-        observation_.RecordIdleWait();
         now = GetMonotonicTime();
       }
       if (node_.is_finished() || node_.IsDrained()) break;

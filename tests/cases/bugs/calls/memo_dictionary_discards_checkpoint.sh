@@ -3,6 +3,7 @@
 # killed once, on day 19 of 20.
 # Expected: the unit continues from a checkpoint.
 # CONTROL=1 leaves the cache empty.
+# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > script.py <<'PYTHON'
