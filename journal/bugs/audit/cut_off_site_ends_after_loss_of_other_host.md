@@ -14,8 +14,9 @@ The fix of `suspended_gateway_host_outlives_job` took both losses at one time fo
 
 ## Fix
 
-That rule applies only if the host has been suspended, or has never met the master.
+Open. Applying that rule only after a suspension passed this script, and was undone: a host whose network fails until after the
+end then waits for twice `site_autonomy`, against `test_host_that_returns_after_the_end_exits`. Both hosts see the same events.
 
 ## Cost
 
-A gateway's host whose network fails until after the end waits for twice `site_autonomy`, as in release 0.3.0.
+Unknown.

@@ -27,5 +27,4 @@ for twice `site_autonomy`. Refused connections are no evidence: a master's site 
 
 ## Cost
 
-A manual gateway host that restarts or is suspended, and then reaches no other host for that long, must be started
-again. See also `cut_off_site_ends_after_loss_of_other_host`.
+A manual gateway host that is cut off from its whole site for 20 times `reissue_timeout` must be started again.

@@ -41,14 +41,12 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
 }
 
 void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_master) {
-  if (clock_.Update(now) > spare_timeout_) resume_time_ = clock_.GetTime();
+  clock_.Update(now);
   const TimePoint time = clock_.GetTime();
-  // A host that was down or suspended, and then finds neither the master nor another host of its site, has
-  // probably missed the end. Any other belongs to a site that is cut off, and computes on.
-  const bool was_away =
-      !has_met_master_ || (resume_time_ && master_time_ < *resume_time_ + gateway_timeout_ / 2);
+  // A host that has lost the master together with every other host of its site was away, and may have missed
+  // the end. One that has lost only the master belongs to a site that is cut off, and computes on.
   const bool counts_local_gateways =
-      !was_away || std::ranges::all_of(gateways_, &Gateway::is_local) ||
+      std::ranges::all_of(gateways_, &Gateway::is_local) ||
       std::chrono::abs(remote_host_time_ - master_time_) > gateway_timeout_ / 2;
   size_t connected_count = 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
@@ -63,7 +61,6 @@ void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_m
       gateway_time_ = time;
     if (has_remote_host) remote_host_time_ = time;
     if (has_master) master_time_ = time;
-    has_met_master_ |= has_master;
   }
 }
 

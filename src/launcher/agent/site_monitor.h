@@ -44,9 +44,7 @@ class SiteMonitor {
   std::vector<Gateway> gateways_;
   TimePoint gateway_time_;  // Of the latest connection to a gateway that serves the run.
   TimePoint master_time_;
-  bool has_met_master_ = false;
-  std::optional<TimePoint> resume_time_;  // After this host's latest suspension.
-  TimePoint remote_host_time_;            // Of the latest contact with another host of the site.
+  TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
   std::optional<RunState> final_state_;
   TimePoint end_time_;
 };

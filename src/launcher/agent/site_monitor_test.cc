@@ -88,12 +88,11 @@ TEST_F(SiteMonitorTest, StaleMasterOnThisHostDoesNotHideMissedEnd) {
 }
 
 TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
-  const auto has_lost_run = [](std::initializer_list<RunState> states, Duration suspension = 1min) {
+  const auto has_lost_run = [](std::initializer_list<RunState> states) {
     TimePoint now;
     SiteMonitor monitor(MakeJob(), 0, "g0", now);
     for (const RunState& state : states) {
       monitor.HandleRunState(0, state);
-      now += suspension;
       for (const TimePoint end_time = now + 21min; now < end_time;)
         monitor.AdvanceTime(now += SiteMonitor::kUpdateInterval);
     }
@@ -101,8 +100,7 @@ TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
   };
   const RunState connected{.has_master = true, .has_remote_client = true};
   EXPECT_TRUE(has_lost_run({connected, {}}));
-  EXPECT_FALSE(has_lost_run({connected, {}}, 0s)) << "the others die as a cut begins";
-  EXPECT_TRUE(has_lost_run({RunState()}, 0s)) << "it has started after the end";
+  EXPECT_TRUE(has_lost_run({RunState()})) << "it has started after the end";
   EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}}));
   EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}, {}})) << "the others die during a cut";
   EXPECT_FALSE(has_lost_run({connected, {.has_master = true}, {}})) << "the others die before a cut";
