@@ -102,7 +102,7 @@ class ExperimentGuard {
       ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
   InputFileGuard files_;
-  WorkerDirectories worker_directories_;
+  WorkingDirectoryIndex worker_directories_;
   MasterNode* node_ = nullptr;
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;

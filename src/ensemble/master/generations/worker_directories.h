@@ -6,7 +6,7 @@ namespace metacomm {
 
 // The working directories of added workers that differ from those of their site's configured workers. Another
 // version of a file there is no edit.
-class WorkerDirectories {
+class WorkingDirectoryIndex {
  public:
   // Returns why the worker is turned away, or an empty string.
   std::string AdmitWorker(SiteIndex site, const AdmissionRequest& request) {
