@@ -102,6 +102,54 @@ TEST(FailureTest, OutageFailsNoUnitWithSideEffectsWithinTheWait) {
   EXPECT_TRUE(EndsWithin(model, 111, 100));
 }
 
+// The outage ends after each remaining unit has failed once, and many have used up their attempts.
+TEST(FailureTest, OutageThatEndsBeforeTheLastAttemptFailsNoUnitWithSideEffects) {
+  for (const uint32_t max_attempts : {1, 3}) {
+    for (const bool restarts_master : {false, true}) {
+      bool has_outage_ended = false;
+      JobModel model(MakeShape({{4}}, 120, {10}),
+                     {.job = {.max_attempts = max_attempts},
+                      .get_behaviour =
+                          [&](const Execution& execution) {
+                            const bool fails =
+                                execution.unit_id == 30 || (execution.time > 39 && !has_outage_ended);
+                            return fails ? Behaviour{Ending::kFailure, 5} : Behaviour{};
+                          },
+                      .has_side_effects = true});
+      double time = 0;
+      while (model.executions.size() < 130 + 60 * max_attempts && time < 5000) model.RunUntil(++time);
+      if (restarts_master) model.RestartMaster();
+      has_outage_ended = true;
+      EXPECT_TRUE(model.RunUntil(time + 1000));
+      EXPECT_EQ(model.log.failed_units.size(), 1) << max_attempts << " " << restarts_master;
+      EXPECT_TRUE(model.log.failed_units.Contains(30));
+    }
+  }
+}
+
+TEST(FailureTest, OutageWithinTheStallTimeoutFailsNoUnitOfALongJobWithSideEffects) {
+  ModelOptions options = EndWhen(Ending::kFailure, [](const Execution& execution) {
+    return execution.time > 7000 && execution.time < 10'000;
+  });
+  options.has_side_effects = true;
+  JobModel model(MakeShape({{4}}, 80, {600}), options);
+  EXPECT_TRUE(EndsWithin(model, 15'100, 1500));
+}
+
+TEST(FailureTest, BadLastUnitsOfALongJobWithSideEffectsFailBeforeTheStallTimeout) {
+  for (const auto& [first_bad_unit, seconds] : {std::pair<uint64_t, double>(76, 12'100), {48, 10'850}}) {
+    ModelOptions options =
+        EndWhen(Ending::kFailure, [first_unit = first_bad_unit](const Execution& execution) {
+          return execution.unit_id >= first_unit;
+        });
+    options.has_side_effects = true;
+    JobModel model(MakeShape({{4}}, 80, {600}), options);
+    for (double time = 1; time < seconds && !model.RunUntil(time); ++time)
+      ASSERT_FALSE(model.scheduler().HasStallTimedOut());
+    EXPECT_EQ(model.log.failed_units.size(), 80 - first_bad_unit);
+  }
+}
+
 TEST(FailureTest, StallTimesOutAndFailsNothing) {
   for (const bool is_cut : {false, true}) {
     JobShape shape = MakeShape({{4}, MakeRemoteSite(4)}, 400, {1});

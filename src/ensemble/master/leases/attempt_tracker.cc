@@ -73,10 +73,10 @@ RangeSet AttemptTracker::TakeUnitsToRunLast() {
   return units;
 }
 
-std::vector<UnitFailure> AttemptTracker::FindFailures(bool has_other_work, Duration unit_time,
-                                                      TimePoint now) const {
+std::vector<UnitFailure> AttemptTracker::FindFailures(const RangeSet& excluded_units, bool has_other_work,
+                                                      Duration unit_time, TimePoint now) const {
   std::vector<UnitFailure> failures;
-  deferred_units_.ForEach([&](uint64_t unit_id) {
+  deferred_units_.Subtract(excluded_units).ForEach([&](uint64_t unit_id) {
     const UnitAttempts& attempts = attempts_.at(unit_id);
     if (!IsExhausted(attempts)) return;
     const auto& [record, site_index, time, withholding_reason] = attempts;

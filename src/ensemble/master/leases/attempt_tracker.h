@@ -24,7 +24,8 @@ class AttemptTracker {
   RangeSet TakeUnitsToRunLast();
   // Returns the failures of the units that have no attempt left, and no copy that can still deliver.
   // `unit_time` is how long a unit usually takes.
-  std::vector<UnitFailure> FindFailures(bool has_other_work, Duration unit_time, TimePoint now) const;
+  std::vector<UnitFailure> FindFailures(const RangeSet& excluded_units, bool has_other_work,
+                                        Duration unit_time, TimePoint now) const;
 
   // These units are not to be leased: they have no attempt left, or were killed so often that they run last.
   const RangeSet& deferred_units() const { return deferred_units_; }

@@ -263,6 +263,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
   }
   unleased_units_.Erase(units);
   tried_units_.Erase(units);
+  provisional_units_.Erase(units);
   for (const auto& [begin, end] : units.ranges())
     refusals_.erase(refusals_.lower_bound(begin), refusals_.lower_bound(end));
   attempts_.EraseRecords(units);

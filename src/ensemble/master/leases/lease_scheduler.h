@@ -122,6 +122,8 @@ class LeaseScheduler {
   RangeSet ReserveHealthCheckUnits(const SiteRecord& site, RangeSet& leasable_units);
   bool IsSuccessExpected(TimePoint now) const;
   void UpdateConfirmation(TimePoint now);
+  // How long after the latest success failures need confirmation without a canary.
+  Duration GetOutageTimeout(uint64_t remaining_unit_count) const;
   void UpdateStallDuration(Duration interval, TimePoint now);
   void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
 
@@ -150,6 +152,9 @@ class LeaseScheduler {
     bool confirms_failures = true;
   } outage_;
   RangeSet tried_units_;  // They have no outcome, and an execution has failed.
+  // Their failures may have counted during an outage. They fail only once no other unit is left, after a
+  // success they get their attempts again, and the log does not have their counts.
+  RangeSet provisional_units_;
   Duration stall_duration_{};
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;

@@ -16,7 +16,7 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
     if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
     if (log_.job && unit_id >= log_.job->unit_count) continue;  // A retry has removed its round.
     const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
-    if (counts) environment_.AppendAttempts(unit_id, *counts);
+    if (counts && !provisional_units_.Contains(unit_id)) environment_.AppendAttempts(unit_id, *counts);
   }
   tried_units_.Insert(SelectWithoutOutcome(report.failed_units));
   // A unit that every site has returned avoids only the latest.
@@ -63,7 +63,20 @@ void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
   const bool has_other_work =
       !SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units()).empty();
   const Duration unit_time = FromSeconds(planner_.EstimateCosts(job_.master_site).seconds);
-  for (const UnitFailure& failure : attempts_.FindFailures(has_other_work, unit_time, now)) FailUnit(failure);
+  const RangeSet held_units = has_other_work && !outage_.confirms_failures ? provisional_units_ : RangeSet();
+  RangeSet retried_units;
+  for (const UnitFailure& failure : attempts_.FindFailures(held_units, has_other_work, unit_time, now)) {
+    if (outage_.confirms_failures && provisional_units_.Contains(failure.unit_id)) {
+      retried_units.Insert(failure.unit_id);
+    } else {
+      FailUnit(failure);
+    }
+  }
+  if (retried_units.empty()) return;
+  attempts_.EraseRecords(retried_units);
+  provisional_units_.Erase(retried_units);
+  tried_units_.Erase(retried_units);
+  RequeueUnits(retried_units);
 }
 
 // These units wait for a host with a longer time limit.
@@ -155,21 +168,33 @@ bool LeaseScheduler::IsSuccessExpected(TimePoint now) const {
 
 // Without a canary, bad units look like an outage. Failures then count unconfirmed until the next success: at
 // once if no unit has ever succeeded, and otherwise once each remaining unit has failed and a wait has
-// passed.
+// passed. In the second case they are provisional.
 void LeaseScheduler::UpdateConfirmation(TimePoint now) {
   if (std::ranges::none_of(sites_, [](const SiteRecord& site) { return site.load.needs_health_check; }))
     return;
   bool has_canary = false;
   for (SiteRecord& site : sites_) has_canary = ProvideCanary(site, now) || has_canary;
   if (has_canary || IsSuccessExpected(now)) return;
-  const Duration wait = std::min(timings_.silence_timeout + (outage_.start_time - round_start_time_),
-                                 timings_.max_assumed_unit_time);
-  if (SelectReferenceUnits().empty() ||
-      (now > outage_.start_time + wait && SelectWithoutOutcome(round_units_)
-                                              .Subtract(attempts_.deferred_units())
-                                              .Subtract(tried_units_)
-                                              .empty()))
+  if (SelectReferenceUnits().empty()) {
     outage_.confirms_failures = false;
+    return;
+  }
+  const RangeSet units = SelectWithoutOutcome(round_units_).Subtract(attempts_.deferred_units());
+  if (!outage_.confirms_failures || now <= outage_.start_time + GetOutageTimeout(units.size()) ||
+      !units.Subtract(tried_units_).empty())
+    return;
+  outage_.confirms_failures = false;
+  provisional_units_ = units;
+}
+
+// Bad units of the last wave are common, since no success follows them.
+Duration LeaseScheduler::GetOutageTimeout(uint64_t remaining_unit_count) const {
+  uint64_t worker_count = 0;
+  for (const SiteRecord& site : sites_) worker_count += site.max_worker_count;
+  const Duration stall_limit =
+      remaining_unit_count > worker_count ? job_.stall_timeout - timings_.silence_timeout : 0s;
+  return std::min(timings_.silence_timeout + (outage_.start_time - round_start_time_),
+                  std::max(timings_.max_assumed_unit_time, stall_limit));
 }
 
 // The time does not count while a site that is cut off or waits for an allocation may yet succeed.
