@@ -1,5 +1,7 @@
 """A decorator's settings reach the workers, and its other state stays in each process."""
 
+import pytest
+
 MODULE = """
 import dataclasses, functools, os, tempfile, time
 
@@ -110,3 +112,101 @@ def test_other_state_of_a_configured_decorator_stays_in_its_process(workspace, r
         print(results["value"][0])
     """
     assert run_script(script).stdout == run_script(script).stdout
+
+
+LAZY_MODULE = """
+import collections, decimal, functools, numpy, os, threading, time
+
+def clip_result(function):
+    unset = object()
+    options = {"unset": unset, "lock": threading.Lock(), "is_ready": False, "seconds": 0, "libraries": {}}
+
+    @functools.wraps(function)
+    def call(x):
+        assert options["unset"] is unset
+        if "limit" not in options:
+            options["limit"] = 100
+        options["seconds"] += time.time()
+        if not options["is_ready"]:
+            decimal.getcontext().rounding = decimal.ROUND_FLOOR
+            options["is_ready"] = True
+        libraries = options["libraries"]
+        if (name := "decimal") not in libraries:
+            libraries[name] = decimal.getcontext().prec = 9
+        assert (decimal.getcontext().rounding, decimal.getcontext().prec) == (decimal.ROUND_FLOOR, 9)
+        return float(min(numpy.clip(function(x), *options.get("bounds", (0, 100))), options["limit"]))
+
+    call.options = options
+    call.configure = lambda **keywords: options.update(keywords)
+    return call
+
+class Weighted:
+    def __init__(self, function):
+        functools.update_wrapper(self, function)
+        self.weights, self.offset, self.factor, self.state = [1], None, 1, None
+        self.reset_statistics()
+
+    def reset_statistics(self):
+        self.start_time, self.durations = time.time(), collections.defaultdict(float)
+
+    def set_offset(self, offset):
+        self.offset = offset
+
+    def __call__(self, x):
+        if self.offset is None:
+            self.offset = 1
+        self.state = self.state or {"process_id": os.getpid()}
+        self.start_time = self.durations[x] = time.time()
+        return numpy.sum(self.weights) * self.factor * self.__wrapped__(x) + self.offset
+
+@Weighted
+def compute_depth(x):
+    return x
+
+@clip_result
+def simulate(x):
+    return compute_depth(x)
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "simulate.options['limit'] = 0",
+        "simulate.options['limit'] = len('abc')",
+        "simulate.options['bounds'] = [0, 3]",
+        "simulate.options['bounds'] = numpy.array([0, 3])",
+        "simulate.options.update(limit=3, is_ready=False, seconds=0, libraries={})",
+        "options = simulate.options; options['limit'] = 3",
+        "simulate.options.update({'bounds': [0, 3]})",
+        "simulate.options.update(json.loads('{\"bounds\": [0, 3]}'))",
+        "simulate.configure(limit=3)",
+        "import scenario",
+        "set_item(simulate.options, 'limit', 3)",
+        "simulate.options.update(json.loads('{\"limit\": 3}'))",
+        "for function in compute_depth, simulate: function.factor = 2",
+        "compute_depth.weights = [2, 1]",
+        "compute_depth.weights.append(2)",
+        "compute_depth.set_offset(0); compute_depth.reset_statistics()",
+        "setattr(compute_depth, 'factor', 2); compute_depth.durations = dict(); compute_depth.state = None",
+        "for key, item in dict(offset=2).items(): setattr(compute_depth, key, item)",
+    ],
+)
+def test_assigned_value_travels_beside_the_state_of_a_trial_call(workspace, run_script, statement):
+    workspace.write_file("basin.py", LAZY_MODULE)
+    workspace.write_file("scenario.py", "import basin\nbasin.simulate.options['limit'] = 3")
+    script = f"""
+        import json
+        from basin import compute_depth, simulate
+
+        def set_item(settings, key, value):
+            settings[key] = value
+
+        {statement}
+        expected = [simulate(x) for x in (0, 7)]
+        assert expected != [1, 8]
+        results = metacomm.map(simulate, dict(x=[0, 7]), output="out", workers=1)
+        assert results["value"][:].tolist() == expected
+    """
+    for _ in range(2):
+        run_script(script)

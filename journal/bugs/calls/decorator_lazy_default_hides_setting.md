@@ -1,7 +1,7 @@
 # Decorator lazy default hides setting
 
 Class: wrong answer. Found by: developer, clients.
-Test: `tests/cases/bugs/calls/decorator_lazy_default_hides_setting.sh`.
+Test: `tests/cases/bugs/calls/decorator_lazy_default_hides_setting.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom
 
@@ -15,13 +15,17 @@ State that a call may change stays in its process.
 
 ## Fix
 
-Open: the script's process does not show who has assigned such state. If the script has, it must travel. If a trial call
-has, it may record a set-up, and must not (calls/cache_with_invalidation_skips_worker_setup). Both differ from a worker's
-import, so a refusal for a difference would refuse every warm cache. python/closure_container_setting_does_not_travel has
-the two failed attempts.
+Each attribute or item that the script's source assigns travels by itself, also if a call assigns it too
+(`StateAssignments.is_from_script`). It stays in its process in two cases, in which the value is a call's:
 
-To avoid it: keep settings in a variable of the module.
+- A call accumulates in it, or stores computed keys in it: a counter or a cache.
+- The script assigns a literal, and the value is another one: a flag or a time that a trial call has set since.
+
+Two attempts to send whole containers were undone (python/closure_container_setting_does_not_travel).
 
 ## Cost
 
-None.
+An assigned value is part of the function's digest. So `model.simulate.start_time = time.time()` refuses a resume, as it
+does for a variable of the module.
+
+calls/decorator_computed_default_hides_loaded_setting remains.

@@ -25,4 +25,4 @@ Two earlier attempts were undone. The first sent all plain data in closures
 
 ## Cost
 
-A script that uses such a decorator is parsed once. calls/decorator_lazy_default_hides_setting remains.
+A script that uses such a decorator is parsed once.

@@ -1,7 +1,7 @@
 # Decorator list option is dropped
 
 Class: wrong answer. Found by: tester, Python and MPI fixes.
-Test: `tests/cases/bugs/replays/decorator_list_option_is_dropped.sh`.
+Test: `tests/cases/bugs/replays/decorator_list_option_is_dropped.sh`, and `tests/python/test_python_decorators.py`.
 
 ## Symptom
 
@@ -14,11 +14,8 @@ that is set by `setattr` or through an alias. The call is refused only if that a
 
 ## Fix
 
-Open, with no new attempt: `is_setting` does not show whether a call changes an item through an alias, so a mutable item
-may be a cache. Sending those was tried and undone (python/closure_container_setting_does_not_travel).
-
-To avoid it: use a tuple, or keep settings in a variable of the module.
+That of calls/decorator_lazy_default_hides_setting. It follows `setattr` and local aliases, and sends mutable items.
 
 ## Cost
 
-None.
+The same as there.

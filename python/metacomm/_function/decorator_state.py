@@ -49,10 +49,8 @@ def get_wrapper_state(wrapper: Any) -> dict[str, Any]:
     return state
 
 
-def copy_immutable_items(container: Any) -> Any:
-    """A mutable item may be a cache or a sentinel. Returns None for a list or set that has one."""
-    if isinstance(container, (list, set)):
-        return container.copy() if all(map(is_immutable, container)) else None
+def copy_immutable_items(container: Any) -> dict[Any, Any]:
+    """A mutable item may be a cache or a sentinel."""
     items = get_parts(container).items()
     return {key: item for key, item in items if is_immutable((key, item))}
 
@@ -63,9 +61,9 @@ class ContainerUpdater:
     def __init__(self, wrapper: Any, name: str) -> None:
         self.wrapper, self.name = wrapper, name
 
-    def assign_items(self, contents: tuple[Any, Any]) -> None:
-        """`contents` has the container's type, and the result of copy_immutable_items."""
-        container_type, items = contents
+    def assign_items(self, contents: tuple[Any, Any, bool]) -> None:
+        """`contents` has the container's type, its items, and whether to remove other immutable ones."""
+        container_type, items, removes_items = contents
         container: Any = get_wrapper_state(self.wrapper).get(self.name)
         if type(container) is not container_type:
             container = container_type.__new__(container_type)
@@ -77,7 +75,7 @@ class ContainerUpdater:
             container.clear()
             container.update(items)
         else:
-            for key in copy_immutable_items(container):
+            for key in copy_immutable_items(container) if removes_items else ():
                 del get_parts(container)[key]
             get_parts(container).update(items)
 

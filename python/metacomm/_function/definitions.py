@@ -14,7 +14,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from .decorator_settings import DecoratorUse, is_setting, list_script_sources
+from .decorator_settings import DecoratorUse, find_state_assignments, is_setting, list_script_sources
 from .decorator_state import (
     ContainerUpdater,
     copy_immutable_items,
@@ -30,14 +30,17 @@ from .digests import (
     is_random_generator,
     is_script_function,
 )
+from .handles import get_parts
 from .modules import ModuleSet
 from .mutations import MUTATING_METHOD_NAMES
+from .unit_variables import compute_value_digest
 from .unpacking import (
     DEFAULTS_NAMES,
     RefusedGenerator,
     get_cell,
     get_tuple_constructor,
     get_wrapper,
+    is_stateless,
     list_wrappers,
     unwrap_function,
 )
@@ -230,10 +233,19 @@ def find_decorator_names(modules: ModuleSet, wrapper: Any) -> frozenset[str]:
     return find_enclosing_names(wrapper.__code__, *source) if source else frozenset()
 
 
+def can_copy(value: Any) -> bool:
+    """A sentinel, a handle or a random generator must be that of the worker's own import."""
+    if is_immutable(value):
+        return True
+    if type(value) in (tuple, list, set):
+        return all(map(can_copy, value))
+    return not is_stateless(value) and compute_value_digest(value, References()) is not None
+
+
 def list_decorator_settings(
     modules: ModuleSet, references: References, owner: Any, name: str
 ) -> Iterator[Variable]:
-    """Yields the attributes and containers of a function's wrappers that is_setting accepts."""
+    """Yields the attributes and containers of a function's wrappers that come from the script."""
     wrappers = list_wrappers(vars(owner)[name])
     for depth, wrapper in enumerate(() if any(map(is_script_function, wrappers)) else wrappers[:-1]):
         if not (decorator_names := find_decorator_names(modules, wrapper)):
@@ -249,9 +261,10 @@ def list_decorator_settings(
         code_name = wrapper.__code__.co_name if isinstance(wrapper, types.FunctionType) else "__call__"
         use = DecoratorUse(
             tuple(source for _, source in modules.sources.values()),
-            list_script_sources(),
+            list_script_sources(modules),
             decorator_names,
             frozenset([name, *aliases]),
+            code_name,
             frozenset([code_name, "__get__"]).union(*(code.co_names for code in references.code_objects)),
             frozenset(references.used_names | references.function_names),
         )
@@ -266,17 +279,33 @@ def list_decorator_settings(
                 and item.__self__ is value
                 and item.__name__ in MUTATING_METHOD_NAMES
             ]
-            if not is_setting(use, frozenset(names), frozenset(setter_names), is_mutable):
+            is_read_only = is_setting(use, frozenset(names), frozenset(setter_names), is_mutable)
+            assignments = find_state_assignments(use, frozenset(names), key)
+            if not is_read_only and not assignments.of_script:
                 continue
             description, cells = f"{owner.__name__}.{name}.{key}", get_cells(wrapper)
-            is_container = (
-                type(value) in (dict, list, set, types.SimpleNamespace)
-                or type(value).__module__ in modules.sources
-            )
-            if is_mutable and is_container:
-                if (items := copy_immutable_items(value)) is not None:
-                    updater = WorkerObject(ContainerUpdater, worker_wrapper, key)
-                    yield Variable(description, updater, id(value), "items", (type(value), items))
+            updater = WorkerObject(ContainerUpdater, worker_wrapper, key)
+            if is_mutable and (
+                type(value) in (dict, types.SimpleNamespace) or type(value).__module__ in modules.sources
+            ):
+                constant_items = copy_immutable_items(value) if is_read_only else {}
+                items = {
+                    item_key: item
+                    for item_key, item in get_parts(value).items()
+                    if item_key in constant_items
+                    or (assignments.is_from_script((key, item_key), item) and can_copy((item_key, item)))
+                }
+                if items or is_read_only:
+                    yield Variable(
+                        description, updater, id(value), "items", (type(value), items, is_read_only)
+                    )
+            elif not is_read_only and not (assignments.is_from_script((key,), value) and can_copy(value)):
+                continue
+            elif type(value) in (list, set):
+                if can_copy(value):
+                    yield Variable(
+                        description, updater, id(value), "items", (type(value), value.copy(), True)
+                    )
             elif key in cells:
                 worker_cell = WorkerObject(get_cell, owner, name, depth, list(cells).index(key))
                 yield Variable(description, worker_cell, id(cells[key]), "cell_contents", value)

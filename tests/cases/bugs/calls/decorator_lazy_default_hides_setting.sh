@@ -3,7 +3,6 @@
 # second row.
 # Expected: [2, 3], as in a serial loop, or a refusal.
 # CONTROL=1 has that option in the source of the module already.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'

@@ -3,7 +3,6 @@
 # not get it. The same holds for an array, and for a number that is set by setattr or through an alias of the dict.
 # Expected: [2, 3], as in a serial loop, or a refusal.
 # CONTROL=1 uses a tuple.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.py <<'PYTHON'
