@@ -20,8 +20,11 @@ rows are compared.
 
 ## Fix
 
-Open. The lineage would need the checksum of the launch's first rows. No fix has been tried.
+The lineage has the job's attributes, and no longer their checksum. The master adopts appended rows only if its own table has
+the same definition and begins with them, which is also what an export needs. Otherwise it is refused before the log changes.
+`tests/cases/bugs/restores/longer_table_adopts_appended_rows.sh` has the accepted case.
 
 ## Cost
 
-Unknown.
+A holder's summary grows by the attributes. A launch that both lacks appended rows in its log and changes the command needs
+`--adopt`, as it did with an equally long table.

@@ -15,11 +15,10 @@ The master has `log/commit` and the last segment open. It separates linked files
 
 ## Fix
 
-Open, and not yet tried. The master would have to check the link count before each write, and then begin a new segment
-and replace `commit`.
-
-To avoid it: copy a running job with `cp -a`.
+The writer checks the link count before each append and each commit. It begins a new segment if the last one has another link,
+and replaces `commit` with a copy.
 
 ## Cost
 
-None.
+Two `statx` calls for each group commit, and one more segment for each such copy. As with `cp -a`, the copy is not atomic.
+NFS may show a link that another host has made only after the next write.

@@ -60,6 +60,14 @@ class MasterProcess : private MasterResources, private MasterCore {
   }
 
  private:
+  bool ExtendsTable(const std::string& stored_attributes) const {
+    try {
+      return ensemble_.compare_attributes && ensemble_.compare_attributes(stored_attributes).empty();
+    } catch (const Error&) {
+      return false;  // The tables differ in a way that no revision allows.
+    }
+  }
+
   void StartProgressThread() {
     // Before the wait for the replicas, during which the files of the shared input may be edited.
     EnsembleDescription description = DescribeEnsemble(ensemble_);
@@ -69,7 +77,7 @@ class MasterProcess : private MasterResources, private MasterCore {
         {[this](uint64_t sequence, const CommitPoint& point) { HandleCommit(sequence, point); },
          [](const Error& error) { throw error; }, std::bind_front(&MasterProcess::ReportOpeningWait, this)},
         LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss,
-        MakeTableVersion(ensemble_.attributes, ensemble_.unit_count));
+        {ensemble_.attributes, std::bind_front(&MasterProcess::ExtendsTable, this)});
     Start(*opened_log, std::move(description), start_time);
     if (ensemble_.make_unit_source) {
       source_ = ensemble_.make_unit_source(

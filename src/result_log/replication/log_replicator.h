@@ -18,8 +18,8 @@ struct ReplicationOptions {
   Incarnation incarnation = 0;
   // A lower bound for the new epoch. The wall clock keeps epochs unique after every disk was rolled back.
   uint64_t minimum_epoch = 1;
-  bool accept_loss = false;   // See ResultLog::Open.
-  TableVersion launch_table;  // Likewise.
+  bool accept_loss = false;  // See ResultLog::Open.
+  LaunchTable launch_table;  // Likewise.
   // A voter that is silent, or stores nothing, for this long is replaced, if there is a spare.
   Duration holder_timeout = 10s;
   // Whether another holder can become the master. This one then commits a heartbeat record when it is idle.

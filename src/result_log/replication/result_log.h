@@ -37,7 +37,7 @@ class ResultLog {
   // exists and is not running.
   static std::unique_ptr<ResultLog> Open(EventLoop& loop, const ProcessContext& context,
                                          LogCallbacks callbacks, bool accept_loss = false,
-                                         const TableVersion& launch_table = {});
+                                         const LaunchTable& launch_table = {});
   virtual ~ResultLog() = default;
 
   // ---- For the code that drives the log. ----

@@ -193,7 +193,7 @@ void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEn
 
 std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext& context,
                                            LogCallbacks callbacks, bool accept_loss,
-                                           const TableVersion& launch_table) {
+                                           const LaunchTable& launch_table) {
   struct OpenStatus {
     bool is_open = false;
     std::optional<Error> error;

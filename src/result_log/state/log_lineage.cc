@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-
 namespace metacomm {
 namespace {
 
@@ -23,10 +21,6 @@ uint64_t FindLaunchEpoch(const LogState& state) {
 
 }  // namespace
 
-TableVersion MakeTableVersion(std::string_view job_attributes, uint64_t unit_count) {
-  return {ComputeChecksum(AsBytes(job_attributes)), unit_count};
-}
-
 // A launch is appended after the origin has synced that epoch, unless the origin's master was blocked. The
 // launch then stays in the origin's queue.
 bool LogLineage::IsBackupOf(const LogLineage& other, const std::vector<SteeringCommand>& queue) const {
@@ -38,23 +32,22 @@ bool LogLineage::IsBackupOf(const LogLineage& other, const std::vector<SteeringC
 }
 
 bool LogLineage::ConflictsWith(const LogLineage& other, const std::vector<SteeringCommand>& queue,
-                               const TableVersion& launch_table) const {
-  const bool lacks_table = other.table.attributes_checksum != table.attributes_checksum &&
-                           other.table.attributes_checksum != launch_table.attributes_checksum;
+                               const LaunchTable& launch_table) const {
+  const bool lacks_table =
+      other.table.attributes != table.attributes && other.table.attributes != launch_table.attributes;
   if (IsBackupOf(other, queue)) return lacks_table || other.revision != revision;
-  // Rows are appended to a running job without a launch. A longer `launch_table` may include them.
+  // Rows are appended to a running job without a launch.
   return has_results && lacks_table && other.table.unit_count > table.unit_count &&
-         other.table.unit_count >= launch_table.unit_count;
+         !(launch_table.extends && launch_table.extends(other.table.attributes));
 }
 
 LogLineage GetLogLineage(const LogState& state) {
-  return {
-      .last_epoch = state.epochs.empty() ? 0 : state.epochs.back().epoch,
-      .launch_epoch = FindLaunchEpoch(state),
-      .acceptance_id = state.steering.acceptance_id,
-      .revision = state.generations.GetRevision(),
-      .table = state.job ? MakeTableVersion(state.job->attributes, state.job->unit_count) : TableVersion(),
-      .has_results = !state.saved_units.empty()};
+  return {.last_epoch = state.epochs.empty() ? 0 : state.epochs.back().epoch,
+          .launch_epoch = FindLaunchEpoch(state),
+          .acceptance_id = state.steering.acceptance_id,
+          .revision = state.generations.GetRevision(),
+          .table = state.job ? TableVersion{state.job->attributes, state.job->unit_count} : TableVersion(),
+          .has_results = !state.saved_units.empty()};
 }
 
 void ThrowLineageConflict(const std::string& output_directory, const LogLineage& own,

@@ -2,18 +2,25 @@
 // (docs/internals/ownership.md).
 #pragma once
 
+#include <functional>
+
 #include "result_log/state/log_state.h"
 
 namespace metacomm {
 
 // Of the rows and the definition of a table run. Any other job has constant attributes.
 struct TableVersion {
-  uint64_t attributes_checksum = 0;
+  std::string attributes;
   uint64_t unit_count = 0;
-  METACOMM_FIELDS(attributes_checksum, unit_count)
+  METACOMM_FIELDS(attributes, unit_count)
 };
 
-TableVersion MakeTableVersion(std::string_view job_attributes, uint64_t unit_count);
+// The table of the current launch.
+struct LaunchTable {
+  std::string attributes;
+  // Optional. Whether it has the definition that `stored_attributes` describe, and begins with their rows.
+  std::function<bool(const std::string& stored_attributes)> extends;
+};
 
 struct LogLineage {
   uint64_t last_epoch = 0;
@@ -28,9 +35,9 @@ struct LogLineage {
   // `queue` has the directory's queued commands.
   bool IsBackupOf(const LogLineage& other, const std::vector<SteeringCommand>& queue) const;
   // Whether adopting `other` would replace the directory's revision, or leave it without the table that its
-  // log describes. `launch_table` is that of the current launch, if it is known.
+  // log describes.
   bool ConflictsWith(const LogLineage& other, const std::vector<SteeringCommand>& queue,
-                     const TableVersion& launch_table = {}) const;
+                     const LaunchTable& launch_table = {}) const;
 };
 
 LogLineage GetLogLineage(const LogState& state);

@@ -4,7 +4,6 @@
 # their log, and is then refused for the wrong row. From then on ./out exports nothing.
 # Expected: "A refused resume changes nothing" (CHANGELOG.md), so ./out still exports its 2 results.
 # CONTROL=1 appends one correct row, which is refused before the log changes.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site
