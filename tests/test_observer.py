@@ -234,6 +234,41 @@ def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed)
         assert (f"in: file {rain} (" in job.read_output()) != is_observed
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "cat $file",
+        'cp "${file}" copy; cat copy',
+        'echo > "$file.log"; cat $file',
+        '[ -f "$file" ] || echo 1 > "$file"; cat "$file"',
+        "export file; echo > ${file}_log; sh -c 'cat $(printenv file)'",
+        "cat $file; file=log; echo > $file",
+    ],
+)
+def test_edit_of_a_file_in_a_variable_of_an_unobserved_script_ends_the_run(workspace, statement):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    rain, gate = workspace.write_file("rain", "1"), workspace.directory / "gate"
+    script = f'file="{rain}"; until [ $1 -lt 2 -o -e {gate} ]; do sleep 0.02; done; {statement}'
+    workspace.write_file("run.sh", script)
+    job = start_table(workspace, format_numbered_table(4), "sh", "run.sh", "{x}", configuration=configuration)
+    job.wait_for_saved_count(2)
+    rain.write_text("2")
+    gate.touch()
+    job.wait_for_exit(2)
+    assert list_column(job, "stdout", "--status", "saved") == ["1"] * 2
+
+
+@pytest.mark.parametrize(
+    "statement", ['echo $1 >"$file"', "echo $1 | tee ${file}", 'echo $1 > a; mv a "$file"']
+)
+def test_unobserved_members_may_overwrite_a_file_in_a_variable(workspace, statement):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    path = workspace.write_file("latest", "0")
+    workspace.write_file("run.sh", f"file='{path}'\nif [ $1 = 2 ]; then {statement}; fi")
+    run_table(workspace, format_numbered_table(4), "sh", "run.sh", "{x}", configuration=configuration)
+    assert path.read_text() == "2\n"
+
+
 def test_edit_of_a_file_that_an_unobserved_script_names_ends_the_run(workspace):
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
     rain, log, gate = (

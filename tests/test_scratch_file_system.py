@@ -1,6 +1,7 @@
 """Large inputs, when the scratch directory is on another file system than the site's directory."""
 
 import os
+import socket
 import tempfile
 
 from harness import wait_until
@@ -35,3 +36,14 @@ def test_workers_without_a_member_leave_no_copy(workspace):
             workspace, table, "true", "{x}", options=options, configuration=configuration
         ).wait_for_exit()
         wait_until(lambda: not os.listdir(scratch_directory), description="the removal of the copy")
+
+
+def test_later_run_removes_the_copy_of_a_worker_that_was_killed_while_removing_it(workspace):
+    # The worker has already removed the subdirectory that lists the copy's users.
+    name = f"metacomm-{os.geteuid()}@{socket.gethostname()}.shared.0123456789abcdef"
+    scratch_directory = workspace.directory / "scratch"
+    (scratch_directory / name).mkdir(parents=True)
+    (scratch_directory / name / "terrain").write_text("old")
+    options = ["--scratch-directory", str(scratch_directory)]
+    start_table(workspace, format_numbered_table(1), "true", "{x}", options=options).wait_for_exit()
+    wait_until(lambda: not os.listdir(scratch_directory), description="the removal of the copy")

@@ -5,8 +5,8 @@ Test: `tests/cases/bugs/known/unobserved_output_in_variable_ends_run.sh`.
 
 ## Symptom
 
-Without the observer, members now and then overwrite a file whose absolute path is in a variable, an option or a Python
-string. The run ends with status 2. Release 0.3.0 completes it, but also mixes the versions of an edited input.
+Without the observer, members now and then overwrite a file whose absolute path is in a shell variable. The run ends
+with status 2. Release 0.3.0 completes it.
 
 ## Cause
 
@@ -14,13 +14,8 @@ string. The run ends with status 2. Release 0.3.0 completes it, but also mixes t
 
 ## Fix
 
-Open. The worker sees a named file that stays the same for some attempts and then changes. It sees the same in
-known/unobserved_run_accepts_edit_of_named_input, which must be refused. Only the writer differs.
-
-inotify names no writer; it was tried (a13ab319) and undone. Access times miss reads through a container's read-only
-mount. Repeating the attempt would take a file that the user saves twice for an output.
-
-To avoid it: put the path itself after `>`, or write in the scratch directory.
+It ignores the value of a variable that the script expands only as the whole target of `>`, `tee`, `cp` or `mv`. Any
+other use keeps the file an input (`tests/test_observer.py`). known/unobserved_output_in_argument_ends_run remains.
 
 ## Cost
 

@@ -18,9 +18,12 @@ Observed: the job ends with status 3.
 
 ## Fix
 
-Open. Its earlier contents are unknown, so it looks like staging/rebuild_mixes_old_and_new_member_programs, which gives
-wrong numbers.
+With the first copy from a directory, `CodePin` records the digests and change times of the programs, scripts and
+libraries there. A later copy with a recorded digest keeps the recorded time.
+
+Code in a directory from which no member has used anything, or beyond 64 MiB or 1,000 entries of one, has no record.
+Its earlier contents are unknown, so members that use it after a reinstall still fail.
 
 ## Cost
 
-Unknown.
+Each site reads up to 64 MiB for each such directory, once per launch.

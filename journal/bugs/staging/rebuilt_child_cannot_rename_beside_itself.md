@@ -20,8 +20,8 @@ HandleChildPathCall redirects calls with one path from the copy's directory to t
 
 ## Fix
 
-Open. `PathRedirection` replaces only one of a call's first two arguments. No fix has been tried.
+`PathRedirection` replaces any number of a call's paths. Both paths of `rename`, `link` and `symlink` are redirected.
 
 ## Cost
 
-Unknown.
+None.

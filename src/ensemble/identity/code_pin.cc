@@ -1,6 +1,7 @@
 #include "ensemble/identity/code_pin.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <array>
 #include <fstream>
 #include <functional>
+#include <iomanip>
 #include <set>
 #include <sstream>
 
@@ -25,7 +27,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kCopiesDirectory = "files";
 constexpr const char* kRevisionFile = "revision";
-constexpr std::string_view kPartialSuffix = ".partial-copy";
+constexpr const char* kVersionsDirectory = "versions";
+constexpr std::string_view kPartialSuffix = ".partial-copy", kRejectionSuffix = ".rejected";
+// A member waits while the versions of one directory are recorded.
+constexpr size_t kMaxListedEntryCount = 1000;
+constexpr uint64_t kMaxDigestedCodeSize = 64 << 20;
 
 fs::path ResolvePath(const fs::path& path, const fs::path& working_directory) {
   std::error_code error;
@@ -89,6 +95,39 @@ bool HasSameContents(const fs::path& original, const fs::path& copy) {
          original_status.st_size == copy_status.st_size &&
          (original_status.st_ctime + kMaxClockSkewSeconds < copy_status.st_mtime ||
           ComputeFileDigest(original) == ComputeFileDigest(copy));
+}
+
+// Returns a line with the change time, the digest and the quoted name of each program, script and library.
+std::string FormatCodeVersions(const fs::path& directory) {
+  std::ostringstream lines;
+  std::error_code error;
+  uint64_t entry_count = 0, digested_size = 0;
+  for (fs::directory_iterator entry(directory, error), end;
+       entry != end && ++entry_count <= kMaxListedEntryCount; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    const FileState file = ReadFileState(entry->path(), true);
+    if (file.type != FileState::Type::kRegular || digested_size + file.size > kMaxDigestedCodeSize ||
+        (!HasScriptExtension(name) && name.find(".so") == std::string::npos &&
+         access(file.path.c_str(), X_OK) != 0))
+      continue;
+    digested_size += file.size;
+    const std::optional<uint64_t> digest = ComputeFileChecksum(file.path);
+    if (digest && ReadFileState(file.path, true).stamp == file.stamp)
+      lines << fmt::format("{} {} ", file.change_time.count(), *digest) << std::quoted(name) << '\n';
+  }
+  return lines.str();
+}
+
+// Returns the change time of `file_name` in the lines at `list_path`, if it had the contents of `copy`.
+std::optional<Duration> FindVersionTime(const fs::path& list_path, const std::string& file_name,
+                                        const fs::path& copy) {
+  std::ifstream lines(list_path);
+  Duration::rep time = 0;
+  uint64_t digest = 0;
+  for (std::string name; lines >> time >> digest >> std::quoted(name);) {
+    if (name == file_name && digest == ComputeFileChecksum(copy)) return Duration(time);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -172,6 +211,11 @@ fs::path CodePin::GetOriginalPath(const fs::path& path) const {
 }
 
 void CodePin::PinFile(const fs::path& path) const {
+  CopyOriginal(path, [](const fs::path&) {});
+}
+
+void CodePin::CopyOriginal(const fs::path& path,
+                           const std::function<void(const fs::path&)>& on_copied) const {
   const fs::path copy = GetCopyPath(path);
   if (directory_.empty() || path.native().starts_with(directory_.native()) || IsRegularFile(copy)) return;
   const fs::path partial_copy = copy.native() + std::string(kPartialSuffix);
@@ -180,6 +224,7 @@ void CodePin::PinFile(const fs::path& path) const {
     // Of the processes that share the directory, the one that creates this file makes the copy.
     if (!FileDescriptor(open(partial_copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) return;
     fs::copy_file(path, partial_copy, fs::copy_options::overwrite_existing);
+    on_copied(partial_copy);
     fs::rename(partial_copy, copy);
   } catch (const fs::filesystem_error& error) {
     unlink(partial_copy.c_str());
@@ -187,10 +232,37 @@ void CodePin::PinFile(const fs::path& path) const {
   }
 }
 
+fs::path CodePin::GetVersionPath(const fs::path& path) const {
+  return directory_ / kVersionsDirectory / fmt::format("{:016x}", ComputePathKey(path));
+}
+
+void CodePin::PinInstalledFile(const fs::path& path) const {
+  const fs::path list_path = GetVersionPath(path.parent_path());
+  bool is_copied = false;
+  CopyOriginal(path, [&](const fs::path& copy) {
+    const Duration change_time =
+        FindVersionTime(list_path, path.filename(), copy).value_or(ReadFileState(path, true).change_time);
+    fs::create_directory(list_path.parent_path());
+    std::ofstream(GetVersionPath(path)) << change_time.count() << '\n';
+    is_copied = true;
+  });
+  if (is_copied && FileDescriptor(open(list_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+    std::ofstream(list_path) << FormatCodeVersions(path.parent_path());
+}
+
 bool CodePin::IsLaterVersion(const fs::path& path, const fs::path& other_path) const {
-  const Duration change_time = ReadFileState(path, true).change_time;
-  return change_time > ReadFileState(GetCopyPath(other_path), true).modification_time &&
-         change_time <= ReadFileState(GetCopyPath(path), true).modification_time;
+  const Duration other_time = ReadFileState(GetCopyPath(other_path), true).modification_time;
+  if (ReadFileState(GetCopyPath(path), true).modification_time <= other_time) return false;
+  Duration::rep change_time = 0;
+  return !(std::ifstream(GetVersionPath(path)) >> change_time) || Duration(change_time) > other_time;
+}
+
+void CodePin::RejectCopy(const fs::path& path) const {
+  const std::ofstream marker(GetVersionPath(path) += kRejectionSuffix);
+}
+
+bool CodePin::IsCopyRejected(const fs::path& path) const {
+  return IsRegularFile(GetVersionPath(path) += kRejectionSuffix);
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -58,6 +59,8 @@ class CodePin {
 
   // Copies the file unless it has a copy. `path` is absolute.
   void PinFile(const std::filesystem::path& path) const;
+  // Also records its version, and those of the other code in its directory, for IsLaterVersion.
+  void PinInstalledFile(const std::filesystem::path& path) const;
   // Pins the command's script or, without one, its executable.
   void PinCommand(const std::vector<std::string>& command,
                   const std::filesystem::path& working_directory) const;
@@ -71,8 +74,11 @@ class CodePin {
   std::filesystem::path GetCopyPath(const std::filesystem::path& path) const;
   std::vector<std::filesystem::path> ListOriginals() const;
   // Whether the copy of `path` has a version that was written after the copy of `other_path` was made. The
-  // two copies may then be of different builds.
+  // two copies may then be of different builds. A recorded version keeps its time if it is written again.
   bool IsLaterVersion(const std::filesystem::path& path, const std::filesystem::path& other_path) const;
+  // Marks the copy of `path` as one of a later build, which must not replace a restored original.
+  void RejectCopy(const std::filesystem::path& path) const;
+  bool IsCopyRejected(const std::filesystem::path& path) const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 
@@ -83,6 +89,13 @@ class CodePin {
   void RemoveCopies(uint32_t revision) const;
 
  private:
+  // Calls `on_copied` with the temporary path of a new copy, which no other process uses yet.
+  void CopyOriginal(const std::filesystem::path& path,
+                    const std::function<void(const std::filesystem::path&)>& on_copied) const;
+  // For a pinned file, this has the change time of the copied version. For its directory, it has the change
+  // times and digests of the code there.
+  std::filesystem::path GetVersionPath(const std::filesystem::path& path) const;
+
   std::filesystem::path directory_;
 };
 

@@ -26,9 +26,8 @@ constexpr int64_t kRestartResult = -514;
 
 constexpr uint64_t kRedZoneSize = 128;  // Below the stack pointer; functions may keep values there.
 
-// A path is the first or the second argument.
 auto& GetPathArgument(user_regs_struct& registers, size_t index) {
-  return index == 0 ? registers.rdi : registers.rsi;
+  return *std::array{&registers.rdi, &registers.rsi, &registers.rdx, &registers.r10}.at(index);
 }
 
 bool IsIgnored(pid_t thread_id, int signal_number) {
@@ -79,20 +78,22 @@ bool PathRedirection::Begin(pid_t thread_id, size_t argument_index, const std::s
   user_regs_struct registers{};
   if (ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return false;
   const size_t size = path.size() + 1;
-  const uint64_t address = registers.rsp - kRedZoneSize - size;
+  const uint64_t address = registers.rsp - kRedZoneSize - stack_size_ - size;
   // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
   const iovec local{const_cast<char*>(path.c_str()), size}, remote{reinterpret_cast<void*>(address), size};
   if (std::cmp_not_equal(process_vm_writev(thread_id, &local, 1, &remote, 1, 0), size)) return false;
-  argument_index_ = argument_index;
-  original_argument_ = std::exchange(GetPathArgument(registers, argument_index), address);
+  stack_size_ += size;
+  original_arguments_.try_emplace(argument_index,
+                                  std::exchange(GetPathArgument(registers, argument_index), address));
   return ptrace(PTRACE_SETREGS, thread_id, nullptr, &registers) == 0;
 }
 
 void PathRedirection::End(pid_t thread_id) {
-  const uint64_t argument = std::exchange(original_argument_, 0);
+  const std::map<size_t, uint64_t> arguments = std::exchange(original_arguments_, {});
+  stack_size_ = 0;
   user_regs_struct registers{};
-  if (argument == 0 || ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return;
-  GetPathArgument(registers, argument_index_) = argument;
+  if (arguments.empty() || ptrace(PTRACE_GETREGS, thread_id, nullptr, &registers) != 0) return;
+  for (const auto& [index, argument] : arguments) GetPathArgument(registers, index) = argument;
   ptrace(PTRACE_SETREGS, thread_id, nullptr, &registers);
 }
 

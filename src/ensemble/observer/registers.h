@@ -1,6 +1,8 @@
 // What the observer can do only through a stopped tracee's registers. It is implemented for x86-64.
 #pragma once
 
+#include <map>
+
 #include "ensemble/observer/system_calls.h"
 
 namespace metacomm {
@@ -12,15 +14,15 @@ SystemCallStop ReadStopFromRegisters(pid_t thread_id, SystemCallStop::Phase phas
 class PathRedirection {
  public:
   static bool IsSupported();
-  // At a stop of the filter. Returns false if that is impossible.
+  // At a stop of the filter, once for each path to replace. Returns false if that is impossible.
   bool Begin(pid_t thread_id, size_t argument_index, const std::string& path);
   // At the exit of a system call. Callers rely on the kernel to keep their registers.
   void End(pid_t thread_id);
-  bool is_active() const { return original_argument_ != 0; }
+  bool is_active() const { return !original_arguments_.empty(); }
 
  private:
-  size_t argument_index_ = 0;
-  uint64_t original_argument_ = 0;
+  std::map<size_t, uint64_t> original_arguments_;  // By index.
+  uint64_t stack_size_ = 0;                        // Of the new paths.
 };
 
 // The kernel discards an ignored signal unless its receiver is traced. For a tracee, the signal cuts a write

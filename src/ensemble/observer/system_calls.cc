@@ -253,7 +253,7 @@ std::string ReadTraceeString(pid_t thread_id, uint64_t address) {
 
 std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
                              size_t index) {
-  const size_t argument_index = call.argument_index + index * (call.has_directory ? 2 : 1);
+  const size_t argument_index = call.GetPathArgumentIndex(index);
   std::string path = ReadTraceeString(thread_id, stop.arguments.at(argument_index));
   if (path.empty()) return path;
   if (!path.starts_with('/')) {

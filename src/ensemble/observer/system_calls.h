@@ -60,6 +60,10 @@ struct FilteredCall {
   bool has_directory = false;  // Each path follows the descriptor of the directory to which it is relative.
   // If set, the filter stops only where the argument with this index has this value.
   std::optional<std::pair<uint8_t, uint32_t>> condition;
+
+  size_t GetPathArgumentIndex(size_t path_index) const {
+    return argument_index + path_index * (has_directory ? 2 : 1);
+  }
 };
 // Returns null for a call of another architecture, or a stop that another filter has caused.
 const FilteredCall* FindFilteredCall(const SystemCallStop& stop);

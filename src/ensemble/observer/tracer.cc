@@ -203,9 +203,9 @@ class Tracer {
         !pinned_paths_.insert(file.path).second)
       return;
     const CodePin pin(options_.pin_directory);
-    if (!options_.is_rank_filtered) return pin.PinFile(file.path);
+    if (!options_.is_rank_filtered) return pin.PinInstalledFile(file.path);
     const std::string path = files_.ResolvePath(file.path, true);
-    std::future<void> copying = std::async(&CodePin::PinFile, &pin, path);
+    std::future<void> copying = std::async(&CodePin::PinInstalledFile, &pin, path);
     while (copying.wait_for(5ms) == std::future_status::timeout) ContinueExemptCalls();
     copying.get();
     if (child_code_.IsOfLaterBuild(path)) interruption_ = path + " has changed since the run started";
@@ -535,10 +535,17 @@ class Tracer {
     const std::string path = child_code_.RemoveMirrorPrefix(named_path);
     if (path.empty() || RedirectChildCode(thread_id, tracee, stop, call, path)) return;
     // A program may write beside itself.
-    const bool has_one_path = call.operation != Operation::kRename && call.operation != Operation::kLink &&
-                              call.operation != Operation::kSymbolicLink;
-    if (path != named_path && has_one_path) tracee.redirection.Begin(thread_id, call.argument_index, path);
-    HandlePathCall(thread_id, tracee, stop, call, path);
+    HandlePathCall(thread_id, tracee, stop, call,
+                   RedirectFromMirror(thread_id, tracee, call.argument_index, named_path));
+  }
+
+  // Makes the call of a unit's child use the original of `named_path`, and returns that.
+  std::string RedirectFromMirror(pid_t thread_id, Tracee& tracee, size_t argument_index,
+                                 const std::string& named_path) {
+    if (!UsesChildCode(thread_id)) return named_path;
+    std::string path = child_code_.RemoveMirrorPrefix(named_path);
+    if (path != named_path) tracee.redirection.Begin(thread_id, argument_index, path);
+    return path;
   }
 
   // Both executions would otherwise read the lines of both. The kernel skips the call of a killed thread.
@@ -625,9 +632,12 @@ class Tracer {
           rules_.ReadStatus(path);
         return;
       case Operation::kSymbolicLink:
-        return rules_.CreateSymbolicLink(ReadTraceeString(thread_id, stop.arguments[0]), path);
+        return rules_.CreateSymbolicLink(
+            RedirectFromMirror(thread_id, tracee, 0, ReadTraceeString(thread_id, stop.arguments[0])), path);
       default:
-        const std::string new_path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, call, 1));
+        const std::string new_path =
+            RedirectFromMirror(thread_id, tracee, call.GetPathArgumentIndex(1),
+                               FindHostPath(thread_id, ReadPathArgument(thread_id, stop, call, 1)));
         if (new_path.empty()) return;
         if (call.operation == Operation::kLink) return rules_.CreateHardLink(path, new_path);
         private_files_.PrepareRemoval(new_path);

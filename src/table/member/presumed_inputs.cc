@@ -52,19 +52,60 @@ std::string RemoveCopyTargets(std::string text) {
   return text;
 }
 
+// Returns the word at or after `offset`, without quotes.
+std::string_view ReadShellWord(std::string_view text, size_t offset) {
+  const size_t begin = std::min(text.find_first_not_of(" \t\"'", offset), text.size());
+  return text.substr(begin, text.find_first_of(" \t\n\"';)|&", begin) - begin);
+}
+
+// Returns the words that follow ">" or "tee".
+std::vector<std::string_view> ListRedirectionTargets(std::string_view text) {
+  std::vector<std::string_view> words;
+  for (const std::string_view prefix : {">", " tee "}) {
+    for (size_t offset = text.find(prefix); offset != std::string::npos;
+         offset = text.find(prefix, offset + 1))
+      words.push_back(ReadShellWord(text, offset + prefix.size()));
+  }
+  return words;
+}
+
+// Removes each assignment to a shell variable that is expanded only as the target of a copy or a redirection.
+std::string RemoveOutputVariables(std::string text) {
+  constexpr std::string_view kNameCharacters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_";
+  const std::string reduced_text = RemoveCopyTargets(text);
+  std::set<size_t> target_offsets;
+  for (const std::string_view word : ListRedirectionTargets(text))
+    target_offsets.insert(word.data() - text.data());
+  std::map<std::string, bool> is_output;  // By name.
+  for (size_t offset = text.find('$'); offset != std::string::npos; offset = text.find('$', offset + 1)) {
+    const size_t begin = offset + (text[offset + 1] == '{' ? 2 : 1);
+    const std::string name = text.substr(begin, text.find_first_not_of(kNameCharacters, begin) - begin);
+    const std::string_view word = ReadShellWord(text, offset);
+    const bool is_target =
+        target_offsets.contains(offset) ||
+        (reduced_text[offset] == ' ' && ReadShellWord(text, text.rfind(' ', offset)) == word);
+    is_output.try_emplace(name, true).first->second &=
+        is_target && (word == '$' + name || word == "${" + name + '}');
+  }
+  for (size_t offset = text.find('=', 1); offset != std::string::npos; offset = text.find('=', offset + 1)) {
+    const size_t begin = text.find_last_not_of(kNameCharacters, offset - 1) + 1;
+    if (!is_output[text.substr(begin, offset - begin)] || (begin > 0 && text[begin - 1] == '-')) continue;
+    const std::string_view value = ReadShellWord(text, offset + 1);
+    text.replace(value.data() - text.data(), value.size(), value.size(), ' ');
+  }
+  return text;
+}
+
 // Also leaves out the words that follow ">" or "tee" anywhere in `texts`.
 std::set<std::string> ListInputWords(const std::vector<std::string>& texts) {
   std::vector<std::string> reduced_texts(texts.size());
-  std::ranges::transform(texts, reduced_texts.begin(), RemoveCopyTargets);
+  std::ranges::transform(texts, reduced_texts.begin(), [](const std::string& text) {
+    return RemoveCopyTargets(RemoveOutputVariables(text));
+  });
   std::set<std::string> words = ListWords(reduced_texts);
   for (const std::string& text : texts) {
-    for (const std::string_view prefix : {">", " tee "}) {
-      for (size_t offset = text.find(prefix); offset != std::string::npos;
-           offset = text.find(prefix, offset + 1)) {
-        const size_t begin = std::min(text.find_first_not_of(" \t\"'", offset + prefix.size()), text.size());
-        words.erase(text.substr(begin, text.find_first_of(" \t\n\"';)|&", begin) - begin));
-      }
-    }
+    for (const std::string_view word : ListRedirectionTargets(text)) words.erase(std::string(word));
   }
   return words;
 }

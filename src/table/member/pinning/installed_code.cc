@@ -55,14 +55,14 @@ InstalledCode::InstalledCode(const fs::path& pin_directory, const std::string& t
 }
 
 void InstalledCode::PinFile(const std::string& path) {
-  pin_.PinFile(path);
+  pin_.PinInstalledFile(path);
   AddEntry(path);
 }
 
 InstalledCode::Entry* InstalledCode::AddEntry(const std::string& path) {
   if (const auto entry = entries_.find(path); entry != entries_.end()) return &entry->second;
   const FileState copy = files_.ReadState(pin_.GetCopyPath(path));
-  if (copy.type != FileState::Type::kRegular) return nullptr;
+  if (copy.type != FileState::Type::kRegular || pin_.IsCopyRejected(path)) return nullptr;
   // A link to the copy changes its change time.
   std::error_code error;
   const Duration pin_time =
@@ -94,7 +94,8 @@ void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest&
   // A purge of the scratch file system may have removed a copy. The master still compares the file.
   std::erase_if(entries_, [&](const auto& entry) {
     return entry.second.is_changed &&
-           (!fs::exists(pin_.GetCopyPath(entry.first)) || IsDisplacing(entry.first, entry.second));
+           (!fs::exists(pin_.GetCopyPath(entry.first)) || pin_.IsCopyRejected(entry.first) ||
+            IsDisplacing(entry.first, entry.second));
   });
   std::set<std::pair<std::string, fs::path>> search_directories;
   std::map<std::string, std::string> copy_paths;
@@ -165,12 +166,13 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
             entry.is_in_search_path ? std::ranges::find_if(files, displaces_entry) : files.end();
         file != files.end())
       return Change{fmt::format("{} (which precedes {} in PATH)", file->path, path), true, entry.is_changed};
-    const auto is_later = [&](const ObservedFile& file) {
-      return IsPinnedCode(file) && pin_.IsLaterVersion(file.path, path);
-    };
-    if (const auto file = entry.is_changed ? std::ranges::find_if(files, is_later) : files.end();
-        file != files.end())
-      return Change{file->path, true, true};
+    std::optional<Change> later_build;
+    for (const ObservedFile& file : files) {
+      if (!entry.is_changed || !IsPinnedCode(file) || !pin_.IsLaterVersion(file.path, path)) continue;
+      pin_.RejectCopy(file.path);
+      later_build = {file.path, true, true};
+    }
+    if (later_build) return later_build;
     if (entry.is_changed && !change) change = {path, false, true};
   }
   return change;

@@ -36,7 +36,7 @@ class InstalledCode {
     bool is_changed = false;
   };
 
-  // Returns null if the file has no copy.
+  // Returns null if the file has no copy, or a rejected one.
   Entry* AddEntry(const std::string& path);
   bool IsDisplacing(const std::string& path, const Entry& entry) const;
   void BuildMirror(const std::filesystem::path& mirror_directory) const;

@@ -178,7 +178,12 @@ void WorkerDirectories::ReleaseSharedDirectories() const {
     const fs::path users_path = entry.path() / kUsersName;
     fs::remove(users_path / private_path.filename(), error);
     RemoveAbandonedDirectories(users_path);
-    if (rmdir(users_path.c_str()) == 0) RemoveDirectoryTree(entry.path());
+    // A worker may be killed at any step. RemoveAbandonedDirectories finds the new name, which also leaves
+    // the old one to a worker that starts meanwhile.
+    const std::string removed_path = private_path_ + 's';
+    if ((rmdir(users_path.c_str()) == 0 || errno == ENOENT) &&
+        rename(entry.path().c_str(), removed_path.c_str()) == 0)
+      RemoveDirectoryTree(removed_path);
   }
 }
 

@@ -3,7 +3,6 @@
 # No member reads that file.
 # Expected: status 0, and every member is saved.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/known_common.sh"
 
 mkdir project

@@ -3,7 +3,6 @@
 # and installs both programs again. The postprocessor has identical contents, but its change time stalls the job.
 # Expected: exit status 0, with every result from the old build ("The job goes on with copies", docs/revisions.md).
 # CONTROL=1 installs only the solver.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'

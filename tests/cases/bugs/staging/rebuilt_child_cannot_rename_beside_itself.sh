@@ -4,7 +4,6 @@
 # and fails with ENOENT.
 # Expected: every result comes from the old build (docs/revisions.md).
 # CONTROL=1 does not rebuild.
-# Expected failure: open
 source "$(dirname "$0")/../../common.sh"
 
 cat > model.c <<'C'
