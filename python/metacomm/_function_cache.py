@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 from ._function import command_line
+from ._function.cleared_caches import CacheClearer, watch_caches
 from ._function.definitions import list_module_variables, list_used_attributes
 from ._function.digests import CACHED_FUNCTION_TYPE
 from ._function.modules import FileCache
@@ -89,8 +90,15 @@ class FunctionCache:
         """
         # Iteration over os.environ would take longer than the rest of a call.
         environment: Mapping[Any, Any] = getattr(os.environ, "_data", os.environ)
-        if self.process_state != (os.getcwd(), sys.argv, sys.path, environment):
-            self.process_state = os.getcwd(), list(sys.argv), list(sys.path), dict(environment)
+        clearing_count = CacheClearer.total_call_count
+        if self.process_state != (os.getcwd(), sys.argv, sys.path, environment, clearing_count):
+            self.process_state = (
+                os.getcwd(),
+                list(sys.argv),
+                list(sys.path),
+                dict(environment),
+                clearing_count,
+            )
             self.entries.clear()
         pickler = StatePickler()
         key = pickler.compute_digest((function, definitions))
@@ -112,13 +120,13 @@ class FunctionCache:
         else:
             self.undigested_records.add(record)
         packer.digests |= argument_digests
-        packed_function = packer.pack()
-        if self.has_legacy_digests:
-            legacy = FunctionPacker(function, self.file_cache, self.job_state, definitions, is_legacy=True)
-            packed_function = packed_function._replace(digests=legacy.digests | argument_digests)
         reached = [value for _, _, value, _ in list_used_attributes(packer.modules, packer.references)]
         reached += packer.references.variables.values()
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
+        packed_function = packer.pack(watch_caches(cached_functions))
+        if self.has_legacy_digests:
+            legacy = FunctionPacker(function, self.file_cache, self.job_state, definitions, is_legacy=True)
+            packed_function = packed_function._replace(digests=legacy.digests | argument_digests)
         values, objects = list_indirect_state(packer)
         pickler = StatePickler()
         state_digest = pickler.compute_digest((function, definitions)) and pickler.compute_digest(values)

@@ -15,6 +15,7 @@ from typing import Any
 
 import cloudpickle
 
+from .cleared_caches import CacheClearer
 from .handles import CTYPES_HANDLE_TYPES
 from .loading import get_namespace
 from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
@@ -69,7 +70,7 @@ def is_generic_function(function: Any) -> bool:
 
 
 def get_added_attributes(cached_function: Any) -> dict[str, Any]:
-    items = vars(cached_function).items()
+    items = [item for item in vars(cached_function).items() if not isinstance(item[1], CacheClearer)]
     return {name: value for name, value in items if name != "cache_parameters" and not name.endswith("__")}
 
 

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from .cleared_caches import ClearingIds
 from .definitions import WorkerObject, check_loaded_code, list_module_variables, list_source_code
 from .digests import (
     PICKLE_PROTOCOL,
@@ -283,7 +284,7 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
-    def pack(self) -> PackedFunction:
+    def pack(self, clearing_ids: ClearingIds) -> PackedFunction:
         references = self.references
         unpicklable_names = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(references.arrays.values())
@@ -306,6 +307,7 @@ class FunctionPacker:
             state_digest=compute_digest(pickle_value(self.assignments) + ascii(self.process_state).encode()),
             script=self.script,
             digests=dict(sorted(self.digests.items())),
+            clearing_ids=clearing_ids,
         )
         data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)
         return PackedFunction(data, self.digests, name, self.process_state.environment)

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from . import loading
+from .cleared_caches import ClearingIds, clear_caches
 from .handles import get_parts, merge_value
 from .loading import DefinitionUnpickler, forget_script, get_namespace
 from .modules import ModuleSet, install_modules, source_finder
@@ -43,6 +44,7 @@ class FunctionPackage:
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
     generator_copies: tuple[Any, ...] = ()  # Each GeneratorCopy in the call's rows.
+    clearing_ids: ClearingIds | None = None
 
 
 def reseed_global_generators() -> None:
@@ -251,6 +253,7 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
         assign_variable(
             owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value
         )
+    clear_caches(package.clearing_ids or {})
     # A module that seeds them at import would give every worker the same numbers.
     reseed_global_generators()
     loading.call_handle_ids = {object_id for side, object_id in matches if side == "worker"}

@@ -790,7 +790,7 @@ void FileRules::FinishInput(const Input& input) {
   }
   if (file.kind == Kind::kOutput && ClassifyReadFile(file.path) == Kind::kData) {
     if (const std::optional<WriterMark> mark = FindCoveringMark(input.state);
-        mark && mark->stamp && mark->function_id != function_id_)
+        mark && !mark->is_running && mark->function_id != function_id_)
       report_.output_reads[file.path] = input.state.stamp;
   }
   const FileState current = file.is_input() ? environment_.ReadState(input.state.path) : FileState();

@@ -257,6 +257,8 @@ void Observer::SetFunction(uint64_t digest) {
   if (is_active()) page_->function_id = digest % kMaxFunctionId + 1;
 }
 
+uint32_t Observer::GetFunctionId() const { return is_active() ? page_->function_id.load() : 0; }
+
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
   if (!is_active()) return;
   constexpr auto kOrder = std::memory_order_relaxed;

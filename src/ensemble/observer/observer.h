@@ -47,6 +47,7 @@ class Observer {
   void SetChildCodePinning(bool is_enabled);
   // The following units call the Python function with this `digest`.
   void SetFunction(uint64_t digest);
+  uint32_t GetFunctionId() const;
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();

@@ -42,7 +42,7 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
       if (inputs_.size() < (can_forget_ ? kMaxForgettableInputCount : kMaxInputCount) ||
           open_paths_.contains(file.path))
         inputs_[file.path] = {file.digest, file.stamp, ReadFileState(file.path, true).inode_number,
-                              file.stamp};
+                              file.stamp, Observer::GetInstance().GetFunctionId()};
     }
   }
   if (open_files && !can_forget_ && inputs_.size() > kMaxInputCount)
@@ -51,11 +51,15 @@ void RetainedInputs::AddFiles(const std::vector<ObservedFile>& files) {
 }
 
 void RetainedInputs::AddOutputReads(const std::map<std::string, uint64_t>& stamps) {
+  const uint32_t function_id = Observer::GetInstance().GetFunctionId();
   for (const auto& [path, stamp] : stamps) {
     if (stamp == 0) {
-      inputs_.erase(path);
+      // A function keeps its own state in the file. Another one may have cached the earlier contents.
+      const auto input = inputs_.find(path);
+      if (input != inputs_.end() && (!can_forget_ || input->second.function_id == function_id))
+        inputs_.erase(input);
     } else if (can_forget_ && inputs_.size() < kMaxForgettableInputCount && !inputs_.contains(path)) {
-      inputs_[path] = {.checked_stamp = stamp};
+      inputs_[path] = {.checked_stamp = stamp, .function_id = function_id};
     }
   }
 }

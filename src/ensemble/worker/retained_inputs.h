@@ -28,6 +28,7 @@ class RetainedInputs {
   struct Input {
     uint64_t digest = 0, stamp = 0, inode_number = 0;
     uint64_t checked_stamp = 0;  // The process has dropped its caches of earlier versions.
+    uint32_t function_id = 0;    // Of the Python function that has read it first.
   };
 
   std::map<std::string, Input> inputs_;  // By path.
