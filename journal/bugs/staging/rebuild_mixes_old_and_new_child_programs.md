@@ -23,5 +23,4 @@ the run.
 
 ## Cost
 
-A rebuild ends the run if it precedes the first use of one of its programs. A unit that is running during the rebuild
-can use both builds, as in a serial loop.
+A rebuild ends the run if it precedes the first use of one of its programs.

@@ -28,7 +28,8 @@ namespace fs = std::filesystem;
 constexpr const char* kCopiesDirectory = "files";
 constexpr const char* kRevisionFile = "revision";
 constexpr const char* kVersionsDirectory = "versions";
-constexpr std::string_view kPartialSuffix = ".partial-copy", kRejectionSuffix = ".rejected";
+constexpr std::string_view kPartialSuffix = ".partial-copy", kRejectionSuffix = ".rejected",
+                           kLinkSuffix = ".link";
 // A member waits while the versions of one directory are recorded.
 constexpr size_t kMaxListedEntryCount = 1000;
 constexpr uint64_t kMaxDigestedCodeSize = 64 << 20;
@@ -263,6 +264,16 @@ void CodePin::RejectCopy(const fs::path& path) const {
 
 bool CodePin::IsCopyRejected(const fs::path& path) const {
   return IsRegularFile(GetVersionPath(path) += kRejectionSuffix);
+}
+
+void CodePin::RecordLink(const fs::path& path, const fs::path& resolved_path) const {
+  std::error_code error;
+  fs::create_symlink(resolved_path, GetVersionPath(path) += kLinkSuffix, error);
+}
+
+fs::path CodePin::FindLinkDestination(const fs::path& path) const {
+  std::error_code error;
+  return fs::read_symlink(GetVersionPath(path) += kLinkSuffix, error);
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {

@@ -79,6 +79,10 @@ class CodePin {
   // Marks the copy of `path` as one of a later build, which must not replace a restored original.
   void RejectCopy(const std::filesystem::path& path) const;
   bool IsCopyRejected(const std::filesystem::path& path) const;
+  // Records that `path` leads to the pinned file at `resolved_path`, unless it has a record.
+  void RecordLink(const std::filesystem::path& path, const std::filesystem::path& resolved_path) const;
+  // Returns that `resolved_path`, or an empty path.
+  std::filesystem::path FindLinkDestination(const std::filesystem::path& path) const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 

@@ -36,19 +36,35 @@ ChildCode::ChildCode(const std::string& pin_directory, FileEnvironment& files, F
 std::optional<FileState> ChildCode::FindCopy(const std::string& path, bool is_executed) {
   const Kind kind = is_executed || executed_paths_.contains(path) ? Kind::kProgram : ClassifyReadFile(path);
   if (!IsPinnedCode({kind, path, kMissingFileDigest + 1}) || rules_.IsExempt(path)) return std::nullopt;
-  const FileState original = files_.ReadState(files_.ResolvePath(path, true));
+  FileState original = files_.ReadState(files_.ResolvePath(path, true));
+  // A clean build also removes links, such as the one to a library's version.
+  if (original.type == FileState::Type::kMissing) {
+    if (const fs::path destination = pin_.FindLinkDestination(path); !destination.empty())
+      original = files_.ReadState(destination);
+  }
   FileState copy = files_.ReadState(pin_.GetCopyPath(original.path));
   if (copy.type != FileState::Type::kRegular || !rules_.IsChangedInput(original, copy)) return std::nullopt;
   const auto is_later = [&](const fs::path& other) { return pin_.IsLaterVersion(other, original.path); };
   if (std::ranges::any_of(pin_.ListOriginals(), is_later)) return std::nullopt;
-  replaced_paths_.insert(original.path);
+  pin_times_.try_emplace(original.path, copy.modification_time);
   if (is_executed) executed_paths_.insert({path, original.path});
   return copy;
 }
 
-bool ChildCode::IsOfLaterBuild(const std::string& resolved_path) const {
-  return std::ranges::any_of(
-      replaced_paths_, [&](const std::string& other) { return pin_.IsLaterVersion(resolved_path, other); });
+bool ChildCode::AddUsedFile(const std::string& path, const std::string& resolved_path) {
+  if (path != resolved_path) pin_.RecordLink(path, resolved_path);
+  const FileState file = files_.ReadState(resolved_path),
+                  copy = files_.ReadState(pin_.GetCopyPath(resolved_path));
+  const bool is_of_later_build = std::ranges::any_of(pin_times_, [&](const auto& entry) {
+    const auto& [other_path, pin_time] = entry;
+    return file.change_time > pin_time && pin_.IsLaterVersion(resolved_path, other_path) &&
+           rules_.IsChangedInput(files_.ReadState(other_path),
+                                 files_.ReadState(pin_.GetCopyPath(other_path)));
+  });
+  if (copy.type == FileState::Type::kRegular &&
+      (file.change_time <= copy.modification_time || !rules_.IsChangedInput(file, copy)))
+    pin_times_.try_emplace(resolved_path, copy.modification_time);
+  return !is_of_later_build;
 }
 
 std::string ChildCode::PrepareExecutable(const std::string& path, const FileState& copy) const {

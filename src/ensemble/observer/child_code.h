@@ -19,8 +19,9 @@ class ChildCode {
   // Returns the copy of the file at `path`, if something outside the job has changed or removed that file.
   // No copy is used once another one may be of a later build.
   std::optional<FileState> FindCopy(const std::string& path, bool is_executed);
-  // Whether the file, which has a copy, was written after one that FindCopy has returned.
-  bool IsOfLaterBuild(const std::string& resolved_path) const;
+  // Call once for each `path` that a child uses, after its file is pinned. Returns false if that file was
+  // written after another one that a child has used, and that has changed.
+  bool AddUsedFile(const std::string& path, const std::string& resolved_path);
   // Returns the path that runs `copy` in place of `path`. Throws filesystem_error.
   std::string PrepareExecutable(const std::string& path, const FileState& copy) const;
   // Returns the original of a path that a program has derived from its own, and otherwise `path`.
@@ -31,8 +32,8 @@ class ChildCode {
   std::string mirrors_prefix_;
   FileEnvironment& files_;
   FileRules& rules_;
-  std::set<std::string> replaced_paths_;  // By FindCopy.
-  std::set<std::string> executed_paths_;  // Of changed files. An interpreter opens its script.
+  std::map<std::string, Duration> pin_times_;  // Of the pinned versions in use, by resolved path.
+  std::set<std::string> executed_paths_;       // Of changed files. An interpreter opens its script.
 };
 
 }  // namespace metacomm

@@ -208,7 +208,8 @@ class Tracer {
     std::future<void> copying = std::async(&CodePin::PinInstalledFile, &pin, path);
     while (copying.wait_for(5ms) == std::future_status::timeout) ContinueExemptCalls();
     copying.get();
-    if (child_code_.IsOfLaterBuild(path)) interruption_ = path + " has changed since the run started";
+    if (!child_code_.AddUsedFile(file.path, path))
+      interruption_ = path + " has changed since the run started";
   }
 
   // Runs while a large file is read. The threads that send heartbeats and write the log must not wait for

@@ -84,13 +84,16 @@ bool InstalledCode::IsDisplacing(const std::string& path, const Entry& entry) co
          });
 }
 
+InstalledCode::Entry InstalledCode::CompareWithOriginal(const std::string& path, Entry entry) {
+  const FileState file = ReadFileState(
+      entry.is_in_search_path ? FindExecutable(fs::path(path).filename(), "/").value_or(path) : path, true);
+  if (std::exchange(entry.stamp, file.stamp) != file.stamp || file.stamp == 0)
+    entry.is_changed = file.type != FileState::Type::kRegular || files_.ComputeDigest(file) != entry.digest;
+  return entry;
+}
+
 void InstalledCode::BeginAttempt(const fs::path& mirror_directory, SpawnRequest& process) {
-  for (auto& [path, entry] : entries_) {
-    const FileState file = ReadFileState(
-        entry.is_in_search_path ? FindExecutable(fs::path(path).filename(), "/").value_or(path) : path, true);
-    if (std::exchange(entry.stamp, file.stamp) != file.stamp || file.stamp == 0)
-      entry.is_changed = file.type != FileState::Type::kRegular || files_.ComputeDigest(file) != entry.digest;
-  }
+  for (auto& [path, entry] : entries_) entry = CompareWithOriginal(path, entry);
   // A purge of the scratch file system may have removed a copy. The master still compares the file.
   std::erase_if(entries_, [&](const auto& entry) {
     return entry.second.is_changed &&
@@ -168,7 +171,13 @@ std::optional<InstalledCode::Change> InstalledCode::EndAttempt(const std::vector
       return Change{fmt::format("{} (which precedes {} in PATH)", file->path, path), true, entry.is_changed};
     std::optional<Change> later_build;
     for (const ObservedFile& file : files) {
-      if (!entry.is_changed || !IsPinnedCode(file) || !pin_.IsLaterVersion(file.path, path)) continue;
+      if ((!entry.is_changed && file.change_time <= entry.pin_time) || !IsPinnedCode(file) ||
+          !pin_.IsLaterVersion(file.path, path))
+        continue;
+      // The rebuild may have come during this attempt.
+      if (!entry.is_changed && (std::ranges::count(files, path, &ObservedFile::path) == 0 ||
+                                !CompareWithOriginal(path, entry).is_changed))
+        break;
       pin_.RejectCopy(file.path);
       later_build = {file.path, true, true};
     }

@@ -38,6 +38,8 @@ class InstalledCode {
 
   // Returns null if the file has no copy, or a rejected one.
   Entry* AddEntry(const std::string& path);
+  // Returns `entry` with the current stamp and is_changed.
+  Entry CompareWithOriginal(const std::string& path, Entry entry);
   bool IsDisplacing(const std::string& path, const Entry& entry) const;
   void BuildMirror(const std::filesystem::path& mirror_directory) const;
 
