@@ -14,10 +14,10 @@ Another site may have its own data, so the master learns of the change only from
 
 ## Fix
 
-Open; not attempted. The rows must be logged before they run.
-
-To avoid it: run the longer table with `--accept-changes`.
+The launcher refuses the append before any change if the log shows that another site has read the previous table, as it does for
+a running job. Whether that site has the new table or its own old one, its members would not compute the new rows from the same
+input as the saved ones.
 
 ## Cost
 
-None.
+Such an append needs `--accept-changes`, also if that site keeps its old copy of the table.

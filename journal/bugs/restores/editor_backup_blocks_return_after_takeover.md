@@ -15,12 +15,12 @@ Observed: status 2. The same command works once the job has ended.
 
 ## Cause
 
-Probably `JoinLiveTableRun` ignores added files only if the live plan is on this host.
+`JoinLiveTableRun` ignores added files only if the live plan is on this host.
 
 ## Fix
 
-Open. No fix has been tried.
+A command that joins a job on another host ignores added files, as one that reattaches does.
 
 ## Cost
 
-Unknown.
+None.

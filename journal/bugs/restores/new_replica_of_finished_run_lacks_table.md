@@ -14,12 +14,15 @@ Observed: the export fails on that host.
 
 ## Cause
 
-Probably the launch ends before the replica has copied the master's files.
+The agents of the holders dial every 0.3 s, and a replica accepts no file once the end is committed. A short launch, also a first
+one, was over before that.
 
 ## Fix
 
-Open. No fix has been tried.
+Before it commits the end, the master's agent waits until each voter reports the digest of the table, or of a script's first call.
+It does not wait for a voter that it has heard and lost.
 
 ## Cost
 
-Unknown.
+A launch that is shorter than a second takes a few tenths of a second longer. With a voter that never answers, the end takes 2 s
+longer.

@@ -18,8 +18,10 @@ Observed: status 0, with the notice that the copy may be outdated.
 
 ## Fix
 
-Open. Retiring it in that launch could hide the only copy of some results. No other fix has been tried.
+A launch records the dropped replicas in `run/dropped_replicas`, and retires them once its master has accepted it. A quorum
+then has every saved result. A holder that has served a later launch is not marked, since a successor on a shared file system
+has the same directory.
 
 ## Cost
 
-Unknown.
+A launcher that is killed before that leaves the marking to the next launch.

@@ -220,6 +220,10 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     ReplaceFile(directory / kProgramFile,
                 fmt::format("{}\n", fmt::join(MakeRankProgram(*job, checkpoint), " ")));
   };
+  options.match_live_program = [job, checkpoint](const Path& directory) {
+    if (const std::optional<TableJob> stored = LoadTableJob(directory)) IgnoreAddedFiles(*job, *stored);
+    return MakeRankProgram(*job, checkpoint);
+  };
   options.join_live_run = std::bind_front(JoinLiveTableRun, job, checkpoint, arguments.may_append);
 }
 

@@ -173,7 +173,8 @@ bool HolderSlot::StartCommittingEnd(const ProcessState& state, std::function<voi
 
 void HolderSlot::PollEndCommitter(std::function<void()> on_committed) {
   end_timer_.Start(5ms, [this, on_committed = std::move(on_committed)] {
-    if (!end_committer_.value().Poll(*record_)) return PollEndCommitter(on_committed);
+    if (!end_committer_.value().Poll(*record_, holder_.value().HaveVotersTable()))
+      return PollEndCommitter(on_committed);
     end_committer_.reset();
     on_committed();
   });

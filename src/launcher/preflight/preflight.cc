@@ -138,7 +138,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   options.output_directory = directory.path();
   options.is_temporary = true;
   TimePoint deadline = GetMonotonicTime() + timeout + (is_remote ? kLinkMeasurementTime : 0s);
-  bool has_stopped = false;
+  bool has_stopped = false, has_outcomes = false;
   // It stays true: in a sorted table, a sample that ends when the durations grow has only the short units.
   std::optional<bool> awaits_sample;
   TrialConnections connections(options.config, site);
@@ -151,6 +151,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
       awaits_sample = IsSampleAffordable(status.sites[site], timeout);
     if (status.saved_count + status.failed_count > 0 &&
         HasTrialOutcomes(directory.path(), status.unit_count, awaits_sample.value_or(true))) {
+      has_outcomes = true;
       const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
       deadline = std::min(deadline, trial.problems.empty() && is_measured ? now : now + kConnectionTimeout);
     }
@@ -174,6 +175,14 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   }
   trial.workers_per_host = connections.GetWorkersPerHost();
   if (trial.status.unit_count > 0) ReadFirstOutcomes(directory.path(), is_remote, trial);
+  if (trial.result_type && has_stopped && !has_outcomes) {
+    const ResultReader reader(directory.path());
+    const LogState& state = reader.state();
+    trial.unfinished_count = SelectTrialUnits(trial.status.unit_count)
+                                 .Subtract(state.saved_units)
+                                 .Subtract(state.failed_units)
+                                 .size();
+  }
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
     trial.problems.push_back(
@@ -207,6 +216,12 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
                       FormatSize(trial.result_size));
   if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
     text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
+  if (trial.unfinished_count > 0) {
+    text += fmt::format(
+        "  warning: {} sampled units have no result, so they are long or hang, and the projection is only a "
+        "lower bound; see --wait\n",
+        trial.unfinished_count);
+  }
   if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
   if (const uint64_t count = trial.status.conversion_refusal_count) {
     text += fmt::format(
@@ -323,8 +338,11 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   if (limiting_estimate != nullptr)
     links += FormatPrecisionAdvice(*limiting_estimate, unit_count / total_rate_with_precisions);
   const double seconds = unit_count / total_rate;
-  return fmt::format("projection for {} units:\n  time: {} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
-                     unit_count, FormatSeconds(seconds), total_rate, FormatSize(seconds * total_byte_rate),
+  const bool is_lower_bound =
+      std::ranges::any_of(trials, [](const SiteTrial& trial) { return trial.unfinished_count > 0; });
+  return fmt::format("projection for {} units:\n  time: {}{} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
+                     unit_count, is_lower_bound ? "at least " : "", FormatSeconds(seconds), total_rate,
+                     FormatSize(seconds * total_byte_rate),
                      config.replica_count > 0 ? " and for each replica" : "", links);
 }
 

@@ -70,10 +70,11 @@ void CheckUnitTimeout(const RunOptions& options) {
                           directory.string()));
 }
 
-LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
+// Returns the configuration, with the indices and replicas of the job that it continues.
+Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   ContinueJob(directory, options.job_directory, options.adopts_run, options.config);
-  RetireDroppedReplicas(directory, options.config);
+  RecordDroppedReplicas(directory, options.config);
   if (!options.job_directory.empty()) ImportJobFiles(options.job_directory, directory / kJobDirectory);
   const bool may_share_job = std::filesystem::exists(directory / kJobDirectory / kJobFile);
   if (options.prepare) options.prepare(directory);
@@ -113,7 +114,7 @@ LaunchPlan PrepareLaunch(RunOptions options, PortReservation& reservation) {
                   .origin_relay_command = MakeOriginRelayCommand(options)};
   std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
   WriteLaunchPlan(directory, plan);
-  return plan;
+  return options.config;
 }
 
 // Returns the working directory as the user's shell names it.
@@ -128,7 +129,7 @@ Path GetLogicalWorkingDirectory() {
 // The foreground process of a run. The job does not depend on it.
 class Launcher {
  public:
-  Launcher(const RunOptions& options, const ProcessLock& lock)
+  Launcher(RunOptions& options, const ProcessLock& lock)
       : options_(options),
         lock_(lock),
         directory_(options.output_directory),
@@ -151,13 +152,17 @@ class Launcher {
                   .adopts_run = options_.adopts_run,
                   .accepts_changes = options_.accepts_changes});
       live_plan = JoinLiveRun(directory_);
+      if (live_plan && live_plan->program_checksum != ComputeProgramChecksum(options_.program) &&
+          options_.match_live_program && !options_.accepts_changes)
+        options_.program = options_.match_live_program(directory_);
       // The run may end before it has sent the table.
       if (live_plan && live_plan->program_checksum == ComputeProgramChecksum(options_.program) &&
           live_plan->config_text == options_.config.text && options_.prepare)
         options_.prepare(directory_);
     }
     if (!live_plan) {
-      PrepareLaunch(options_, reservation_);
+      const Config config = PrepareLaunch(options_, reservation_);
+      if (HasDroppedReplicas(directory_)) retiring_config_ = config;
       RemoveMasterInputs(directory_);
       if (!options_.should_stop) ForwardStandardInput(directory_);
     } else {
@@ -192,6 +197,11 @@ class Launcher {
           ++interruption_count_;
       });
     }
+    if (retiring_config_) {
+      loop_.StartPeriodicTimer(1s, [this] {
+        if (!is_accepted_) RetireReplicasIfAccepted();
+      });
+    }
     loop_.Run();
     console_->FinishOutput();
     if (run_status_.message == kMissingResultsMessage && interruption_count_ == 0) FetchMissingResults();
@@ -199,6 +209,8 @@ class Launcher {
       console_->PrintMessage(*loss);
       return kExitInterrupted;
     }
+    // Again, since a `retry` may have discarded results meanwhile.
+    if (retiring_config_) RetireReplicasIfAccepted();
     unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
     const int exit_status = ReportOutcome();
     return ReportOutputError() && exit_status == kExitSuccess ? kExitFailure : exit_status;
@@ -217,6 +229,18 @@ class Launcher {
     return true;
   }
 
+  void RetireReplicasIfAccepted() {
+    if (interruption_count_ > 0) return;
+    try {
+      const JobState state = ReadJobStatus(directory_).state;
+      is_accepted_ |= state == JobState::kRunning || state == JobState::kPaused ||
+                      state == JobState::kComplete || state == JobState::kFailed;
+    } catch (const Error&) {
+      return;  // PollJob reports the loss of the directory.
+    }
+    if (is_accepted_) RetireDroppedReplicas(directory_, *retiring_config_);
+  }
+
   void OpenConsole() {
     console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
                                  : options_.is_quiet  ? ConsoleLevel::kOutput
@@ -231,6 +255,10 @@ class Launcher {
     console_->PrintMessage(fmt::format("{}; resuming it to copy them", kMissingResultsMessage));
     RunOptions options = options_;
     options.accepts_changes = options.recomputes = options.adopts_run = false;
+    // Another command has appended rows, and has stored their table.
+    if (const std::optional<LaunchPlan> plan = ReadLaunchPlan(directory_);
+        plan && plan->program_checksum != ComputeProgramChecksum(options.program))
+      options.prepare = nullptr;
     try {
       PrepareLaunch(options, reservation_);
     } catch (const Error& error) {
@@ -326,7 +354,7 @@ class Launcher {
     return options_.is_mpiexec && rank_exit_status != 0 ? rank_exit_status : exit_status;
   }
 
-  const RunOptions& options_;
+  RunOptions& options_;
   const ProcessLock& lock_;
   const Path& directory_;
   TimePoint start_time_ = GetMonotonicTime();
@@ -342,6 +370,8 @@ class Launcher {
   int forwarded_count_ = 0;
   int restart_count_ = 0;
   bool has_ended_ = false;
+  std::optional<Config> retiring_config_;  // That of this launch, if replicas have been dropped.
+  bool is_accepted_ = false;               // By the master. Set only with retiring_config_.
   RunStatus run_status_;
 };
 

@@ -14,6 +14,8 @@ struct RunOptions : LaunchRequest {
   std::function<void(const Path& output_directory)> prepare;
   // Optional. Called before a run, so that a table's rows can be added to a job that is running.
   std::function<void(RunOptions& options)> join_live_run;
+  // Optional. Returns `program` without the differences that a job on another host ignores.
+  std::function<CommandLine(const Path& output_directory)> match_live_program;
   std::string additional_lock_name;  // If set, it attaches to a running job beside another launcher.
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.

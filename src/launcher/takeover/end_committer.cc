@@ -6,6 +6,12 @@
 #include "result_log/replication/holder_process.h"
 
 namespace metacomm {
+namespace {
+
+// A short launch may end before the agents of the holders have connected.
+constexpr Duration kFileTimeout = 2s;
+
+}  // namespace
 
 struct EndCommitter::State {
   std::mutex mutex;
@@ -16,7 +22,8 @@ struct EndCommitter::State {
 EndCommitter::EndCommitter(ProcessContext context, HolderIndex index, const HolderMemory& memory, RunEnd end,
                            bool awaits_origin)
     : state_(std::make_shared<State>()),
-      deadline_(GetMonotonicTime() + LivenessTiming(context.job.reissue_timeout).holder_timeout) {
+      commit_timeout_(LivenessTiming(context.job.reissue_timeout).holder_timeout),
+      deadline_(GetMonotonicTime() + kFileTimeout) {
   state_->memory = memory;
   context.incarnation = GetUnixMicroseconds();
   LogOptions options = MakeLogOptions(context, index);
@@ -25,12 +32,10 @@ EndCommitter::EndCommitter(ProcessContext context, HolderIndex index, const Hold
     const std::lock_guard lock(state->mutex);
     state->memory = saved_memory;
   };
-  const auto task = std::make_shared<std::packaged_task<void()>>(
+  task_ = std::make_shared<std::packaged_task<void()>>(
       [state = state_, context = std::move(context), options, end = std::move(end), awaits_origin] {
         CommitRunEnd(context, options, end, awaits_origin, [&] { return state->is_abandoned.load(); });
       });
-  completion_ = task->get_future();
-  StartBackgroundThread([task] { (*task)(); }).detach();
 }
 
 EndCommitter::~EndCommitter() {
@@ -38,7 +43,14 @@ EndCommitter::~EndCommitter() {
   if (completion_.valid()) completion_.wait_for(1s);
 }
 
-bool EndCommitter::Poll(ProcessRecord& record) {
+bool EndCommitter::Poll(ProcessRecord& record, bool have_files) {
+  if (task_) {
+    record.CountHeartbeat();
+    if (!have_files && GetMonotonicTime() < deadline_) return false;
+    deadline_ = GetMonotonicTime() + commit_timeout_;
+    completion_ = task_->get_future();
+    StartBackgroundThread([task = std::move(task_)] { (*task)(); }).detach();
+  }
   const bool is_complete = completion_.wait_for(0s) == std::future_status::ready;
   {
     const std::lock_guard lock(state_->mutex);

@@ -22,6 +22,7 @@ class HolderNetwork {
     std::string partial_file;                        // The parts so far of the file that it is sending.
     uint64_t received_size = 0;
     uint32_t silent_count = 0;
+    bool has_sent_report = false;  // It drops the files that precede this holder's first report.
 
     uint64_t GetStartTime() const { return report ? report->start_time : 0; }
   };

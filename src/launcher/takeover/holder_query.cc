@@ -120,7 +120,8 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id ||
         is_live || !query.origin_locations.contains(job.GetOriginLocation()))
       continue;
-    if (query.retired_holders.contains(state.index)) ReplaceFile(holder / kRetiredHolderFile, "");
+    if (query.retired_holders.contains(state.index) && state.session <= query.max_retired_session)
+      ReplaceFile(holder / kRetiredHolderFile, "");
     if (query.releases_run) fs::remove(holder / kAwaitsOriginFile);
     for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
     answer.has_queued_commands = true;

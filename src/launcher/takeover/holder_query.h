@@ -19,8 +19,10 @@ struct HolderQuery {
   bool releases_run = false;               // They also remove kAwaitsOriginFile.
   bool reads_call_files = false;
   std::set<HolderIndex> retired_holders;  // These holders of `run_id` create kRetiredHolderFile.
+  // Unless they have served a later launch, as the successors on a shared file system have.
+  uint64_t max_retired_session = 0;
   METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run,
-                  reads_call_files, retired_holders)
+                  reads_call_files, retired_holders, max_retired_session)
 };
 
 // A run of which a host has a replica.

@@ -103,9 +103,26 @@ bool LogHolder::PrepareEnd() {
   return true;
 }
 
+bool LogHolder::HaveVotersTable() const {
+  const auto holders = leadership_.GetHolders();
+  for (const char* name : {kTableFile, kFirstCallFile}) {
+    const auto digest = mirror_.file_digests().find(name);
+    if (digest == mirror_.file_digests().end()) continue;
+    for (HolderIndex index = 1; index < 32; ++index) {
+      if (index == options_.index || (memory_.voter_mask >> index & 1) == 0) continue;
+      const auto holder = holders.find(index);
+      if (holder == holders.end() ? !heard_holders_.contains(index)
+                                  : std::ranges::count(holder->second->file_digests, *digest) == 0)
+        return false;
+    }
+  }
+  return true;
+}
+
 void LogHolder::SendFilesNow() {
   mirror_.ScanNow();
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
+    if (!peer.has_sent_report) return;
     mirror_.SendFiles(peer, true);
     peer.connection->Flush();
   });
@@ -156,6 +173,7 @@ void LogHolder::HandleFrame(HolderNetwork::Peer& peer, FrameType type, const Sha
   if (type == FrameType::kHolderReport) {
     peer.report = Deserialize<HolderReport>(frame);
     peer.report->index = peer.index;
+    heard_holders_.insert(peer.index);
     if (peer.report->notice) UpdateState();  // It is compared with the current position.
     leadership_.HandleReport(*peer.report);
     return UpdateState();
@@ -280,8 +298,10 @@ LogHolder::Task LogHolder::SelectTask() const {
 
 void LogHolder::SendReports() {
   const Bytes report = Serialize(leadership_.report());
-  network_.ForEachPeer(
-      [&](HolderNetwork::Peer& peer) { peer.connection->Send(FrameType::kHolderReport, report); });
+  network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
+    peer.connection->Send(FrameType::kHolderReport, report);
+    peer.has_sent_report = true;
+  });
 }
 
 // Repeated, because /tmp is cleaned of old files.

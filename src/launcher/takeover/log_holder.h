@@ -49,6 +49,8 @@ class LogHolder {
   bool HandleMasterExit(MasterExit exit, const std::string& failure);
   // The master has exited, and the agent is about to commit the end. Returns whether this holder still leads.
   bool PrepareEnd();
+  // Whether each voter that is not lost has the table or the first call, without which its log is unreadable.
+  bool HaveVotersTable() const;
   // Files of the directory were removed.
   void RequestFilesAgain();
   void ForwardMasterOutput(int stream, std::string_view text);
@@ -98,6 +100,7 @@ class LogHolder {
   std::optional<bool> awaits_origin_;  // Whether kAwaitsOriginFile exists, once this agent has decided that.
   std::set<std::pair<std::string, uint64_t>> known_digests_;  // Of the versions of files that it has had.
   FileDigests proposed_digests_;
+  std::set<HolderIndex> heard_holders_;
   bool awaits_stop_confirmation_ = false;
   TimePoint confirmation_deadline_;
   std::optional<uint64_t> blocked_activity_;  // Of the first master.

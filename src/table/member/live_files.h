@@ -23,4 +23,9 @@ std::optional<std::string> FindChangedStagedFile(const TableJob& job, const Tabl
 // `job` has.
 bool HasReadOtherVersion(const TableJob& job, const std::string& output_directory);
 
+// Whether it shows that a member at another site than the master's has read the table of `previous` in a
+// staged directory, which now has the table of `job`.
+bool HasOtherSiteReadTable(const TableJob& job, const TableJob& previous,
+                           const std::string& output_directory);
+
 }  // namespace metacomm

@@ -181,6 +181,8 @@ TableUpdate PlanRowUpdate(const TableJob& job, const TableJob* previous, const L
   if (previous != nullptr && row_count < job.members.row_count() && !options.accepts_changes) {
     if (const RangeSet edited_rows = FindRowsWithEditedInputs(job, *previous, state); !edited_rows.empty())
       differences.push_back("inputs (among units " + FormatUnitIds(edited_rows) + ")");
+    if (HasOtherSiteReadTable(job, *previous, output_directory))
+      differences.push_back("file " + job.table_path + ", which its members read");
   }
   TableUpdate update;
   bool recomputes_all = false;

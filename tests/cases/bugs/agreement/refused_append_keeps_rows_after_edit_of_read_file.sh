@@ -4,7 +4,6 @@
 # too. The workers are at another site than the master.
 # Expected: the append succeeds, or the job is complete again with the restored table.
 # CONTROL=1 has the workers at the master's site.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model expands its variables.
 source "$(dirname "$0")/../known/known_common.sh"
 

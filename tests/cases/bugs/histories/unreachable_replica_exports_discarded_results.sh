@@ -3,7 +3,6 @@
 # Then the user exports the original output path on the replaced host, which has had a replica.
 # Expected: the current results, or an error as in release 0.3.0.
 # CONTROL=1 keeps the hosts.
-# Expected failure: open
 source "$(dirname "$0")/../log/hosts_common.sh"
 
 run_table() {

@@ -4,7 +4,6 @@
 # is refused as "another program": the live append left the backup out of the job's definition, and this one includes it.
 # Expected: repeating the command reattaches, and copies the results with exit status 0 (docs/takeover.md).
 # CONTROL=1 leaves no backup of the table.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

@@ -3,7 +3,6 @@
 # The launch ends before the new replica has copied table.bin. After the loss of the master's host, its export fails.
 # Expected: `metacomm export` works on a replica's host with the original output path (docs/takeover.md).
 # CONTROL=1 keeps the hosts.
-# Expected failure: race
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

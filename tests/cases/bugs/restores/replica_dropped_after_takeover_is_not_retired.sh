@@ -3,7 +3,6 @@
 # next launch, and later runs another model with --recompute. The replaced host still exports the discarded results.
 # Expected: the current results, or an error, since ssh reached that host (docs/internals/ownership.md).
 # CONTROL=1 resumes once before the host is replaced.
-# Expected failure: open
 source "$(dirname "$0")/../operator/hosts_common.sh"
 
 write_ssh_site

@@ -1,0 +1,21 @@
+# Refused launch retires dropped replica
+
+Class: other. Found by: developer, result log.
+Test: `tests/cases/bugs/restores/refused_launch_retires_dropped_replica.sh`.
+
+## Symptom
+
+A launch replaces a replica's host, and is refused for a changed row. The replica is still a voter, but an export of the output
+path on its host fails.
+
+## Cause
+
+The launcher retired dropped replicas before any check.
+
+## Fix
+
+See replica_dropped_after_takeover_is_not_retired.
+
+## Cost
+
+None.
