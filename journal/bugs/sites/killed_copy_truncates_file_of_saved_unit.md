@@ -17,7 +17,8 @@ The lease ended when the unit was saved, so nothing repeated the interrupted exe
 `SiteDispatcher::EndSavedLeases` keeps the lease of a running unit with side effects until an execution has succeeded at
 the site. The master waits for that while the site has workers.
 
-Nothing repairs the file if that whole site is lost, or the job is cancelled first. Nor does anything if the second
+Nothing repairs the file if that whole site is lost, until the job is resumed
+(../known/cancelled_second_execution_truncates_file.md). Nor does anything if the second
 execution is interrupted shortly before the first result arrives, and has not started again.
 
 ## Cost

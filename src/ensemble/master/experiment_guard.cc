@@ -275,6 +275,10 @@ void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& compa
 BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
   for (const ObservedFile& file : Deserialize<std::vector<ObservedFile>>(batch.observation)) {
     if (file.kind != ObservedFile::Kind::kPendingAdmission) continue;
+    // The code of an earlier launch would use up the acceptance of the code that has replaced it.
+    if (log_.state().steering.acceptance_id != 0 &&
+        batch.generation < log_.state().FindLaunchGeneration()->record.id)
+      return BatchDecision::kDiscard;
     auto request = Deserialize<AdmissionRequest>(SharedBytes::Copy(AsBytes(file.path)));
     request.host = batch.host;
     const auto changed_files = files_.CompareStagedComponents(batch.site, request.fingerprint);

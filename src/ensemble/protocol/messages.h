@@ -244,13 +244,13 @@ struct SiteLoad {
   Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
   bool has_unobserved_workers = false;
-  uint32_t canary_count = 0;         // Of running_count.
-  bool has_rewritten_units = false;  // Saved ones, whose execution with side effects has not succeeded here.
+  uint32_t canary_count = 0;  // Of running_count.
+  RangeSet rewritten_units;   // Saved ones, whose execution with side effects has not succeeded here.
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
                   has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
-                  has_unobserved_workers, canary_count, has_rewritten_units)
+                  has_unobserved_workers, canary_count, rewritten_units)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -317,8 +317,9 @@ struct SiteHello {
 
 enum class LeaseKind : uint8_t {
   kOriginal,
-  kCopy,    // Run the units even if the site is running them.
-  kCanary,  // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
+  kCopy,     // Run the units even if the site is running them.
+  kCanary,   // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
+  kRewrite,  // Of saved units whose files an interrupted execution may have left incomplete.
 };
 
 struct Lease {

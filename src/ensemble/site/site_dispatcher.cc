@@ -211,8 +211,15 @@ void SiteDispatcher::RevalidateLeases(bool has_path, TimePoint now) {
   ResetSession(has_path, now);
 }
 
+// The next session may find a withdrawn unit restored, and must then claim its running execution.
+void SiteDispatcher::EndSession(std::optional<TimePoint> start_time) {
+  if (MayHaveSideEffects() && !unsaved_units_.empty())
+    ClaimUnits(unsaved_units_.Intersect(pool_.GetAssignedUnits()));
+  session_.EndSession(start_time);
+}
+
 void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
-  session_.EndSession(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
+  EndSession(has_path ? std::optional(std::max(now, first_session_time_)) : std::nullopt);
   is_check_due_ = true;
 }
 
@@ -224,7 +231,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](const Lease& lease) { HandleLease(lease); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
                  [&](const SessionRejection&) {
-                   session_.EndSession(now + timings_.report_interval);
+                   EndSession(now + timings_.report_interval);
                    // The master can be reached, and a wait for it is about to succeed.
                    if (resume_time_ > now) resume_time_ = std::max(resume_time_, now + timings_.restart_time);
                  },
@@ -247,7 +254,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
     if (worker.connection) SendDescription(worker, now);
   }
   if (!is_new_generation) return;
-  rewritten_units_ = unsaved_units_ = {};
+  rewritten_units_.Erase(state_.ensemble().SelectDiscardedUnits(rewritten_units_, previous_generation));
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
   const RangeSet units = state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits());
@@ -255,6 +262,7 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
   state_.RemoveLease(
       state_.ensemble().SelectDiscardedUnits(units.Subtract(state_.GetWaitingUnits()), previous_generation));
   ResetSession(true, now);
+  unsaved_units_ = {};
 }
 
 void SiteDispatcher::HandleLease(const Lease& lease) {
@@ -264,6 +272,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   window_scale_ = lease.window_scale;
   state_.AddInputs(lease.inputs);
   if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
+  if (lease.kind == LeaseKind::kRewrite) rewritten_units_.Insert(units);
   durations_.SetClasses(lease.durations);
   const RangeSet new_units = units.Subtract(state_.leases().units());
   state_.ClearAttempts(new_units);
@@ -474,7 +483,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .time_limit = load_.time_limit,
            .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
            .has_unobserved_workers = has_unobserved_workers_,
-           .has_rewritten_units = !rewritten_units_.empty()};
+           .rewritten_units = rewritten_units_};
   pool_.CountWorkers(load_);
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;

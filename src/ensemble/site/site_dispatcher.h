@@ -74,6 +74,7 @@ class SiteDispatcher {
     return !PresumesSideEffects() && !worker.units.empty() &&
            worker.units.Subtract(worker.copied_units).empty();
   }
+  void EndSession(std::optional<TimePoint> start_time);
   void EndSavedLeases(const RangeSet& units);
   void CheckForHang(Worker& worker, TimePoint now);
   void CheckWorker(Worker& worker, TimePoint now);

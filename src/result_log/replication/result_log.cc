@@ -193,6 +193,14 @@ uint64_t ResultLog::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {
   return FinishAppend();
 }
 
+uint64_t ResultLog::AppendRewrite(uint64_t unit_id, bool is_pending) {
+  if (state().saved_units.Contains(unit_id)) {
+    store_.Append(RecordType::kAttempts,
+                  Serialize(AttemptsRecord{unit_id, is_pending ? kPendingRewriteCounts : AttemptCounts()}));
+  }
+  return FinishAppend();
+}
+
 uint64_t ResultLog::AppendFailure(const UnitFailure& failure) {
   if (!state().HasOutcome(failure.unit_id)) store_.Append(RecordType::kFailure, Serialize(failure));
   return FinishAppend();

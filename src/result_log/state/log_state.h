@@ -69,6 +69,8 @@ struct AttemptCounts {
   bool operator==(const AttemptCounts&) const = default;
   METACOMM_FIELDS(failure_count, loss_count)
 };
+// Those of a saved unit whose files another, unfinished execution may have truncated.
+constexpr AttemptCounts kPendingRewriteCounts = {.loss_count = 1};
 
 struct UnitFailure {
   uint64_t unit_id = 0;

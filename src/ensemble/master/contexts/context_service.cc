@@ -55,7 +55,7 @@ void ContextService::LoadReference(const RangeSet& units) {
   if (!reader_thread_) reader_thread_.emplace();
   const auto read_reference = [this, units] {
     try {
-      ResultReader reader(GetPosixFileSystem(), context_.data_directory);
+      ResultReader reader(GetPosixFileSystem(), context_.data_directory, UnitScope::kAll);
       loop_.Post([this, reference = ReadReference(reader, units)] {
         if (!reference) return checker_.HandleReference(std::nullopt);
         MakeInput(*reference);

@@ -12,6 +12,7 @@ AttemptTracker::AttemptTracker(const JobDescription& job, const LogState& log,
                                const std::vector<SiteRecord>& sites)
     : job_(job), sites_(sites) {
   for (const auto& [unit_id, counts] : log.attempts) {
+    if (log.HasOutcome(unit_id)) continue;
     attempts_[unit_id].record = {counts.failure_count, counts.loss_count};
     DeferIfNeeded(unit_id, attempts_[unit_id].record);
   }

@@ -48,6 +48,11 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
     sites_[index].is_retired = job.sites[index].IsRetired();
   }
   sites_.at(job.master_site).is_remote = false;
+  for (const auto& [unit_id, counts] : log.attempts) {
+    if (counts == kPendingRewriteCounts && log.saved_units.Contains(unit_id))
+      logged_rewrites_.Insert(unit_id);
+  }
+  duplicated_units_ = unleased_rewrites_ = logged_rewrites_;
 }
 
 RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
@@ -77,6 +82,10 @@ void LeaseScheduler::HandleGeneration(const RangeSet& units) {
     for (RangeSet* set :
          {&site.refused_units, &site.avoided_units, &site.outlasting_units, &site.directive.finished_units})
       set->Erase(units);
+    // The site may still be running them. Its next session claims those, and returns the others.
+    const RangeSet restored_units = SelectWithoutOutcome(site.withdrawn_units.Intersect(units));
+    site.withdrawn_units.Erase(restored_units);
+    site.leases.SetState(restored_units, kStarted);
     if (site.session) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
   }
   RequeueUnits(units);
@@ -186,12 +195,14 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   has_side_effects_ = has_side_effects_ || site.load.has_side_effects;
   if (report.generation == ensemble_.generation) RecordFailures(index, report, now);
   // A site that holds no lease has none, whatever message was lost.
-  const RangeSet returned_units = (site.load.leased_count == 0 ? site.leases.units() : report.returned_units)
-                                      .Subtract(site.leases[kInTransit]);
+  const bool has_no_lease = site.load.leased_count == 0 && report.generation == ensemble_.generation;
+  const RangeSet returned_units =
+      (has_no_lease ? site.leases.units() : report.returned_units).Subtract(site.leases[kInTransit]);
   site.leases.Erase(returned_units);
   site.recalled_units.Erase(returned_units);
   if (!returned_units.empty()) planner_.RecordReturn(returned_units);
   RequeueUnits(returned_units);
+  LogRewrites();
 }
 
 void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
@@ -200,6 +211,7 @@ void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size,
        site.transfers.pop_front()) {
     const RangeSet& units = site.transfers.front().units;
     site.leases.SetState(units.Intersect(site.leases[kInTransit]), kStarted);
+    unleased_rewrites_.Erase(units);
     // The directive that announced an outcome may have overtaken the lease.
     site.directive.finished_units.Insert(units.Subtract(SelectWithoutOutcome(units)));
   }
@@ -255,6 +267,12 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
     if (!leased_units.empty()) {
       site.leases.Erase(leased_units);
       site.directive.finished_units.Insert(leased_units);
+      if (!site_index) {
+        site.withdrawn_units.Insert(leased_units.Intersect(log_.withdrawn_units));
+      } else if (std::cmp_not_equal(&site - sites_.data(), *site_index) && PresumesSideEffects(site)) {
+        duplicated_units_.Insert(leased_units);
+        has_changed_ = true;
+      }
       // Its storage may have limited its queue.
       has_changed_ = has_changed_ || site.leases[kQueued].size() <= site.load.usable_count;
     }
@@ -337,19 +355,6 @@ bool LeaseScheduler::HaveAllWorkersStarted(TimePoint now, Duration timeout) cons
 bool LeaseScheduler::HasObservedSite() const {
   return std::ranges::any_of(sites_, [](const SiteRecord& site) {
     return site.saved_count > 0 && !site.load.has_unobserved_workers;
-  });
-}
-
-bool LeaseScheduler::HasRedundantWriter() const {
-  return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
-    // Its only worker may be restarting.
-    const bool has_workers =
-        site.load.usable_count > 0 ||
-        (site.load.worker_count == 0 && plan_time_ < site.worker_time + timings_.silence_timeout);
-    return site.contact == SiteContact::kConnected && site.leases.units().empty() &&
-           (site.load.running_count > site.load.canary_count ||
-            (site.load.has_rewritten_units && has_workers)) &&
-           (has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite()));
   });
 }
 
@@ -442,6 +447,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
                          recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
   UpdateConfirmation(now);
   ResolveDeferredUnits(now);
+  LogRewrites();
+  LeaseRewrite();
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   // A restarted master first learns what the sites have leased from its predecessor.
   const bool awaits_claims = is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
@@ -503,7 +510,7 @@ uint64_t LeaseScheduler::CountStartableUnits(SiteIndex index) const {
     return units.size() - units.Intersect(site.refused_units).size() -
            units.Intersect(site.outlasting_units).size();
   };
-  uint64_t count = count_acceptable(unleased_units_);
+  uint64_t count = count_acceptable(unleased_units_) + unleased_rewrites_.Intersect(round_units_).size();
   for (const SiteRecord& site : sites_) {
     count += site.contact == SiteContact::kConnected
                  ? count_acceptable(site.leases[kInTransit]) + count_acceptable(site.leases[kQueued])

@@ -39,6 +39,7 @@ class LeaseScheduler {
     virtual void MakeInputs(InputRequest request) = 0;
     // These append to the log, which changes its state at once. A failure ends in HandleOutcomes.
     virtual void AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
+    virtual void AppendRewrite(uint64_t unit_id, bool is_pending) = 0;
     virtual void AppendFailure(const UnitFailure& failure) = 0;
   };
 
@@ -71,7 +72,7 @@ class LeaseScheduler {
   // The oldest first. A unit appears once it has run for a report interval.
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
   // Whether a connected site without leases still runs a unit that may have side effects. That execution may
-  // be rewriting the files of a saved unit.
+  // be rewriting the files of a saved unit. So must one that an earlier master has left unfinished.
   bool HasRedundantWriter() const;
   // Why no result can be expected: every worker is quarantined, or no site can run the remaining units.
   std::optional<std::string> GetStallCause() const;
@@ -112,6 +113,12 @@ class LeaseScheduler {
   bool NeedsFeatures() const;
   // Returns whether leases should wait for a preview.
   bool UpdatePredictions(TimePoint now);
+
+  // lease_scheduler_rewrites.cc
+  bool PresumesSideEffects(const SiteRecord& site) const;
+  // Logs which saved units have an unfinished execution, so that the next master repeats that.
+  void LogRewrites();
+  void LeaseRewrite();
 
   // lease_scheduler_failures.cc
   void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
@@ -155,6 +162,9 @@ class LeaseScheduler {
   // Their failures may have counted during an outage. They fail only once no other unit is left, after a
   // success they get their attempts again, and the log does not have their counts.
   RangeSet provisional_units_;
+  RangeSet duplicated_units_;   // Saved while another site had a lease on them, and may have side effects.
+  RangeSet logged_rewrites_;    // Those of them whose other execution is unfinished.
+  RangeSet unleased_rewrites_;  // Those of an earlier master, until a site has them.
   Duration stall_duration_{};
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;

@@ -107,8 +107,7 @@ RangeSet LeaseScheduler::SelectReferenceUnits() const {
 
 // Returns whether the site has a canary, or is about to get one.
 bool LeaseScheduler::ProvideCanary(SiteRecord& site, TimePoint now) {
-  if (has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite()) || !site.IsActive())
-    return false;
+  if (PresumesSideEffects(site) || !site.IsActive()) return false;
   if (site.load.has_canary) return now < site.worker_time + timings_.silence_timeout;
   if (!site.load.needs_health_check) return false;
   // A program need not be able to make the inputs of an earlier round.
@@ -217,6 +216,7 @@ void LeaseScheduler::UpdateStallDuration(Duration interval, TimePoint now) {
 void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
   if (request.kind == LeaseKind::kCanary) return;  // ProvideCanary selects another one.
   for (const auto& [unit_id, reason] : request.withholding_reasons) {
+    unleased_rewrites_.Erase(unit_id);
     if (log_.HasOutcome(unit_id)) continue;
     attempts_.RecordWithheldInput(unit_id, reason, now);
     unleased_units_.Erase(unit_id);

@@ -67,7 +67,8 @@ struct SiteRecord {
   RangeSet avoided_units;     // It has returned them, so they go to another site if there is one.
   RangeSet outlasting_units;  // They take longer than outlasted_limit.
   Duration outlasted_limit{};
-  RangeSet canaries;  // Sent or skipped in this session.
+  RangeSet withdrawn_units;  // It had a lease on them then.
+  RangeSet canaries;         // Sent or skipped in this session.
 
   uint32_t input_request_count = 0;  // Requests whose inputs are being made.
   uint64_t sent_size = 0;            // In this session.
