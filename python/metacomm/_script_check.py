@@ -211,7 +211,7 @@ class ScriptCheck:
         if is_interrupted():
             return
         if self.parses_arguments and (may_refuse or self.session.recomputes):
-            self.session.check_stored_arguments(self.call)
+            self.session.check_stored_arguments(self.call, unit_id)
         self.has_passed = not (verdict.get("is_refused") and may_refuse)
         if is_long and not verdict["is_refused"]:
             with contextlib.suppress(OSError), path.open("a") as file:

@@ -5,9 +5,9 @@ import os
 import shutil
 import sys
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, TypedDict
+from typing import Any, NamedTuple, TypedDict, TypeVar
 
 from . import _worker
 from ._adapters import remove_index_names
@@ -22,9 +22,12 @@ from ._pickling import remove_exception_line, restore_exception
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
 
+Result = TypeVar("Result")
 # A job that ends without a call's outcomes is started again, since it may have ended just before the call.
 MAX_START_COUNT = 2
 FIRST_CALL_FILE = f"calls/{0:016x}.call"
+# It has the records of command_line.py that the results of release 0.3.0 lack.
+PARSED_ARGUMENTS_FILE = "parsed_arguments"
 
 
 def make_failure_error(messages: dict[int, str], unit_count: int, directory: Path) -> UnitsFailedError:
@@ -116,6 +119,7 @@ class Session:
         self.client = Client(self.output_directory)
         self.options, self.script_arguments = options, list(sys.argv)
         self.is_open = False
+        self.recorded_refusal: RefusedError | None = None  # The latest of check_stored_arguments.
 
     def open(self) -> None:
         """Takes the output directory from other scripts, before the first call. Later, it has no effect."""
@@ -156,26 +160,50 @@ class Session:
         self.has_earlier_calls = (self.output_directory / FIRST_CALL_FILE).exists()
         self.check_command_line()
 
+    def list_parsed_arguments(self) -> dict[str, list[str]]:
+        records: dict[str, list[str]] = self.client.send_request("list_parsed_arguments")[0]
+        path = self.output_directory / PARSED_ARGUMENTS_FILE
+        for record in path.read_text().split() if self.has_legacy_digests and path.exists() else ():
+            function_hash, _, arguments_hash = record.partition(":")
+            records.setdefault(function_hash, []).append(arguments_hash)
+        return records
+
+    def make_argument_refusal(self) -> RefusedError:
+        advice = "repeat the call" if self.recomputes else "add recompute=True"
+        return RefusedError(
+            f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
+            f"{advice} to compute the saved results again"
+        )
+
     def check_command_line(self) -> None:
         """A stored call keeps the arguments of its script, and only its results show that it parses them."""
-        if self.has_earlier_calls and self.functions.update_records(
-            self.client.send_request("list_parsed_arguments")[0]
-        ):
-            raise RefusedError(
-                f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
-                "add recompute=True to compute the saved results again"
-            )
+        if self.has_earlier_calls and self.functions.update_records(self.list_parsed_arguments()):
+            raise self.make_argument_refusal()
 
-    def check_stored_arguments(self, call: PackedCall) -> None:
+    def check_stored_arguments(self, call: PackedCall, unit_id: int) -> None:
         """For a function that parses the command line, which the results of release 0.3.0 do not record."""
-        stored_function = self.send_call("read_legacy_function", call)[1]
-        if stored_function and command_line.has_unrecorded_change(
-            stored_function, call.parts[0], self.client.send_request("list_parsed_arguments")[0]
-        ):
+        if not self.has_legacy_digests:
+            return
+        stored_function = self.send_call("read_unit_function", call, unit_id=unit_id)[1]
+        if stored_function and (record := command_line.make_stored_record(stored_function, call.parts[0])):
             self.job.stop()
-            raise RefusedError(
-                f"the call in {self.output_directory} differs in: sys.argv. Use another output directory"
-            )
+            with (self.output_directory / PARSED_ARGUMENTS_FILE).open("a") as file:
+                print(record, file=file, flush=True)
+                os.fsync(file)
+            self.functions.update_records(self.list_parsed_arguments())
+            self.recorded_refusal = self.make_argument_refusal()
+            raise self.recorded_refusal
+
+    def run_call(self, call: Callable[[], Result]) -> Result:
+        """With recompute=True, it repeats `call` if check_stored_arguments refuses that."""
+        try:
+            return call()
+        except RefusedError as error:
+            if error is not self.recorded_refusal or not self.recomputes or self.is_enclosed:
+                raise
+        self.unlock_directory()  # metacomm.map may have done so already.
+        self.client.send_request("lock_directory", is_required=True)
+        return call()
 
     def restore_legacy_calls(self) -> None:
         """After the loss of the directory, a script can write its calls again only in the current format."""

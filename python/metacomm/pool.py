@@ -139,6 +139,15 @@ class Pool(concurrent.futures.Executor):
         column, definitions = pack_items(iterables, self._open_session())
         if column.row_count == 0:
             return []
+        return self._session.run_call(lambda: self._map_column(function, column, definitions, timeout))
+
+    def _map_column(
+        self,
+        function: Callable[..., Result],
+        column: Column,
+        definitions: tuple[Any, ...],
+        timeout: float | None,
+    ) -> list[Result]:
         is_main_thread = threading.current_thread() is threading.main_thread()
         future = MapFuture(column.row_count)
         with self._lock:

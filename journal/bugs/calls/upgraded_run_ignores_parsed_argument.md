@@ -22,5 +22,5 @@ resumes (interfaces/unused_argument_parser_refuses_resume).
 
 ## Cost
 
-`recompute=True` does not help in such a directory. A function that parses only in other rows than the repeated one, or
+A function that parses only in other rows than the repeated one, or
 whose units cannot be repeated, is not noticed: the stored results lack the information.

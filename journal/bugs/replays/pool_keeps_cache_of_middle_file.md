@@ -18,5 +18,4 @@ It checks all of them before its first unit of a new call. The subsets and the i
 
 ## Cost
 
-One `stat` for each file and call (replays/many_input_files_slow_pool). The inputs of a run that an earlier release began
-do not show the end of a call, so there it is one for each file and unit.
+One `stat` for each file and call (replays/many_input_files_slow_pool).

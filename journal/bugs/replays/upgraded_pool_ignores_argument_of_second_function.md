@@ -14,10 +14,8 @@ results.
 
 ## Fix
 
-Open, and not attempted: the functions of later calls would have to be read from the log.
-
-To avoid it: use a new output directory for other arguments.
+`ReadUnitFunction` finds the logged function of the unit that the script repeats, and its arguments are compared.
 
 ## Cost
 
-None.
+One pass over the log's calls for each function that parses the command line, only in a run of an earlier release.

@@ -36,12 +36,10 @@ def has_other_arguments(record: str, logged_records: dict[str, list[str]]) -> bo
     return any(other_hash != arguments_hash for other_hash in logged_records.get(function_hash, ()))
 
 
-def has_unrecorded_change(
-    stored_function: bytes, function: bytes, logged_records: dict[str, list[str]]
-) -> bool:
-    """Whether two pickled packages of one function differ in arguments that the log has no record of."""
+def make_stored_record(stored_function: bytes, function: bytes) -> str | None:
+    """Takes two pickled packages of one function. Returns None if they have the same arguments."""
     stored, package = pickle.loads(stored_function), pickle.loads(function)
-    arguments = package.process_state.arguments
-    function_hash, arguments_hash = make_record(package.digests, arguments).split(":")
-    is_recorded = arguments_hash in logged_records.get(function_hash, ())
-    return not is_recorded and stored.process_state.arguments[1:] != arguments[1:]
+    arguments = stored.process_state.arguments
+    if arguments[1:] == package.process_state.arguments[1:]:
+        return None
+    return make_record(package.digests, arguments)

@@ -80,6 +80,15 @@ class CallMaster {
     ensemble.input_type = MakeBlobType();
     ensemble.allows_file_changes_between_rounds = true;
     ensemble.make_input = std::bind_front(&CallStore::MakeInput, &store_);
+    // The inputs of an earlier release's run lack PoolInput::end_unit, and must keep their hashes.
+    if (first_call_.function_record.has_legacy_digests) {
+      ensemble.select_hashed_input = [](ByteView packed) {
+        const PoolInput input = ParsePoolInput(packed);
+        Bytes output;
+        AppendPoolInput(input.definition, input.row, output);
+        return output;
+      };
+    }
     ensemble.list_features = [this](uint64_t unit_id, Features& features) {
       Bytes input;
       store_.MakeInput(unit_id, input);

@@ -79,11 +79,9 @@ void CallStore::MakeInput(uint64_t unit_id, Bytes& output) {
   if (call_end == record_->call_ends.end())
     throw Error(ErrorCode::kCorruption, fmt::format("the log has lost the input of unit {}", unit_id));
   const InputBlock& call = record_->calls.record.calls[call_end - record_->call_ends.begin()];
-  // The inputs of an earlier release's run must keep their hashes.
-  const uint64_t end_unit = first_call_.function_record.has_legacy_digests ? 0 : record_->calls.end_unit;
   AppendPoolInput(definition_record_ ? definition_record_->calls.record.definition.value().changed_definition
                                      : SharedBytes(),
-                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output, end_unit);
+                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output, record_->calls.end_unit);
 }
 
 void CallStore::MakeFileInput(uint64_t unit_id, Bytes& output) {
@@ -101,7 +99,7 @@ void CallStore::MakeFileInput(uint64_t unit_id, Bytes& output) {
   }
   Bytes row;
   file_rows_->AppendRow(unit_id - file_units_.front(), row);
-  AppendPoolInput(file_definition_, row, output);
+  AppendPoolInput(file_definition_, row, output, file_units_.back() + 1);
 }
 
 }  // namespace metacomm::python

@@ -68,15 +68,6 @@ uint64_t ReadEpoch(const std::string& output_directory) {
   }
 }
 
-// Returns the stored function if it has the digests of `call`, and those are of release 0.3.0.
-Bytes ReadLegacyFunction(const std::string& output_directory, const StoredCall& call) {
-  if (!call.function_record.has_legacy_digests) return {};
-  const StoredCall stored = ReadFirstCall(output_directory);
-  if (stored.code_digests != call.code_digests) return {};
-  const SharedBytes function = ReadFunction(output_directory, stored).value_or(SharedBytes());
-  return {function.view().begin(), function.view().end()};
-}
-
 Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_array> parts) {
   const std::string operation = request.at("operation");
   StoredCall call = request.contains("call") ? ParseCall(request.at("call"), parts) : StoredCall();
@@ -96,8 +87,8 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     const std::optional<StoredCall> stored = ReadCall(GetCallPath(client.output_directory, 0));
     return {stored && stored->function_record.has_legacy_digests};
   }
-  if (operation == "read_legacy_function")
-    return {nullptr, ReadLegacyFunction(client.output_directory, call)};
+  if (operation == "read_unit_function")
+    return {nullptr, ReadUnitFunction(client.output_directory, call, request.at("unit_id"))};
   if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
   if (operation == "list_parsed_arguments") return {client.calls.ListParsedArguments()};
   if (operation == "begin_check")

@@ -2,7 +2,6 @@
 # Release 0.3.0 ran a Pool with the argument 2, which the function of its second call parses. It is run again with 3.
 # Expected: [1, 4], or a refusal.
 # CONTROL=1 begins the run with this release.
-# Expected failure: open
 source "$(dirname "$0")/../python/python_common.sh"
 
 cat > model.py <<'PYTHON'
