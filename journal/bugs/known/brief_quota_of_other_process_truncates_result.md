@@ -15,9 +15,17 @@ No probe falls into that time.
 
 ## Fix
 
-Open: only the result of each write shows the failure, and a seccomp filter sees no results. Stopping at the end of
-every write was tried with `strace --seccomp-bpf`: writing 205 MB in blocks of 4 KiB took 1.90 s instead of 0.32 s. The
-filter cannot tell files from pipes and sockets, so every member would pay that for all of its writes.
+Open: only the result of each write shows the failure, and a seccomp filter sees no results. The observer was changed to
+stop at `write`, `writev` and `pwrite64`, and to read the result for a private file. This case then passed 3 of 3 runs.
+
+The change was undone, because the filter cannot tell files from pipes. Ordinary members took 9 to 13 times as long, so
+they would exceed an existing `--unit-timeout` or time limit. These are single runs on a loaded host:
+
+| Member | Without | With |
+|---|---|---|
+| Fortran prints 500,000 lines to a pipe | 1.29 s | 16.5 s |
+| `dd` writes 205 MB in blocks of 4 KiB | 0.26 s | 2.36 s |
+| A shell writes 200,000 lines to a file | 0.67 s | 8.36 s |
 
 To avoid it: give array outputs a `shape`, or add a `--check` for complete output.
 

@@ -20,6 +20,10 @@ changes after ten units, and that run is correct. Only the writer differs, which
 (a13ab319), and undone because it refused that run. known/conflict_without_observer_is_missed lists where default
 settings have no observer.
 
+A prototype that interposes `open`, `fopen` and `rename` refused this case, and accepted the one with the locked file.
+It was dropped because it refused a correct program whose units update `best.txt` through `system`. Seeing those writes
+takes a preloaded library in every descendant, which breaks other programs (known/conflict_without_observer_is_missed).
+
 To avoid it: keep the observer on, or do not edit inputs during a run.
 
 ## Cost

@@ -26,6 +26,9 @@ all saved units would show every edit, and repeating one overwrites its files
 like. inotify was tried (a13ab319), and undone because another job's reads made a file an input
 (observation/unobserved_program_takes_input_of_other_job).
 
+The prototype of known/unobserved_program_misses_edit_during_run saved no result of the edited file, and was dropped for
+the reason given there. It was not tried to compare interposed reads only for changes between two launches.
+
 To avoid it: name the file as an argument of the command, or add `--recompute` after an edit.
 
 ## Cost

@@ -18,7 +18,7 @@ Only the observer finds conflicts between units.
 
 ## Fix
 
-Open: see known/conflict_without_observer_is_missed for the attempt that was undone.
+Open: see known/conflict_without_observer_is_missed for the two attempts that were undone.
 
 To avoid it: write such files in the scratch directory.
 
