@@ -119,16 +119,16 @@ std::string FormatCodeVersions(const fs::path& directory) {
   return lines.str();
 }
 
-// Returns the change time of `file_name` in the lines at `list_path`, if it had the contents of `copy`.
-std::optional<Duration> FindVersionTime(const fs::path& list_path, const std::string& file_name,
-                                        const fs::path& copy) {
+// Returns the change time of `original` in the lines at `list_path` if it had the contents of `copy`, and
+// otherwise its current one.
+Duration FindVersionTime(const fs::path& list_path, const fs::path& original, const fs::path& copy) {
   std::ifstream lines(list_path);
   Duration::rep time = 0;
   uint64_t digest = 0;
   for (std::string name; lines >> time >> digest >> std::quoted(name);) {
-    if (name == file_name && digest == ComputeFileChecksum(copy)) return Duration(time);
+    if (name == original.filename() && digest == ComputeFileChecksum(copy)) return Duration(time);
   }
-  return std::nullopt;
+  return ReadFileState(original, true).change_time;
 }
 
 }  // namespace
@@ -241,10 +241,8 @@ void CodePin::PinInstalledFile(const fs::path& path) const {
   const fs::path list_path = GetVersionPath(path.parent_path());
   bool is_copied = false;
   CopyOriginal(path, [&](const fs::path& copy) {
-    const Duration change_time =
-        FindVersionTime(list_path, path.filename(), copy).value_or(ReadFileState(path, true).change_time);
     fs::create_directory(list_path.parent_path());
-    std::ofstream(GetVersionPath(path)) << change_time.count() << '\n';
+    std::ofstream(GetVersionPath(path)) << FindVersionTime(list_path, path, copy).count() << '\n';
     is_copied = true;
   });
   if (is_copied && FileDescriptor(open(list_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
@@ -253,6 +251,10 @@ void CodePin::PinInstalledFile(const fs::path& path) const {
 
 bool CodePin::IsLaterVersion(const fs::path& path, const fs::path& other_path) const {
   const Duration other_time = ReadFileState(GetCopyPath(other_path), true).modification_time;
+  if (other_time == Duration::zero()) return false;
+  // Another process is still making the copy.
+  if (IsRegularFile(GetCopyPath(path).concat(kPartialSuffix)) && !IsRegularFile(GetCopyPath(path)))
+    return FindVersionTime(GetVersionPath(path.parent_path()), path, path) > other_time;
   if (ReadFileState(GetCopyPath(path), true).modification_time <= other_time) return false;
   Duration::rep change_time = 0;
   return !(std::ifstream(GetVersionPath(path)) >> change_time) || Duration(change_time) > other_time;

@@ -61,8 +61,9 @@ bool ChildCode::AddUsedFile(const std::string& path, const std::string& resolved
            rules_.IsChangedInput(files_.ReadState(other_path),
                                  files_.ReadState(pin_.GetCopyPath(other_path)));
   });
-  if (copy.type == FileState::Type::kRegular &&
-      (file.change_time <= copy.modification_time || !rules_.IsChangedInput(file, copy)))
+  // Another worker may still be making the copy.
+  if (copy.type != FileState::Type::kRegular || file.change_time <= copy.modification_time ||
+      !rules_.IsChangedInput(file, copy))
     pin_times_.try_emplace(resolved_path, copy.modification_time);
   return !is_of_later_build;
 }
