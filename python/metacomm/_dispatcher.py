@@ -271,7 +271,7 @@ class Dispatcher:
             self.session.handle_master_start()
         for call_id, message in reply["refusals"]:
             self.has_failed = True
-            self.fail_future(call_id, RefusedError(message))
+            self.fail_future(call_id, self.session.make_refusal(message))
         if reply["warnings"] and not self.has_warned:
             self.has_warned = True
             warn_of_results(reply["warnings"])

@@ -138,6 +138,8 @@ class Session:
         status = self.job.read_status() if isinstance(self.job, LaunchedJob) else {}
         self.is_detached = bool(status.get("processes"))
         self.recomputes = bool(self.options.get("recompute"))
+        if self.is_detached and self.recomputes and not self.client.send_request("run_recomputes")[0]:
+            raise self.make_refusal("recompute=True would begin a new revision")
         is_accepted = bool(self.options.get("accept_changes") or self.recomputes) and not self.is_detached
         self.accepts_changes = (
             self.client.send_request("run_accepts_changes")[0] if self.is_enclosed else is_accepted
@@ -160,6 +162,15 @@ class Session:
         self.has_earlier_calls = (self.output_directory / FIRST_CALL_FILE).exists()
         self.check_command_line()
 
+    def make_refusal(self, message: str) -> RefusedError:
+        """Adds the reason if the options have not accepted a change."""
+        if self.is_detached and (self.recomputes or self.options.get("accept_changes")):
+            message += (
+                ". The job of an earlier script is still running, and keeps its revision; first end it with "
+                f"`metacomm cancel {self.output_directory}`"
+            )
+        return RefusedError(message)
+
     def list_parsed_arguments(self) -> dict[str, list[str]]:
         records: dict[str, list[str]] = self.client.send_request("list_parsed_arguments")[0]
         path = self.output_directory / PARSED_ARGUMENTS_FILE
@@ -170,7 +181,7 @@ class Session:
 
     def make_argument_refusal(self) -> RefusedError:
         advice = "repeat the call" if self.recomputes else "add recompute=True"
-        return RefusedError(
+        return self.make_refusal(
             f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
             f"{advice} to compute the saved results again"
         )
@@ -259,7 +270,11 @@ class Session:
     def store_first_call(self, call: PackedCall, is_sequential: bool) -> bool:
         """Returns whether it has replaced the stored one."""
         fields = {"is_sequential": is_sequential, "accepts_changes": self.accepts_changes}
-        return self.send_call("store_first_call", call, **fields)[0]
+        try:
+            return self.send_call("store_first_call", call, **fields)[0]
+        except RefusedError as error:
+            error.args = self.make_refusal(str(error)).args
+            raise
 
     def start_job(self, start_count: int) -> None:
         """Raises the error of the previous job. `start_count` jobs have brought no outcome."""

@@ -132,3 +132,25 @@ def test_script_replaces_the_lost_file_of_its_function(workspace, run_script):
     assert run_script(script.replace("COUNT", "2")).stdout == "[0 2]\n"
     next((workspace.directory / "output/calls").glob("*.function")).unlink()
     assert run_script(script.replace("COUNT", "3")).stdout == "[0 2 4]\n"
+
+
+@pytest.mark.parametrize("option", ["recompute", "accept_changes"])
+def test_running_job_of_a_killed_script_refuses_a_new_revision(workspace, run_script, option):
+    script = """
+        options = dict.fromkeys(os.environ["OPTION"].split(), True)
+        with metacomm.Pool(output="output", workers=1, **options) as pool:
+            print(pool.map(lambda factor: factor * int(open("rain").read()), [1]), flush=True)
+            if os.path.exists("kills_script"):
+                os.remove("kills_script")
+                os.kill(os.getpid(), 9)
+    """
+    workspace.write_file("rain", "1")
+    workspace.write_file("kills_script", "")
+    run_script(script, environment={"OPTION": ""}, expected_status=-signal.SIGKILL)
+    workspace.write_file("rain", "2")
+    assert "metacomm cancel" in run_script(script, environment={"OPTION": option}, expected_status=1).stderr
+    workspace.run_command("metacomm", "cancel", "output")
+    workspace.write_file("kills_script", "")
+    for status in -signal.SIGKILL, 0:
+        completed = run_script(script, environment={"OPTION": "recompute"}, expected_status=status)
+        assert completed.stdout == "[2]\n"

@@ -76,6 +76,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     return {client.calls.GetProgress(request.at("row_count"), request.at("tolerates_damage"))};
   if (operation == "run_accepts_changes")
     return {ReadRequestedSteering(client.output_directory).acceptance_id != 0};
+  if (operation == "run_recomputes") return {ReadRequestedSteering(client.output_directory).recomputes};
   if (operation == "store_first_call") {
     RepairFirstCall(client.output_directory, call);
     const bool is_sequential =
