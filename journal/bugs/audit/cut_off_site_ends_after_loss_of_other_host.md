@@ -14,9 +14,12 @@ The fix of `suspended_gateway_host_outlives_job` took both losses at one time fo
 
 ## Fix
 
-Open. Applying that rule only after a suspension passed this script, and was undone: a host whose network fails until after the
-end then waits for twice `site_autonomy`, against `test_host_that_returns_after_the_end_exits`. Both hosts see the same events.
+A host whose own gateway still answers exits early only if a gateway's port at the master's site also refuses connections
+(`MasterSiteProbe`). That happens after the end, and not in a cut. A refusal alone is no reason to exit.
+
+Applying the older rule only after a suspension was tried first, and broke `test_host_that_returns_after_the_end_exits`.
 
 ## Cost
 
-Unknown.
+A gateway host that has missed the end waits for twice `site_autonomy`, as in 0.3.0, if it cannot dial the master's site, or a
+firewall there drops connections to closed ports.

@@ -22,9 +22,10 @@ host stays to tell it of the end.
 A gateway tells its agents whether a client on another host is connected. A host that has lost the master and all other hosts
 of its site at the same time does not count its own gateway, and exits as a worker's host does.
 
-A site with one fixed host cannot tell the end from a cut, nor can hosts that were away together and reach each other. They wait
-for twice `site_autonomy`. Refused connections are no evidence: a master's site that has rebooted refuses them too.
+The master's site must also refuse its connections (`cut_off_site_ends_after_loss_of_other_host`). Hosts that were away together
+and reach each other cannot tell the end from a cut, and wait for twice `site_autonomy`.
 
 ## Cost
 
-A manual gateway host that is cut off from its whole site for 20 times `reissue_timeout` must be started again.
+A manual gateway host that is alone for 20 times `reissue_timeout`, while a gateway of the master's site is down,
+must be started again.

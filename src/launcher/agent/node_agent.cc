@@ -99,6 +99,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .run = options_.run,
                                  .launch_id = options_.session};
     site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime());
+    master_site_probe_.emplace(loop_, job_, context.site, plan.host);
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
     loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
   }
@@ -144,6 +145,7 @@ void NodeAgent::FollowSite() {
     return slot->holder() != nullptr && slot->holder()->state().has_live_master;
   });
   site_monitor_->AdvanceTime(GetMonotonicTime(), !HasStaleMaster(), expects_master);
+  master_site_probe_->UpdateProbes(site_monitor_->IsIsolated(), GetMonotonicTime());
   const std::optional<RunState> end = site_monitor_->GetFinalState();
   for (const auto& process : processes_) {
     ProcessState& state = process->state;
@@ -193,7 +195,7 @@ std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
   if (!site_monitor_ || HasLiveMaster() || has_only_replicas) return std::nullopt;
   // After the ensemble, workers take as long as they like, but a holder still waits for the outcome.
   if (site_monitor_->GetFinalState() && holder_slots_.empty()) return std::nullopt;
-  return site_monitor_->DescribeLossOfRun();
+  return site_monitor_->DescribeLossOfRun(master_site_probe_->IsRefused());
 }
 
 void NodeAgent::ReportRanks() {

@@ -9,6 +9,7 @@
 #include "launcher/agent/allocation_manager.h"
 #include "launcher/agent/holder_slot.h"
 #include "launcher/agent/host_deadline.h"
+#include "launcher/agent/master_site_probe.h"
 #include "launcher/agent/site_monitor.h"
 #include "launcher/process/output_pipe.h"
 
@@ -107,6 +108,7 @@ class NodeAgent {
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<AgentUplink> site_client_;
+  std::optional<MasterSiteProbe> master_site_probe_;
   std::optional<SiteMonitor> site_monitor_;  // Set with site_client_.
   AllocationManager allocations_;
   std::optional<HostDeadline> host_deadline_;  // If it has workers.

@@ -19,6 +19,7 @@ constexpr int kStartDelayFactor = 5;
 SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now)
     : regular_count_(job.sites.at(site).GetRegularGatewayCount()),
       spare_timeout_(LivenessTiming(job.reissue_timeout).holder_timeout),
+      reissue_timeout_(job.reissue_timeout),
       gateway_timeout_(std::max<Duration>(kGatewayTimeoutFactor * job.reissue_timeout, 30s)),
       // By then, the ranks of a job with [mpi_reissue] have moved elsewhere.
       master_timeout_(job.mpi_reissue.is_enabled() ? 2 * gateway_timeout_
@@ -41,13 +42,16 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
 }
 
 void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_master) {
-  clock_.Update(now);
+  const Duration pause = clock_.Update(now);
   const TimePoint time = clock_.GetTime();
-  // A host that has lost the master together with every other host of its site was away, and may have missed
-  // the end. One that has lost only the master belongs to a site that is cut off, and computes on.
+  if (pause > reissue_timeout_) suspension_time_ = time;
+  // A host that has lost the master in a suspension, or together with every other host of its site, was away,
+  // and may have missed the end. One that has lost only the master belongs to a site that is cut off.
+  const std::optional<TimePoint> absence_time =
+      std::ranges::all_of(gateways_, &Gateway::is_local) ? suspension_time_ : remote_host_time_;
   const bool counts_local_gateways =
-      std::ranges::all_of(gateways_, &Gateway::is_local) ||
-      std::chrono::abs(remote_host_time_ - master_time_) > gateway_timeout_ / 2;
+      !absence_time || std::chrono::abs(*absence_time - master_time_) > gateway_timeout_ / 2;
+  bool has_regular_gateway = false;
   size_t connected_count = 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
@@ -61,7 +65,9 @@ void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_m
       gateway_time_ = time;
     if (has_remote_host) remote_host_time_ = time;
     if (has_master) master_time_ = time;
+    has_regular_gateway = has_regular_gateway || index < regular_count_;
   }
+  is_isolated_ = has_regular_gateway && gateway_time_ != time;
 }
 
 bool SiteMonitor::IsSpareNeeded(size_t gateway_index) const {
@@ -85,9 +91,9 @@ std::optional<LostSites> SiteMonitor::FindLostSites() const {
   return sites;
 }
 
-std::optional<std::string> SiteMonitor::DescribeLossOfRun() const {
+std::optional<std::string> SiteMonitor::DescribeLossOfRun(bool is_refused) const {
   const TimePoint time = clock_.GetTime();
-  if (time - gateway_time_ > gateway_timeout_) {
+  if (time - gateway_time_ > gateway_timeout_ && (!is_isolated_ || is_refused)) {
     return "no gateway of this site has answered from another host for at least " +
            FormatDuration(gateway_timeout_) + ", so the run has probably ended";
   }

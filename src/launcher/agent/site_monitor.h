@@ -28,8 +28,12 @@ class SiteMonitor {
   std::optional<RunState> GetFinalState() const;
   // Returns those that every connected gateway has lost, or nullopt if none is connected.
   std::optional<LostSites> FindLostSites() const;
-  // Says why this host should assume that it has missed the end of the run.
-  std::optional<std::string> DescribeLossOfRun() const;
+  // Whether only its own gateway has answered since this host was away. It may have missed the end of the
+  // run, or its site may be cut off.
+  bool IsIsolated() const { return is_isolated_; }
+  // Says why this host should assume that it has missed the end of the run. `is_refused` tells whether the
+  // master's site refuses connections.
+  std::optional<std::string> DescribeLossOfRun(bool is_refused = false) const;
 
  private:
   struct Gateway {
@@ -39,12 +43,14 @@ class SiteMonitor {
   };
 
   const size_t regular_count_;
-  const Duration spare_timeout_, gateway_timeout_, master_timeout_;
+  const Duration spare_timeout_, reissue_timeout_, gateway_timeout_, master_timeout_;
   RunningClock clock_;
   std::vector<Gateway> gateways_;
   TimePoint gateway_time_;  // Of the latest connection to a gateway that serves the run.
   TimePoint master_time_;
-  TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
+  TimePoint remote_host_time_;                // Of the latest contact with another host of the site.
+  std::optional<TimePoint> suspension_time_;  // Of this process's latest pause above reissue_timeout_.
+  bool is_isolated_ = false;
   std::optional<RunState> final_state_;
   TimePoint end_time_;
 };

@@ -88,7 +88,7 @@ TEST_F(SiteMonitorTest, StaleMasterOnThisHostDoesNotHideMissedEnd) {
 }
 
 TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
-  const auto has_lost_run = [](std::initializer_list<RunState> states) {
+  const auto has_lost_run = [](std::initializer_list<RunState> states, bool is_refused = true) {
     TimePoint now;
     SiteMonitor monitor(MakeJob(), 0, "g0", now);
     for (const RunState& state : states) {
@@ -96,14 +96,33 @@ TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
       for (const TimePoint end_time = now + 21min; now < end_time;)
         monitor.AdvanceTime(now += SiteMonitor::kUpdateInterval);
     }
-    return monitor.DescribeLossOfRun().has_value();
+    return monitor.DescribeLossOfRun(is_refused).has_value();
   };
   const RunState connected{.has_master = true, .has_remote_client = true};
   EXPECT_TRUE(has_lost_run({connected, {}}));
+  EXPECT_FALSE(has_lost_run({connected, {}}, false)) << "the others die as the site is cut off";
   EXPECT_TRUE(has_lost_run({RunState()})) << "it has started after the end";
   EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}}));
   EXPECT_FALSE(has_lost_run({connected, {.has_remote_client = true}, {}})) << "the others die during a cut";
   EXPECT_FALSE(has_lost_run({connected, {.has_master = true}, {}})) << "the others die before a cut";
+}
+
+TEST_F(SiteMonitorTest, OnlyHostHasMissedTheEndIfItWasSuspendedAndIsRefused) {
+  const auto has_lost_run = [](Duration suspension, bool is_refused) {
+    JobDescription job = MakeJob();
+    job.sites[0].gateway_hosts.assign(4, "g0");
+    TimePoint now;
+    SiteMonitor monitor(job, 0, "g0", now);
+    monitor.HandleRunState(0, {.has_master = true});
+    monitor.AdvanceTime(now += suspension);
+    monitor.HandleRunState(0, {});
+    for (const TimePoint end_time = now + 21min; now < end_time;)
+      monitor.AdvanceTime(now += SiteMonitor::kUpdateInterval);
+    return monitor.DescribeLossOfRun(is_refused).has_value();
+  };
+  EXPECT_TRUE(has_lost_run(1h, true));
+  EXPECT_FALSE(has_lost_run(1h, false)) << "the site is cut off";
+  EXPECT_FALSE(has_lost_run(0s, true)) << "the master's site has rebooted";
 }
 
 TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {

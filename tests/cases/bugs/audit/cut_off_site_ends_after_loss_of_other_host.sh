@@ -4,7 +4,6 @@
 # it neither computes for site_autonomy nor delivers its results.
 # Expected: that host still runs after a cut of 33 s, as in release 0.3.0.
 # CONTROL=1 leaves out the host's failure.
-# Expected failure: open
 # shellcheck disable=SC2034,SC2154 # hosts_common.sh reads program, and sets command_pid.
 source "$(dirname "$0")/../known/hosts_common.sh"
 
