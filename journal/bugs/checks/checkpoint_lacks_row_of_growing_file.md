@@ -19,13 +19,15 @@ checkpoint_history.cc, IsOutdated: exempts a file that has always grown (2740108
 
 ## Fix
 
-Open: no rule on the writes can be right. The model of `initial_restart_file_stops_checkpoints` makes the same ones: a
-restart file, a row after a long pause, a restart file after a short one. It can be continued only after the restart
-file, and this model only after the row. Following the order of the first writes was tried, and left that model without
-checkpoints. Taking the longer pause for the computation was tried, and fails this script.
+The model of `initial_restart_file_stops_checkpoints` makes the same writes, and can be continued only after its restart file.
+So no rule on those writes can be right, and the continued attempt decides (`CheckpointVerifier`). Such an ambiguous set is stored
+one version late, with the checksum of the next restart file. An attempt that produces that file without the row has skipped a write. It starts
+again, and the unit's later checkpoints are taken after the row.
 
-To avoid it: append to the output immediately before writing the restart file.
+This needs a model whose restart file is reproducible. With a timestamp in it, the row is still lost: that model looks like a
+correct one that writes its restored state again when it starts.
 
 ## Cost
 
-None.
+Until a continued attempt has shown the order, the worker reads each ambiguous set, keeps up to two in memory, and an
+interruption loses one more version. A refuted checkpoint loses the unit's progress once.

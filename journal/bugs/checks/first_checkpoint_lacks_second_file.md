@@ -20,12 +20,13 @@ conflicts with stages_get_no_checkpoint).
 
 ## Fix
 
-Open: no rule on the writes can be right. Until its second stage ends, the wrapper of `stages_get_no_checkpoint` looks
-the same: it has written the first named file once, and no other. It needs that checkpoint, and this model must not get
-it. Waiting for a match of each pattern was tried, and undone.
+The writes before the interruption cannot tell this model from `stages_get_no_checkpoint`, but those of the continued attempt
+can. If it replaces each file of a first checkpoint once, and then adds another, that checkpoint has lacked the file. The
+attempt starts again from the beginning (`CheckpointVerifier`).
 
-To avoid it: let the model start from the beginning unless all its restart files exist.
+A first checkpoint is still continued by a model that ends without writing the second file, or closes the first one twice.
 
 ## Cost
 
-None.
+A model that adds a file only with its second version loses two versions if it is interrupted between them. That happens at
+most once for a unit, so it still finishes across allocations.

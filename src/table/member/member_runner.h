@@ -83,6 +83,7 @@ class MemberRunner {
   std::string scratch_prefix_;      // See InputUse.
   bool has_read_own_file_ = false;  // In a successful attempt.
   Command command_;
+  CheckpointWriteOrder checkpoint_order_;  // Of the running unit, for a repetition of its attempt.
   // Of the latest attempt.
   std::optional<CheckpointWatcher> checkpoints_;
   AttemptReport report_;

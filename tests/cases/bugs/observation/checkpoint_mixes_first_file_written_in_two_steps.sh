@@ -3,7 +3,6 @@
 # killed between the two files.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 appends no trailer.
-# Expected failure: open
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 
 cat > model.sh <<SCRIPT
