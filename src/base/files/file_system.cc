@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -167,6 +168,20 @@ class PosixFile : public File {
   std::string path_;
 };
 
+// The owner, the group and the ACL are copied only as far as this user and the file system may.
+void CopyPermissions(const std::string& source, const struct stat& status, const std::string& target) {
+  constexpr const char* kAclAttribute = "system.posix_acl_access";
+  constexpr size_t kMaxAttributeSize = size_t{64} << 10;
+  const std::string path = ResolvePinnedPath(target);
+  for (const uid_t owner : {status.st_uid, static_cast<uid_t>(-1)}) {
+    if (chown(path.c_str(), owner, status.st_gid) == 0) break;
+  }
+  if (chmod(path.c_str(), status.st_mode & 0777) != 0) ThrowSystemError("chmod " + target);
+  Bytes acl(kMaxAttributeSize);
+  const ssize_t size = getxattr(ResolvePinnedPath(source).c_str(), kAclAttribute, acl.data(), acl.size());
+  if (size > 0) setxattr(path.c_str(), kAclAttribute, acl.data(), size, 0);
+}
+
 class PosixFileSystem : public FileSystem {
  public:
   std::unique_ptr<File> OpenFile(const std::string& path, OpenMode mode) override {
@@ -244,8 +259,7 @@ class PosixFileSystem : public FileSystem {
       Bytes buffer(kCopyBufferSize);
       for (uint64_t offset = 0; offset < source->GetSize(); offset += buffer.size())
         copy->Write(offset, ByteView(buffer).first(source->Read(offset, buffer)));
-      if (chmod(ResolvePinnedPath(temporary_path).c_str(), status.st_mode & 0777) != 0)
-        ThrowSystemError("chmod " + temporary_path);
+      CopyPermissions(path, status, temporary_path);
       copy->Sync();
       RenameFile(temporary_path, path);
     } catch (const Error&) {

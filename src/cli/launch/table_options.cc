@@ -135,7 +135,7 @@ void JoinLiveTableRun(const std::shared_ptr<TableJob>& job, const CheckpointOpti
     options.program = MakeRankProgram(*job, checkpoint);
   } else if (job->members.row_count() > stored->members.row_count()) {
     // The added rows may need any other new file.
-    RemoveAddedTableBackups(job->definition, *stored);
+    RemoveAddedTableBackups(*job, *stored);
     options.program = MakeRankProgram(*job, checkpoint);
   }
   const uint64_t checksum = ComputeProgramChecksum(options.program), row_count = job->members.row_count();

@@ -98,7 +98,8 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
   if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
-  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
+  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run,
+                                      options.accepts_changes});
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),

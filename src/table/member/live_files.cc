@@ -1,9 +1,11 @@
 #include "table/member/live_files.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "ensemble/observer/logged_inputs.h"
 #include "result_log/reader/result_reader.h"
+#include "table/input/sha256_digest.h"
 #include "table/member/table_resume.h"
 #include "wire/directory_layout.h"
 
@@ -21,6 +23,13 @@ bool HasReadStagedFile(const std::string& output_directory,
     });
   });
   return has_read;
+}
+
+// Whether `file` is a proper prefix of `table`, with more than its first line.
+bool HasFirstRows(const InputFile& file, std::string_view table) {
+  const size_t header_size = table.find('\n');
+  return header_size != std::string_view::npos && file.size > header_size + 1 && file.size < table.size() &&
+         Sha256Digest(AsBytes(table.substr(0, file.size))).FormatDigest() == file.sha256;
 }
 
 }  // namespace
@@ -45,12 +54,16 @@ std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const Me
   return added_targets;
 }
 
-void RemoveAddedTableBackups(MemberDefinition& definition, const TableJob& running) {
+void RemoveAddedTableBackups(TableJob& job, const TableJob& running) {
+  MemberDefinition& definition = job.definition;
+  const std::string table = std::filesystem::is_regular_file(job.table_path) ? ReadFile(job.table_path) : "";
   const auto remove_backups = [&](std::vector<InputFile>& files,
                                   const std::vector<InputFile>& running_files) {
+    std::set<std::string> targets;
+    for (const InputFile& file : running_files) targets.insert(file.target);
     std::erase_if(files, [&](const InputFile& file) {
-      return file.sha256 == running.table_sha256 &&
-             std::ranges::count(running_files, file.target, &InputFile::target) == 0;
+      return !targets.contains(file.target) &&
+             (file.sha256 == running.table_sha256 || HasFirstRows(file, table));
     });
   };
   remove_backups(definition.shared_inputs, running.definition.shared_inputs);

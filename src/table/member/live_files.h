@@ -8,9 +8,9 @@ namespace metacomm {
 // Removes the staged files, directories and links that `running` lacks. Returns the targets of the files.
 std::vector<std::string> RemoveAddedFiles(MemberDefinition& definition, const MemberDefinition& running);
 
-// Removes the staged files that `running` lacks and that have the contents of its table, such as an editor's
-// backup.
-void RemoveAddedTableBackups(MemberDefinition& definition, const TableJob& running);
+// Removes the staged files that `running` lacks and that have the contents of its table, or the first rows of
+// the table of `job`, as an editor's backups do.
+void RemoveAddedTableBackups(TableJob& job, const TableJob& running);
 
 // The table and its backup may lie in a staged directory. Returns the definition of `job` with the versions
 // of `running` there.
