@@ -13,12 +13,13 @@ The link becomes a separate directory, so that the old file is missing by its de
 
 ## Fix
 
-Open. With the link, it must be missing or present by both. A model that reads its initial state by the real name would
-start cold without it. One that creates its output through the link with `status='new'` would fail with it. Both run
-today.
+With the link, it must be missing or present by both. A model that reads its initial state by the real name needs it,
+and one that creates its output through the link with `status='new'` needs its absence. So the separate directory stays
+the default.
 
-To avoid it: declare the real name.
+If a command succeeds but has written the output only by its real name, the worker repeats the attempt with the link, and
+keeps it from then on. The old version is then treated like one to which a link leads (`tests/test_output_links.py`).
 
 ## Cost
 
-None.
+Each worker runs one such member twice. `metacomm rerun` repeats no attempt, and still reports the output as missing.

@@ -194,6 +194,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
 
   SpawnRequest& process = command_.process;
   ScratchDirectory scratch(process.working_directory, options_.cache ? &*options_.cache : nullptr);
+  if (keeps_output_links_) scratch.KeepOutputLinks();
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
   for (const std::string& path : collector_.ListPaths(unit_id, cells, true)) scratch.MarkValueOutput(path);
@@ -241,6 +242,11 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (!report_.conflict.empty() || !report_.unobservable_reason.empty()) return result;
   if (const std::vector<std::string> targets = scratch.ListModifiedFiles(); !targets.empty()) {
     for (const std::string& target : targets) stager_.StopSharing(target);
+    return std::nullopt;
+  }
+  if (result.kind == Kind::kFailure && outcome_.is_success() && options_.kept_directory.empty() &&
+      scratch.NeedsOutputLinks()) {
+    keeps_output_links_ = true;
     return std::nullopt;
   }
   if (result.kind == Kind::kSuccess && !report_.storage_fault.empty())

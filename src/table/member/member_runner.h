@@ -80,8 +80,9 @@ class MemberRunner {
   std::vector<std::string> common_variables_;
   InstalledCode installed_code_;
   PresumedInputs presumed_inputs_;
-  std::string scratch_prefix_;      // See InputUse.
-  bool has_read_own_file_ = false;  // In a successful attempt.
+  std::string scratch_prefix_;       // See InputUse.
+  bool has_read_own_file_ = false;   // In a successful attempt.
+  bool keeps_output_links_ = false;  // See ScratchDirectory::KeepOutputLinks.
   Command command_;
   CheckpointWriteOrder checkpoint_order_;  // Of the running unit, for a repetition of its attempt.
   // Of the latest attempt.

@@ -54,6 +54,19 @@ bool ScratchDirectory::IsReserved(const std::string& target) const {
   });
 }
 
+bool ScratchDirectory::IsOutputAlias(const std::string& target) const {
+  return keeps_output_links_ && output_aliases_.contains(target);
+}
+
+bool ScratchDirectory::NeedsOutputLinks() const {
+  return !keeps_output_links_ && std::ranges::any_of(output_aliases_, [&](const auto& entry) {
+    std::error_code error;
+    return !fs::exists(path_ + '/' + entry.second.output, error) &&
+           fs::exists(path_ + '/' + entry.first, error) &&
+           ReadFileVersion(path_ + '/' + entry.first) != entry.second.staged_version;
+  });
+}
+
 bool ScratchDirectory::MatchesOutputGlob(const std::string& target) const {
   return std::ranges::any_of(output_globs_, [&](const std::string& glob) {
     return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
@@ -62,11 +75,12 @@ bool ScratchDirectory::MatchesOutputGlob(const std::string& target) const {
 
 bool ScratchDirectory::IsOutput(const fs::path& path) const {
   const std::string target = path.lexically_relative(fs::weakly_canonical(path_));
-  return IsReserved(target) || MatchesOutputGlob(target);
+  return IsReserved(target) || IsOutputAlias(target) || MatchesOutputGlob(target);
 }
 
 void ScratchDirectory::RecordOutputMatch(const std::string& target) {
-  if (!MatchesOutputGlob(target) && !IsReserved(target)) return;
+  const bool is_declared = IsReserved(target) || IsOutputAlias(target);
+  if (!MatchesOutputGlob(target) && !is_declared) return;
   const std::string path = path_ + '/' + target;
   if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
@@ -74,7 +88,7 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   const bool has_values = std::ranges::any_of(value_outputs_, [&](const std::string& glob) {
     return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME) == 0;
   });
-  if (version.size > 0 && (IsReserved(target) || (has_values && !IsHeaderOnly(AsText(MapFile(path))))))
+  if (version.size > 0 && (is_declared || (has_values && !IsHeaderOnly(AsText(MapFile(path))))))
     old_output_checksums_[target] = ComputeChecksum(MapFile(path));
 }
 
@@ -105,7 +119,11 @@ std::vector<std::string> ScratchDirectory::ListExtendedOutputs(
 std::set<std::string> ScratchDirectory::ListUnchangedOutputs() const {
   std::set<std::string> targets;
   for (const auto& [target, version] : output_matches_) {
-    if (ReadFileVersion(path_ + '/' + target) == version) targets.insert(target);
+    if (ReadFileVersion(path_ + '/' + target) != version) continue;
+    targets.insert(target);
+    // The member may have replaced the link itself.
+    if (IsOutputAlias(target) && ResolveTarget(output_aliases_.at(target).output) == target)
+      targets.insert(output_aliases_.at(target).output);
   }
   return targets;
 }
@@ -161,15 +179,17 @@ void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::str
         MatchesOutputGlob(target))
       continue;
     // The model may write the output by either name.
-    const auto is_new_output = [&, &target = target, &link = link](const std::string& output) {
+    const auto allows_link = [&, &target = target, &link = link](const std::string& output) {
       if (!link.is_internal || !output.starts_with(target) || std::ranges::count(output_globs_, output) > 0)
         return false;
       const std::string other_name =
           fs::path(link.destination + output.substr(target.size())).lexically_normal();
-      return ListDestinations(output, link, targets).empty() && !HasFileAt(other_name) &&
-             !targets.contains(other_name);
+      if (HasFileAt(other_name)) return false;
+      if (!targets.contains(other_name)) return ListDestinations(output, link, targets).empty();
+      return output_aliases_.try_emplace(other_name, OutputAlias{output}).first->second.output == output &&
+             keeps_output_links_;
     };
-    if (!std::ranges::all_of(ListOutputsAt(target), is_new_output)) continue;
+    if (!std::ranges::all_of(ListOutputsAt(target), allows_link)) continue;
     const auto destinations = ListDestinations(target, link, targets);
     // Another option may add a file below the link.
     if ((link.is_internal || !is_own_directory) && !std::ranges::all_of(destinations, [&](const auto& entry) {
@@ -231,7 +251,8 @@ bool ScratchDirectory::AddCopy(const std::string& target, const std::string& sou
 void ScratchDirectory::AddInputFile(const InputFile& file, const FileCache* link_cache) {
   const std::optional<std::string> target = ClaimInputTarget(file.target);
   if (!target) return;
-  if (link_cache != nullptr && !MatchesOutputGlob(file.target) && target == file.target)
+  if (link_cache != nullptr && !MatchesOutputGlob(file.target) && !IsOutputAlias(file.target) &&
+      target == file.target)
     return ShareInputFile(file, *link_cache);
   const std::string path = path_ + '/' + *target;
   if (file.is_inline()) {
@@ -282,6 +303,7 @@ void ScratchDirectory::DateOwnFiles(const RankedTargets& ranked_targets) {
     }
     time += step;
   }
+  for (auto& [target, alias] : output_aliases_) alias.staged_version = ReadFileVersion(path_ + '/' + target);
 }
 
 std::vector<std::string> ScratchDirectory::ListSharedPaths() const {

@@ -22,6 +22,11 @@ class ScratchDirectory {
   void ReserveOutput(const std::string& target);
   // The reserved `target` is one file with the member's values, so old contents must not remain in it.
   void MarkValueOutput(const std::string& target) { value_outputs_.push_back(target); }
+  // Makes AddLinks keep a link in the name of an output that has an old version. That version is then added
+  // by its real name, and is subject to ListUnchangedOutputs and ListExtendedOutputs.
+  void KeepOutputLinks() { keeps_output_links_ = true; }
+  // Whether the member has written an output only by its real name, whose link AddLinks has left out.
+  bool NeedsOutputLinks() const;
   void AddDirectory(const std::string& target);
   void AddContents(const std::string& target, ByteView contents, bool is_executable);
   // Like AddContents, for a file of a directory that may hold old outputs.
@@ -84,6 +89,7 @@ class ScratchDirectory {
   // Returns false if the target is taken, or is reached through a link.
   bool ClaimTarget(const std::string& target);
   bool IsReserved(const std::string& target) const;
+  bool IsOutputAlias(const std::string& target) const;
   bool MatchesOutputGlob(const std::string& target) const;
   bool HasFileAt(const std::string& target) const;
   std::vector<std::string> ListOutputsAt(const std::string& target) const;
@@ -100,6 +106,12 @@ class ScratchDirectory {
   // The outputs to which targets lead. A member may read the old version through a link, or the new one.
   std::map<std::string, std::string> linked_outputs_;
   std::map<std::string, uint64_t> old_output_checksums_;  // By target; see ListOldOutputs.
+  struct OutputAlias {
+    std::string output;
+    FileVersion staged_version;
+  };
+  std::map<std::string, OutputAlias> output_aliases_;  // By the real name of an output with an old version.
+  bool keeps_output_links_ = false;
   std::vector<std::string> output_globs_, value_outputs_;
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.

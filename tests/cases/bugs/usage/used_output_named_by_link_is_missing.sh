@@ -2,7 +2,6 @@
 # As in output_named_by_link_is_missing, but the model has run in its directory before.
 # Expected: exit status 0.
 # CONTROL=1 has no old results_v2/flow.txt.
-# Expected failure: open
 source "$(dirname "$0")/../../serial_common.sh"
 
 mkdir -p model/results_v2
