@@ -13,7 +13,7 @@ Every line that starts with `#` was a comment.
 
 ## Fix
 
-Several `#` directly before a comma, a semicolon or a bar are a cell, if the row has a number. Alone or before a space
+Three or more `#` before a comma, a semicolon, a bar or a tab are a cell, if the row has a number. Alone or before a space
 they stay a comment, since rules and headings look the same. A declared `shape` finds such a missing row.
 
 ## Cost

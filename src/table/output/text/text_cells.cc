@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "table/input/number_text.h"
@@ -20,15 +21,22 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
+// A formatter fills a cell with "#" if its value is too wide.
+bool StartsWithOverflow(const RecordReader& reader) {
+  const std::string_view line = TrimWhitespace(reader.line());
+  if (!line.starts_with("###")) return false;
+  const size_t offset = line.find_first_not_of(' ', line.find_first_not_of('#'));
+  std::string buffer;
+  const auto is_number = [&](std::string_view cell) {
+    return NormalizeNumber(cell, '.', buffer) || NormalizeNumber(cell, ',', buffer);
+  };
+  return offset == line.find_first_of(",;|\t") && std::ranges::any_of(reader.cells(), is_number);
+}
+
 // "#DIV/0!" is a cell. So is a quoted label such as "#1" beside other cells, except in a header.
 bool IsComment(const RecordReader& reader) {
   const std::span<const std::string_view> cells = reader.cells();
-  if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0])) return false;
-  // A formatter fills a cell with "#" if its value is too wide.
-  const auto is_number = [](std::string_view cell) { return ParseNumber<double>(cell).has_value(); };
-  const std::string_view line = TrimWhitespace(reader.line());
-  if (const size_t size = line.find_first_not_of('#');
-      size > 1 && size == line.find_first_of(",;|") && std::ranges::any_of(cells, is_number))
+  if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0]) || StartsWithOverflow(reader))
     return false;
   const auto is_name = [](std::string_view cell) {
     return !IsMissingValueMarker(cell) && ClassifyLabel(cell) == LabelKind::kWord;
@@ -176,26 +184,39 @@ std::vector<size_t> ListFieldIndexes(std::string_view line) {
   return indexes;
 }
 
-// Whether each word of `row` starts or ends where that of `header` does.
-bool AreWordsAligned(std::string_view header, std::string_view row) {
-  const auto find_word = [](std::string_view line, size_t offset) {
-    const size_t begin = line.find_first_not_of("# ", offset);
-    return std::pair(begin, std::min(line.find(' ', begin), line.size()));
-  };
-  for (auto name = find_word(header, 0), value = find_word(row, 0); name.first != kNotFound;
-       name = find_word(header, name.second), value = find_word(row, value.second)) {
-    if (name.first != value.first && name.second != value.second) return false;
+// Returns the offsets at which the words of `line` start and end, in bytes or in UTF-8 characters.
+std::vector<std::pair<size_t, size_t>> ListWordOffsets(std::string_view line, bool counts_characters) {
+  std::string text(line);
+  if (counts_characters) std::erase_if(text, [](uint8_t byte) { return (byte & 0xc0) == 0x80; });
+  std::vector<std::pair<size_t, size_t>> offsets;
+  for (size_t begin = 0, end = 0; (begin = text.find_first_not_of("# ", end)) != kNotFound;) {
+    end = std::min(text.find(' ', begin), text.size());
+    offsets.emplace_back(begin, end);
   }
-  return true;
+  return offsets;
+}
+
+// Whether the words of `row` all start, or all end, where those of `header` do. The first may do either.
+// Formatters pad to a number of bytes or of characters.
+bool AreWordsAligned(std::string_view header, std::string_view row) {
+  return std::ranges::any_of(std::array{false, true}, [&](bool counts_characters) {
+    const auto names = ListWordOffsets(header, counts_characters);
+    const auto values = ListWordOffsets(row, counts_characters);
+    constexpr auto kBegin = &std::pair<size_t, size_t>::first, kEnd = &std::pair<size_t, size_t>::second;
+    if (std::ranges::equal(names, values, {}, kBegin, kBegin)) return true;
+    const size_t label_count = !names.empty() && !values.empty() && names[0].first == values[0].first ? 1 : 0;
+    return std::ranges::equal(std::span(names).subspan(label_count), std::span(values).subspan(label_count),
+                              {}, kEnd, kEnd);
+  });
 }
 
 // A name and a value may each have a space, as "Flow (m3/s)" and "2020-05-01 06:00" have. Refuses a text in
-// which that reading fits every row, and gives another column.
+// which that reading fits every row, and gives another column, unless all rows are aligned with the header.
 void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& header, size_t column_index,
                        std::string_view text) {
   std::vector<size_t> header_indexes;
   std::string_view header_text;
-  bool has_rows = false;
+  bool are_rows_aligned = true;
   for (RecordReader reader(text, header.delimiter); reader.ReadRecord();) {
     if (reader.line_number() == header.header_line) {
       header_text = reader.line();
@@ -206,13 +227,12 @@ void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& 
       const std::vector<size_t> indexes = ListFieldIndexes(reader.line());
       if (indexes.size() != header_indexes.size() || indexes.back() != header_indexes.back() ||
           indexes[column_index] == header_indexes[column_index] ||
-          std::ranges::count(indexes, header_indexes[column_index]) != 1 ||
-          AreWordsAligned(header_text, reader.line()))
+          std::ranges::count(indexes, header_indexes[column_index]) != 1)
         return;
-      has_rows = true;
+      are_rows_aligned = are_rows_aligned && AreWordsAligned(header_text, reader.line());
     }
   }
-  if (!has_rows) return;
+  if (are_rows_aligned) return;
   throw InvalidOutput(fmt::format(
       "has names and values with spaces, so the column {} is ambiguous; select it by number, with skip={}",
       QuoteText(declaration.column), declaration.header_size + header.header_line));
@@ -297,6 +317,12 @@ CellReader::CellReader(const OutputDeclaration& declaration, const TextLayout& l
 bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line || IsComment(records_)) continue;
+    if (cells_.empty() && !declaration_.allows_ragged_rows && StartsWithOverflow(records_)) {
+      throw InvalidOutput(
+          fmt::format("has {0} on line {1}, which may be a comment or a value that is too wide; omit that "
+                      "line with skip={1}, or keep it with ragged=yes",
+                      QuoteText(records_.cells()[0]), line_number()));
+    }
     cells_.clear();
     has_unverified_exponent_ = false;
     if (!declaration_.field_widths.empty()) {

@@ -249,5 +249,27 @@ TEST(TextReaderTest, RefusesColumnThatNamesAndValuesWithSpacesShift) {
                   {",column=Q", "# Gauge  H  Q  Peak time\nElk River  9.5  1.5  3\n", "'Q' is ambiguous"}});
 }
 
+TEST(TextReaderTest, AlignmentMustHoldInEveryRow) {
+  ExpectValues({{",column=Flow", "   °C Flow    H    V\n    1    2    3 4567\n", "2"},
+                {",column=Flow", "  °C Flow    H    V\n    1    2    3 4567\n", "2"},
+                {",column=Flow", "Name  Flow    H    V\nElk      2    3 4567\n", "2"}});
+  ExpectProblems(
+      {{",column=Stage", "Timestamp  Rain  Stage  Flow (m3/s)\n2020-05-01 06:00  0.25  1.50  12.50\n",
+        "'Stage' is ambiguous"},
+       {",column=Flow", "    t Flow    H    V\n    1    2    3 4567\n1  2  3 4\n", "'Flow' is ambiguous"}});
+}
+
+TEST(TextReaderTest, OverflowInFirstCellIsNoComment) {
+  ExpectValues({{",column=Q", "V;Q\n1;1,5\n####;90,5\n", "1.5 90.5"},
+                {",column=Q", "V\tQ\n1\t1.5\n####\t90.5\n", "1.5 90.5"},
+                {",column=Q", "   V ,    Q\n   1 ,  1.5\n#### , 90.5\n", "1.5 90.5"},
+                {",column=2", "##,7154500\n1,1.5\n", "1.5"},
+                {",column=2", "1 1.5\n### 2020\n####\n2 2.5\n", "1.5 2.5"},
+                {",column=2,skip=1", "###,7154500\n1,1.5\n", "1.5"},
+                {",column=Q,ragged=yes", "V,Q\n###,90.5\n1,1.5\n", "90.5 1.5"}});
+  ExpectProblems(
+      {{",column=2", "###,7154500\n1,1.5\n", "skip=1"}, {",column=Q", "V,Q\n###,90.5\n", "on line 2"}});
+}
+
 }  // namespace
 }  // namespace metacomm
