@@ -37,8 +37,10 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
 }
 
 void AttemptObservation::KeepAttemptFiles() {
-  if (has_report_ && !ensemble_.isolates_units)
-    std::ranges::copy(report_.files, std::back_inserter(process_files_));
+  if (!has_report_ || ensemble_.isolates_units) return;
+  std::ranges::copy(report_.files, std::back_inserter(process_files_));
+  std::ranges::copy_if(report_.files, std::back_inserter(kept_data_files_),
+                       [](const ObservedFile& file) { return file.kind == Kind::kData; });
 }
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {
@@ -46,6 +48,7 @@ void AttemptObservation::ReportToNode(WorkerNode& node) {
   for (const auto* files : {&process_files_, &report_.files}) {
     if (std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0) node.RecordUnobserved();
   }
+  node.input_reporter().RemoveProcessFiles(std::exchange(forgotten_files_, {}));
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects) node.RecordSideEffects();

@@ -1,6 +1,9 @@
 // Applies the observer's reports to the attempts of a worker.
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "ensemble/checkpoint/checkpoint_inputs.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
@@ -25,13 +28,16 @@ class AttemptObservation {
     observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
     observer_.SetChildCodePinning(!is_added);
     if (ensemble_.forget_files && ensemble_.may_be_added_later(unit_id) &&
-        retained_inputs_.ForgetChangedFiles())
+        retained_inputs_.ForgetChangedFiles()) {
       ensemble_.forget_files();
+      std::ranges::move(std::exchange(kept_data_files_, {}), std::back_inserter(forgotten_files_));
+    }
     observer_.BeginAttempt(unit_id);
   }
   // Makes `outcome` an interruption if the attempt must be discarded.
   void EndAttempt(ExecutionOutcome& outcome) {
-    has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
+    has_report_ = outcome.observation || !retained_inputs_.empty() || !forgotten_files_.empty() ||
+                  !observer_.EndEmptyAttempt();
     if (has_report_) TakeReport(outcome);
     if (observer_.WasRankTerminated()) RecordObservedTermination();
     if (HasProgramHandledTermination())
@@ -55,6 +61,8 @@ class AttemptObservation {
   bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
+  // Those of KeepAttemptFiles. Once the process has dropped its caches, they may be of an earlier version.
+  std::vector<ObservedFile> kept_data_files_, forgotten_files_;
   RetainedInputs retained_inputs_{ensemble_.forget_files != nullptr};
 };
 
