@@ -6,6 +6,8 @@ add_test(NAME ensemble_simulator COMMAND ensemble_simulator)
 add_test(NAME ensemble_simulator_delayed_commit COMMAND ensemble_simulator --first-seed 1048710 --seed-count 1)
 # The master reads its log after the files were removed, and before the log has noticed that.
 add_test(NAME ensemble_simulator_removed_log COMMAND ensemble_simulator --first-seed 2006981 --seed-count 1)
+# The origin syncs the last records between its agent's timer and the notice of the end.
+add_test(NAME ensemble_simulator_late_sync COMMAND ensemble_simulator --first-seed 3149 --seed-count 1)
 add_test(NAME ensemble_simulator_mild_additions COMMAND ensemble_simulator --mild-additions --seed-count 50)
 # These have missed the re-issue bound, repeated a unit too often, or handled a unit twice.
 foreach(seed 5396 3015465 3053278 3058800 3074435 3094060)

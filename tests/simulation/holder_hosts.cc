@@ -31,7 +31,10 @@ void HolderAgent::KillProcess() {
 }
 
 void HolderAgent::ReceiveReport(const HolderReport& report) {
-  Post(100us, [this, report] { leadership_.HandleReport(report); });
+  Post(100us, [this, report] {
+    if (report.notice) UpdateProcessState();  // As in LogHolder::HandleFrame.
+    leadership_.HandleReport(report);
+  });
 }
 
 // Ends the process of the previous stage.
@@ -46,9 +49,13 @@ void HolderAgent::EnterStage(Stage stage, Duration duration) {
   stage_end_time_ = now() + duration;
 }
 
-void HolderAgent::HandleTimer() {
+void HolderAgent::UpdateProcessState() {
   const uint8_t commit_count = master_ != nullptr ? master_->record->GetHeartbeatCount() : 0;
   leadership_.SetProcessState(node_.memory, commit_count, commit_count != 0 && master_->record->IsFinished());
+}
+
+void HolderAgent::HandleTimer() {
+  UpdateProcessState();
   if (const std::optional<RunEnd> end = hosts_.GetDirectory(index_).ReadCommittedSteering().end)
     leadership_.SetCommittedEnd(*end);
   leadership_.AdvanceTime(now());

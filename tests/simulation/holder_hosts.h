@@ -32,6 +32,7 @@ class HolderAgent : public Process {
     kCommittingEnd,
   };
 
+  void UpdateProcessState();
   void HandleTimer();
   void RunProcess();
   void HandleProgramExit();
