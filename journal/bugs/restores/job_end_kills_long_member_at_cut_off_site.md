@@ -17,7 +17,7 @@ The first fix of staging/hung_member_at_cut_off_site_blocks_job_end ended every 
 
 ## Fix
 
-Only an observed attempt that has opened no output is ended while it computes.
+Only an observed attempt that has overwritten or removed no shared file is ended while it computes.
 
 ## Cost
 

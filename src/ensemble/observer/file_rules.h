@@ -1,6 +1,7 @@
 // Decides which files are a unit's inputs, side effects and conflicts (docs/internals/observer.md). No I/O.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -179,7 +180,14 @@ class FileRules {
   bool HasReport() const;
   // Whether a second execution of the running unit would write the same files.
   bool has_fixed_output_path() const { return has_fixed_output_path_; }
-  bool HasOutputs() const { return !outputs_.empty(); }
+  // Whether the attempt may have overwritten or removed a file that another execution of its unit has left.
+  bool HasOutputs() const {
+    constexpr size_t kMaxScannedOutputCount = 64;  // This is called for each system call.
+    return has_fixed_output_path_ || report_.has_side_effects || outputs_.size() > kMaxScannedOutputCount ||
+           std::ranges::any_of(outputs_, [](const auto& entry) {
+             return entry.second.had_contents && entry.second.is_overwritten;
+           });
+  }
   AttemptSnapshot TakeSnapshot();
   // Ends the attempt.
   AttemptReport TakeReport();

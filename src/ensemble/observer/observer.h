@@ -68,7 +68,7 @@ class Observer {
 
   // These are as of now, since BeginAttempt.
   bool HasFixedOutputPath() const;
-  // Whether the running attempt may have opened a file outside its private directories for writing.
+  // Whether the running attempt may have overwritten or removed a file outside its private directories.
   bool MayHaveOutputs() const;
   // A termination signal that a descendant got from outside the job, or 0.
   int GetOutsideSignal() const;
