@@ -27,7 +27,7 @@ from .errors import Error, RefusedError, warn_of_results
 # An execution may take this long plus a multiple of the unit's time. A thread pool can hang after a fork.
 BASE_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 3, 4
 POLL_SECONDS = 0.1
-# From this duration, a unit is repeated once for each function and output directory.
+# From this duration, a unit is repeated once for each function, unless the call has computed new results.
 LONG_UNIT_SECONDS = 5
 # It lists the functions for which that has been done.
 CHECKED_FUNCTIONS_FILE = "checked_functions"
@@ -145,6 +145,7 @@ class ScriptCheck:
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
         self.has_passed = self.parses_arguments = False
+        self.has_new_results = session.recomputes
         try:
             # Without the memory for a copy, the call goes on unchecked.
             with child_connection, contextlib.suppress(OSError), defer_signals():
@@ -196,7 +197,7 @@ class ScriptCheck:
             unit_seconds = verdict.get("unit_seconds", 0)
             is_long = unit_seconds >= LONG_UNIT_SECONDS
             if unit_seconds > self.max_unit_seconds or (
-                is_long and path.exists() and line in path.read_text()
+                is_long and not self.has_new_results and path.exists() and line in path.read_text()
             ):
                 verdict, is_long = {"has_unit": True}, False
             while "unit_seconds" in verdict:

@@ -24,4 +24,4 @@ The decorator part of 14959328 is undone: each process has its own containers an
 
 ## Cost
 
-python/closure_container_setting_does_not_travel is open again.
+python/closure_container_setting_does_not_travel needed another fix.

@@ -18,8 +18,8 @@ python/metacomm/_script_check.py repeats a saved unit only if it took under 5 s.
 ## Fix
 
 The script repeats a unit of any duration. One of 5 s or more is repeated once for each function and output directory,
-which the file `checked_functions` records. A compiled setting that changes later, between calls or runs of such long
-units, is still not noticed.
+which the file `checked_functions` records. For later changes, see slow_python_units_lose_later_compiled_setting.md and
+slow_pool_call_loses_later_compiled_setting.md.
 
 ## Cost
 

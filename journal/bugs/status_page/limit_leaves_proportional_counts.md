@@ -13,9 +13,8 @@ The log has only totals, which `ApportionSavedCount` scales.
 
 ## Fix
 
-Open. The bytes are now scaled too, which is exact only for results of one size. Exact figures need a pass over the
-results when the limit is set, as `retry` makes.
+See ../known/site_counts_after_limit_are_proportional.md.
 
 ## Cost
 
-Unknown.
+A pass over the results beyond the limit.
