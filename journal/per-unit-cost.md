@@ -37,7 +37,7 @@ cores, with about 48,000 samples each.
 | Fewer TLS handshakes at the start; at a heal | 1.1%; 1.4% |
 | The testbed's fault injector no longer parses the status 100 times a second | 2.9%, which no real job gains |
 
-[performance.md](../docs/performance.md#against-earlier-releases) has the totals.
+In all, a unit of `main` took 0.87x the processor time of release 0.1.0, and one of `tiny` 0.69x.
 
 ## What failed
 
