@@ -173,10 +173,8 @@ class MasterEndpoint final : public ReissueEndpoint {
     std::string agent_name;            // Of its latest process.
     bool has_finalized = false;
     bool lacked_tasks_at_result = false;  // At the latest.
-    SharedBytes latest_task;              // It may be the stop message.
     bool needs_complete_replay = false;
     bool has_failed_complete_replay = false;
-    bool has_left_loop = false;  // Its latest output is no result, and it asked for no task before it.
   };
 
   static bool IsInWindow(const Step& input) {
@@ -211,7 +209,6 @@ class MasterEndpoint final : public ReissueEndpoint {
   void AddInput(Rank sender, Envelope envelope, Block block) {
     Worker& worker = workers_.at(std::exchange(envelope.peer, sender));
     const Step& input = worker.log.AddInput(envelope, std::move(block));
-    if (input.role == MessageRole::kTask) worker.latest_task = input.block.bytes;
     if (IsInWindow(input)) input_windows_.AddMessage(worker.rank, input.block.bytes.size());
     SendStep(worker, input);
     if (input.role != MessageRole::kTask && worker.log.size() >= kSpillingLogSize)
@@ -306,24 +303,12 @@ class MasterEndpoint final : public ReissueEndpoint {
     return archive_.is_complete() && !worker.has_failed_complete_replay && !trial_;
   }
 
-  // The process has left its loop. Returns whether its held answer may depend on omitted tasks: it is not
-  // empty, and not the one with which the intact workers have left theirs.
+  // The process has left its loop. Returns whether its held answer may depend on omitted tasks. One that equals
+  // the intact workers' may too, as a count of rare events does.
   bool MayHoldReport(const Worker& worker) const {
-    if (!worker.process->lacks_tasks || !job_.mpi_reissue.stop_tags.empty()) return false;
-    AnswerTracker held;
-    for (const auto& [header, block] : worker.process->partial_answer)
-      held.RecordResult(header.envelope.tag, block.bytes.size(), header.checksum);
-    if (!held.current() || !held.current()->has_values) return false;
-    std::set<uint64_t> intact_checksums;
-    for (const Worker& other : workers_) {
-      const bool has_stopped =
-          other.has_left_loop || (other.log.FindUnansweredTask() == nullptr &&
-                                  std::ranges::equal(other.latest_task.view(), worker.latest_task.view()));
-      const std::optional<LastAnswer> answer = other.log.FindLastAnswer();
-      if (answer && &other != &worker && has_stopped && !other.lacked_tasks_at_result)
-        intact_checksums.insert(answer->checksum);
-    }
-    return intact_checksums != std::set{held.current()->checksum};
+    return worker.process->lacks_tasks && job_.mpi_reissue.stop_tags.empty() &&
+           std::ranges::any_of(worker.process->partial_answer,
+                               [](const auto& part) { return part.second.bytes.size() > 0; });
   }
 
   // Replaces the process, and discards its held answer. A complete replay follows one with gaps, and the
@@ -387,7 +372,6 @@ class MasterEndpoint final : public ReissueEndpoint {
                                       .role = header.role,
                                       .envelope = envelope,
                                       .checksum = header.checksum});
-    worker.has_left_loop = header.role != MessageRole::kResult && header.has_stopped_at_result;
     if (header.role == MessageRole::kResult) worker.lacked_tasks_at_result = worker.process->lacks_tasks;
     ++worker.process->received_count;
     if (!restarted_ranks_.empty()) message_time_ = GetMonotonicTime();
