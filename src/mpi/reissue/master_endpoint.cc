@@ -303,8 +303,8 @@ class MasterEndpoint final : public ReissueEndpoint {
     return archive_.is_complete() && !worker.has_failed_complete_replay && !trial_;
   }
 
-  // The process has left its loop. Returns whether its held answer may depend on omitted tasks. One that equals
-  // the intact workers' may too, as a count of rare events does.
+  // The process has left its loop. Returns whether its held answer may depend on omitted tasks. One that
+  // equals the intact workers' may too, as a count of rare events does.
   bool MayHoldReport(const Worker& worker) const {
     return worker.process->lacks_tasks && job_.mpi_reissue.stop_tags.empty() &&
            std::ranges::any_of(worker.process->partial_answer,

@@ -56,6 +56,10 @@ void Replay::AddStep(Step step) {
   }
   if (step.kind == Step::Kind::kInput && step.role == MessageRole::kTask && step.is_replayed)
     ++replayed_task_count_;
+  if (history_.has_started_tasks && step.role == MessageRole::kTask) {
+    task_addresses_.insert(step.envelope.address);
+    if (step.kind == Step::Kind::kInput) unconsumed_task_addresses_[step.id] = step.envelope.address;
+  }
   // Rank 0 is no longer waiting.
   if (wait_) prerequisites_.erase(kWaitKey);
   wait_.reset();
@@ -175,6 +179,7 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   if (is_collective && has_unanswered_task()) missing_result_count_ = 0;
   if (is_task) {
     latest_task_id_ = id;
+    unconsumed_task_addresses_.erase(id);
     OpenTask(id == kFillerId, (receipt & kIsReplayed) != 0);
   } else if (result_count_ > 0) {
     has_open_task_ = false;
@@ -301,6 +306,20 @@ void Replay::CheckDeadlock(const Stall& stall) {
   ThrowMisuse(
       "waits for a message that its replay lacks, such as the reply to a repeated task; end its loop with a "
       "stop message, or reply to every result");
+}
+
+bool Replay::MayAwaitOmittedTask(const Stall& stall) const {
+  if (!has_omitted_inputs()) return false;
+  const Envelope awaited{
+      .peer = stall.sender.value_or(kMasterRank), .address = stall.address, .tag = stall.tag};
+  const bool is_for_task =
+      awaited.HasDeclaredTag(stall.tag == MPI_ANY_TAG ? std::vector{MPI_ANY_TAG} : rules_.task_tags) &&
+      (history_.has_mixed_gap || task_addresses_.contains(stall.address));
+  if (!is_for_task || has_unanswered_task()) return false;
+  // A delivered task of the same communicator has matched another receive.
+  return (wait_ && wait_->is_ordered) || !withheld_steps_.empty() ||
+         std::ranges::any_of(unconsumed_task_addresses_,
+                             [&](const auto& task) { return task.second != stall.address; });
 }
 
 MessageRole Replay::ClassifyOutput(const Envelope& envelope) const {

@@ -60,6 +60,9 @@ class Replay {
   // The thread that takes the tasks is still in `stall`, even after HandleStall. Throws if that is a
   // deadlock.
   void CheckDeadlock(const Stall& stall);
+  // Whether the program asks for a task while it ignores another one, or while rank 0 waits for it. If that
+  // lasts, its loop depends on the omitted tasks.
+  bool MayAwaitOmittedTask(const Stall& stall) const;
 
   MessageRole ClassifyOutput(const Envelope& envelope) const;
   // Returns false if the output is suppressed. Throws if it may depend on the omitted tasks.
@@ -122,6 +125,10 @@ class Replay {
   std::optional<Step> wait_;  // The kWait or kIdle that still holds.
   // The key of a result that the program has yet to repeat, and that may have caused the inputs that follow.
   std::optional<uint64_t> awaited_result_key_;
+
+  // Only in a process that follows one with tasks.
+  std::set<uint64_t> task_addresses_;
+  std::map<uint64_t, uint64_t> unconsumed_task_addresses_;  // By input id.
 
   std::vector<Step> fillers_;
   std::vector<Step> next_fillers_;

@@ -18,6 +18,10 @@ constexpr Duration kReportedTaskDuration = 20ms;
 constexpr size_t kMaxUnreportedInputCount = 64;
 // A program may make no MPI call until rank 0 has acted on its result.
 constexpr Duration kMaxHoldDuration = 5s;
+// For Replay::MayAwaitOmittedTask, if a complete replay is possible. Otherwise the job ends, and so the
+// timeout is this multiple of reissue_timeout.
+constexpr Duration kOmittedTaskTimeout = 1s;
+constexpr int kRefusalTimeoutFactor = 10;
 
 class WorkerEndpoint final : public ReissueEndpoint {
  public:
@@ -66,6 +70,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   void HandleConsumption(Receipt receipt, bool is_specific) override {
     Replay::Consumption consumption;
     if (!AdvanceReplay([&] { consumption = replay_->HandleConsumption(receipt, is_specific); })) return;
+    omitted_task_wait_.reset();
     const auto [id, is_task] = consumption;
     if (id) consumed_ids_.push_back(*id);
     bool is_due = consumed_ids_.size() >= kMaxUnreportedInputCount;
@@ -96,6 +101,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
       replay_->HandleStall(stall);
       if (delivery_count_ == previous_count && task_thread_ == std::this_thread::get_id())
         replay_->CheckDeadlock(stall);
+      if (delivery_count_ == previous_count) CheckOmittedTaskWait(stall);
     });
     // If those deliveries do not end the stall, it must be checked again.
     if (delivery_count_ != previous_count) environment_.messenger.NotifyWaitersAfter(0s);
@@ -112,6 +118,31 @@ class WorkerEndpoint final : public ReissueEndpoint {
   }
 
  private:
+  struct OmittedTaskWait {
+    TimePoint deadline;
+    uint64_t poll_count = 0;
+  };
+
+  // Throws ReplayMismatch if the program has waited for an omitted task since its latest step, input or
+  // output, and beyond the timeout. A filler takes precedence, and needs kBlockingPollCount polls.
+  void CheckOmittedTaskWait(const Stall& stall) {
+    if (!replay_->MayAwaitOmittedTask(stall)) return;
+    if (!omitted_task_wait_) {
+      const Duration timeout = replay_->has_alternative()
+                                   ? kOmittedTaskTimeout
+                                   : kRefusalTimeoutFactor * environment_.process.job.reissue_timeout;
+      omitted_task_wait_ = {GetMonotonicTime() + timeout};
+      environment_.messenger.NotifyWaitersAfter(timeout);
+    }
+    if ((stall.kind == Stall::Kind::kPoll && ++omitted_task_wait_->poll_count <= 2 * kBlockingPollCount) ||
+        GetMonotonicTime() < omitted_task_wait_->deadline)
+      return;
+    throw ReplayMismatch(
+        kFatalErrorClass,
+        "this worker was restarted, and waits for a task that its replay omits; end its loop, "
+        "and each generation, with a tag of its own");
+  }
+
   void ScheduleKeepalive() {
     environment_.messenger.StartTimer(environment_.process.job.reissue_timeout, [this] {
       Transmit(kMasterRank, Serialize(WorkerHeader{.kind = WorkerHeader::Kind::kKeepalive}), {});
@@ -174,6 +205,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
     const bool is_result = role == MessageRole::kResult;
     const uint64_t checksum =
         is_result ? ComputePortableChecksum(block.type.get(), block.bytes, envelope.tag) : 0;
+    omitted_task_wait_.reset();
     bool is_new = false;
     AdvanceReplay([&] { is_new = replay_->CheckOutput(role, envelope, block, checksum); });
     if (!is_new) {
@@ -251,6 +283,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
       early_steps_.emplace(position, std::move(step));
       return;
     }
+    omitted_task_wait_.reset();
     replay_->AddStep(std::move(step));
     while (auto entry = early_steps_.extract(++next_position_)) replay_->AddStep(std::move(entry.mapped()));
   }
@@ -269,6 +302,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   std::thread::id task_thread_;    // It has consumed the latest task.
   TimePoint task_time_;
   TimePoint hold_deadline_;
+  std::optional<OmittedTaskWait> omitted_task_wait_;
   bool has_mismatch_ = false;
   bool has_held_answer_ = false;
   bool has_hold_timer_ = false;
