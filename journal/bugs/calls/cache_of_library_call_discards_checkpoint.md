@@ -20,6 +20,9 @@ sets the library up, a restored dict skips the set-up; that was tried
 (bindings/checkpoint_restores_setup_flag_of_dead_worker). If it draws a number, an empty dict changes the unit's draws
 in mid-run. Only a new start is right for all.
 
+Calling the function again for each saved key, and comparing the values, was rejected without code. If they differ, the
+new start must keep those entries for a set-up, and drop them for `storage[cell] += 1`.
+
 To avoid it: keep lambdas and local functions out of the checkpoint, or use `functools.cache`.
 
 ## Cost
