@@ -122,6 +122,9 @@ class FunctionCache:
         packer.digests |= argument_digests
         reached = [value for _, _, value, _ in list_used_attributes(packer.modules, packer.references)]
         reached += packer.references.variables.values()
+        reached = [
+            value.__func__ if isinstance(value, (staticmethod, classmethod)) else value for value in reached
+        ]
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
         packed_function = packer.pack(watch_caches(cached_functions))
         if self.has_legacy_digests:

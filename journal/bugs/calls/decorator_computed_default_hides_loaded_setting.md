@@ -10,14 +10,15 @@ use the default. The call is refused only if that affects the unit that the scri
 
 ## Cause
 
-The script's source does not name the option, and a trial call may have computed its value. An assignment that the source
+Neither value is a literal, so a trial call may have stored it. An assignment that the source
 does not show, such as one inside an installed package, is missed too.
 
 ## Fix
 
 Open: it is what calls/decorator_lazy_default_hides_setting has left. The same statements describe a script that loads
 other options and makes a trial call, which stores the result of a library's set-up. That must not travel
-(calls/cache_with_invalidation_skips_worker_setup), and a refusal would reject a correct script.
+(calls/cache_with_invalidation_skips_worker_setup), and a refusal would reject a correct script. bed895e0 sent such a value if
+the script names its key, which was undone (rebuilds/decorator_state_of_trial_call_skips_worker_setup).
 
 To avoid it: keep settings in a variable of the module.
 

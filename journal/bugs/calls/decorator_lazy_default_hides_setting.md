@@ -19,13 +19,12 @@ Each attribute or item that the script's source assigns travels by itself, also 
 (`StateAssignments.is_from_script`). It stays in its process in two cases, in which the value is a call's:
 
 - A call accumulates in it, or stores computed keys in it: a counter or a cache.
-- The script assigns a literal, and the value is another one: a flag or a time that a trial call has set since.
+- A call may have stored it, and it is not a literal of the script: a flag or a time that a trial call has set since.
 
 Two attempts to send whole containers were undone (python/closure_container_setting_does_not_travel).
 
 ## Cost
 
-An assigned value is part of the function's digest. So `model.simulate.start_time = time.time()` refuses a resume, as it
-does for a variable of the module.
+An assigned value is part of the function's digest.
 
 calls/decorator_computed_default_hides_loaded_setting remains.

@@ -204,19 +204,23 @@ class StateAssignments(NamedTuple):
             ]
 
         of_script, of_call = select_assignments(self.of_script), select_assignments(self.of_call)
-        # A computed key, as in `options.update(keywords)`, may be one that the script has in its source, or
-        # that of data which no call can have assigned.
-        is_written = path[-1] in self.written_keys and all(None not in item.path for item in of_call)
-        is_data = is_immutable(value) or type(value).__name__ in DATA_TYPE_NAMES
         may_be_of_call = any(item.has_value(path, value) for item in of_call)
-        matches_computed_key = is_written or (is_data and not may_be_of_call)
+        # A computed key, as in `options.update(keywords)`, may be one in the script, or that of data.
+        matches_computed_key = (
+            path[-1] in self.written_keys or is_immutable(value) or type(value).__name__ in DATA_TYPE_NAMES
+        )
 
         def is_source(item: Assignment) -> bool:
             depth = min(len(item.path), len(path))
             if any(other.value is Value.ACCUMULATED or None in other.path[depth:] for other in of_call):
                 return False  # It is a counter or a cache.
-            # A value other than the script's literal is that of a later call, such as a flag or a time.
-            return (matches_computed_key or None not in item.path[:depth]) and item.has_value(path, value)
+            # A later call may have stored the value, such as a flag or a time, unless it is a literal.
+            is_certain = item.path == path and not isinstance(item.value, Value)
+            return (
+                item.has_value(path, value)
+                and (is_certain or not may_be_of_call)
+                and (matches_computed_key or None not in item.path[:depth])
+            )
 
         return any(map(is_source, of_script))
 
