@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/system/process_status.h"
 #include "base/system/processor_count.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/agent/spawn_options.h"
@@ -39,7 +40,8 @@ struct NodeAgent::Process {
   ProcessState state;
   TimePoint start_time;
   TimePoint exit_time;  // Of the process, or of its last output filter.
-  bool has_killed_background_processes = false;
+  int background_kill_count = 0;
+  Path error_pipe;                  // As in ExitedGroup.
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
   bool is_completing_unit = false;  // One with side effects, after the end of the job.
@@ -321,6 +323,7 @@ void NodeAgent::StartProcess(Process& process) {
     std::array<Pipe, 2> pipes;
     options.output = pipes[0].write_end.get();
     options.error = pipes[1].write_end.get();
+    process.error_pipe = ReadProcessLink(getpid(), fmt::format("fd/{}", pipes[1].write_end.get()));
     state.pid = SpawnProcess(options);
     running_processes_[state.pid] = &process;
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
@@ -342,7 +345,7 @@ void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   if (host_deadline_) host_deadline_->HandleChildExit(pid);
   if (const auto entry = running_processes_.find(pid); entry != running_processes_.end()) {
     entry->second->exit_time = GetMonotonicTime();
-    entry->second->has_killed_background_processes = false;
+    entry->second->background_kill_count = 0;
     ReadRecord(*entry->second);
     pending_exits_.emplace(pid, exit);
   }
@@ -364,21 +367,24 @@ void NodeAgent::FinishExitedProcesses() {
   for (const auto& [pid, exit] : std::exchange(pending_exits_, {})) {
     Process& process = *running_processes_.at(pid);
     using enum RemainingProcesses;
+    const ExitedGroup group{pid, process.record ? process.record->GetInputInode() : 0, process.error_pipe};
     const RemainingProcesses remaining =
-        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(pid, process.record->GetInputInode())
-                                          : kNone;
+        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(group) : kNone;
     // A filter may close its input before it has written its output.
     if (remaining == kFilter) process.exit_time = GetMonotonicTime();
     const auto is_overdue = [&] {
       return GetMonotonicTime() >= process.exit_time + kBackgroundProcessTimeout;
     };
-    if (remaining != kNone && is_overdue() && !std::exchange(process.has_killed_background_processes, true)) {
-      KillProcessesExceptFilters(pid, process.record->GetInputInode());
+    if (remaining != kNone && is_overdue() && process.background_kill_count < 2) {
+      // A monitor may read a pipe too. If it has outlasted the first kill, it is not taken for a filter
+      // again.
+      KillProcessesExceptFilters(group, ++process.background_kill_count > 1);
       process.exit_time = GetMonotonicTime();  // The filters now read the end of their input.
       callbacks_.on_output(
           STDERR_FILENO,
           fmt::format("metacomm: killed the background processes of rank {}, {} s after its exit\n",
-                      process.state.index, kBackgroundProcessTimeout.count()));
+                      process.state.index,
+                      process.background_kill_count * kBackgroundProcessTimeout.count()));
     }
     if (remaining != kNone && !is_overdue()) {
       pending_exits_.emplace(pid, exit);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -18,8 +19,9 @@ namespace metacomm {
 namespace {
 
 bool HasInputPipe(pid_t pid, uint64_t excluded_inode) {
-  const std::string target = ReadProcessLink(pid, "fd/0");
-  return target.starts_with("pipe:") && target != fmt::format("pipe:[{}]", excluded_inode);
+  struct stat status{};
+  return stat(fmt::format("/proc/{}/fd/0", pid).c_str(), &status) == 0 && S_ISFIFO(status.st_mode) &&
+         status.st_ino != excluded_inode;
 }
 
 bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
@@ -62,30 +64,41 @@ bool HoldsAnyPipe(pid_t pid, const std::set<Path>& pipes) {
   return false;
 }
 
-}  // namespace
-
-RemainingProcesses ClassifyRemainingProcesses(pid_t group_id, uint64_t input_inode) {
-  if (kill(-group_id, 0) != 0) return RemainingProcesses::kNone;
-  const auto is_filter = [&](pid_t child) {
-    return getpgid(child) == group_id && HasClosedInputPipe(child, input_inode);
-  };
-  return std::ranges::any_of(ListChildren(), is_filter) ? RemainingProcesses::kFilter
-                                                        : RemainingProcesses::kOther;
+bool MayBeOutputFilter(pid_t orphan, const ExitedGroup& group) {
+  return HasInputPipe(orphan, group.input_inode) &&
+         (getpgid(orphan) == group.id || HoldsAnyPipe(orphan, {group.error_pipe}));
 }
 
-void KillProcessesExceptFilters(pid_t group_id, uint64_t input_inode) {
+}  // namespace
+
+RemainingProcesses ClassifyRemainingProcesses(const ExitedGroup& group) {
+  const std::vector<pid_t> children = ListChildren();
+  if (kill(-group.id, 0) != 0 &&
+      std::ranges::none_of(children, [&](pid_t child) { return MayBeOutputFilter(child, group); }))
+    return RemainingProcesses::kNone;
+  // Outside the group, such a process may be a daemon, and is not awaited without a timeout.
+  const auto is_filter = [&](pid_t child) {
+    return getpgid(child) == group.id && HasClosedInputPipe(child, group.input_inode);
+  };
+  return std::ranges::any_of(children, is_filter) ? RemainingProcesses::kFilter : RemainingProcesses::kOther;
+}
+
+void KillProcessesExceptFilters(const ExitedGroup& group, bool kills_upstream_readers) {
   const std::vector<pid_t> children = ListChildren();
   std::set<Path> filter_pipes;
   for (const pid_t child : children) {
-    if (getpgid(child) == group_id && HasInputPipe(child, input_inode))
-      filter_pipes.insert(ReadProcessLink(child, "fd/0"));
+    if (MayBeOutputFilter(child, group)) filter_pipes.insert(ReadProcessLink(child, "fd/0"));
   }
   for (const pid_t child : children) {
-    if (HasInputPipe(child, input_inode)) continue;
+    std::set<Path> pipes = filter_pipes;
+    if (HasInputPipe(child, group.input_inode)) {
+      pipes.erase(ReadProcessLink(child, "fd/0"));
+      if (!kills_upstream_readers || !HoldsAnyPipe(child, pipes)) continue;
+    }
     std::vector<pid_t> processes = ListDescendants(child);
     processes.insert(processes.begin(), child);
     for (const pid_t pid : processes) {
-      if (getpgid(pid) == group_id || HoldsAnyPipe(pid, filter_pipes)) kill(pid, SIGKILL);
+      if (getpgid(pid) == group.id || HoldsAnyPipe(pid, pipes)) kill(pid, SIGKILL);
     }
   }
 }
