@@ -6,8 +6,8 @@ Test: `tests/cases/bugs/known/brief_quota_of_other_process_truncates_result.sh`.
 ## Symptom
 
 Another process uses up the quota of bytes for under a second. The model ignores a failed write, prints nothing, and
-exits with 0. Its incomplete output is saved. So it is without the observer, or if closing a removed file frees the
-space.
+exits with 0. Its incomplete output is saved. So it is without the observer, or if `ftruncate` or closing a removed
+file frees the space.
 
 ## Cause
 

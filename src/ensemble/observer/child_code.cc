@@ -43,7 +43,9 @@ std::optional<FileState> ChildCode::FindCopy(const std::string& path, bool is_ex
       original = files_.ReadState(destination);
   }
   FileState copy = files_.ReadState(pin_.GetCopyPath(original.path));
-  if (copy.type != FileState::Type::kRegular || !rules_.IsChangedInput(original, copy)) return std::nullopt;
+  if (copy.type != FileState::Type::kRegular || !rules_.IsChangedInput(original, copy) ||
+      pin_.IsCopyRejected(original.path))
+    return std::nullopt;
   const auto is_later = [&](const fs::path& other) { return pin_.IsLaterVersion(other, original.path); };
   if (std::ranges::any_of(pin_.ListOriginals(), is_later)) return std::nullopt;
   pin_times_.try_emplace(original.path, copy.modification_time);
@@ -65,6 +67,7 @@ bool ChildCode::AddUsedFile(const std::string& path, const std::string& resolved
   if (copy.type != FileState::Type::kRegular || file.change_time <= copy.modification_time ||
       !rules_.IsChangedInput(file, copy))
     pin_times_.try_emplace(resolved_path, copy.modification_time);
+  if (is_of_later_build) pin_.RejectCopy(resolved_path);
   return !is_of_later_build;
 }
 

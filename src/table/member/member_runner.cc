@@ -197,7 +197,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (keeps_output_links_) scratch.KeepOutputLinks();
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
-  for (const std::string& path : collector_.ListPaths(unit_id, cells, true)) scratch.MarkValueOutput(path);
+  for (const auto& [path, header_line_count] : collector_.ListValuePaths(unit_id, cells))
+    scratch.MarkValueOutput(path, header_line_count);
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);

@@ -83,13 +83,27 @@ std::string OutputCollector::RenderPath(size_t index, uint64_t unit_id,
                               "output " + declarations_[index].name);
 }
 
-std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id, std::span<const std::string_view> cells,
-                                                    bool omits_file_outputs) const {
+std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id,
+                                                    std::span<const std::string_view> cells) const {
   std::vector<std::string> paths;
   for (size_t index = 0; index < declarations_.size(); ++index) {
     if (declarations_[index].file == OutputDeclaration::kStandardOutputFile) continue;
-    if (omits_file_outputs && declarations_[index].kind == OutputKind::kFile) continue;
     paths.push_back(RenderPath(index, unit_id, cells));
+  }
+  return paths;
+}
+
+std::vector<std::pair<std::string, uint64_t>> OutputCollector::ListValuePaths(
+    uint64_t unit_id, std::span<const std::string_view> cells) const {
+  std::vector<std::pair<std::string, uint64_t>> paths;
+  for (size_t index = 0; index < declarations_.size(); ++index) {
+    const OutputDeclaration& declaration = declarations_[index];
+    if (declaration.file == OutputDeclaration::kStandardOutputFile || declaration.kind == OutputKind::kFile)
+      continue;
+    const bool has_column_name = declaration.column.find_first_not_of("0123456789") != std::string::npos;
+    paths.emplace_back(
+        RenderPath(index, unit_id, cells),
+        declaration.kind == OutputKind::kColumn ? declaration.header_size + (has_column_name ? 1 : 0) : 0);
   }
   return paths;
 }

@@ -6,6 +6,9 @@
 #include <cctype>
 
 #include "base/checksum.h"
+#include "base/text.h"
+#include "table/input/number_text.h"
+#include "table/input/text.h"
 
 namespace metacomm {
 namespace {
@@ -15,14 +18,39 @@ namespace fs = std::filesystem;
 // A write within this time of a file's date may leave that unchanged.
 constexpr Duration kMaxTimeResolution = 2s;
 
-// Whether `contents` are text in which no word starts with a digit.
-bool IsHeaderOnly(std::string_view contents) {
-  bool is_in_name = false;
-  for (const unsigned char character : contents) {
-    if ((std::iscntrl(character) != 0 && std::isspace(character) == 0) ||
-        (std::isdigit(character) != 0 && !is_in_name))
+bool IsNameCharacter(unsigned char character) {
+  return std::isalnum(character) != 0 || character == '_' || character == '^';
+}
+
+// Whether a word starts with a digit, or marks a missing value. In a first line, "Na" or "inf" may be a name.
+bool HasValue(std::string_view line, bool is_first_line) {
+  if (!is_first_line && ToLowerCase(line).find("n/a") != std::string::npos) return true;
+  for (auto begin = line.begin(); begin != line.end();) {
+    const auto end = std::find_if_not(begin, line.end(), IsNameCharacter);
+    const std::string_view word(begin, end);
+    if (!word.empty() && (std::isdigit(static_cast<unsigned char>(word[0])) != 0 ||
+                          (is_first_line ? ToLowerCase(word) == "nan" : IsMissingValueMarker(word))))
+      return true;
+    begin = std::find_if(end, line.end(), IsNameCharacter);
+  }
+  return false;
+}
+
+// Whether `contents` are text without values, other than in comments and the first `header_line_count` lines.
+bool IsHeaderOnly(std::string_view contents, uint64_t header_line_count) {
+  uint64_t line_count = 0;
+  for (bool is_first_line = true; !contents.empty();) {
+    const std::string_view line = contents.substr(0, contents.find_first_of("\r\n"));
+    contents.remove_prefix(line.size());
+    contents.remove_prefix(contents.starts_with("\r\n") ? 2 : contents.empty() ? 0 : 1);
+    if (std::ranges::any_of(line, [](unsigned char character) {
+          return std::iscntrl(character) != 0 && std::isspace(character) == 0;
+        }))
       return false;
-    is_in_name = std::isalnum(character) != 0 || character == '_' || character == '^';
+    const bool is_header = ++line_count <= header_line_count;
+    if (line.empty() || line.starts_with("# ")) continue;
+    if (!is_header && HasValue(line, is_first_line)) return false;
+    is_first_line = false;
   }
   return true;
 }
@@ -85,10 +113,11 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   if (std::chrono::abs(ReadFileVersion(path).modification_time - GetUnixTime()) < kMaxTimeResolution)
     SetModificationTime(path, GetUnixTime() - kMaxTimeResolution);
   const FileVersion& version = output_matches_[target] = ReadFileVersion(path);
-  const bool has_values = std::ranges::any_of(value_outputs_, [&](const std::string& glob) {
-    return fnmatch(glob.c_str(), target.c_str(), FNM_PATHNAME) == 0;
-  });
-  if (version.size > 0 && (is_declared || (has_values && !IsHeaderOnly(AsText(MapFile(path))))))
+  const auto has_values = [&](const auto& output) {
+    return fnmatch(output.first.c_str(), target.c_str(), FNM_PATHNAME) == 0 &&
+           !IsHeaderOnly(AsText(MapFile(path)), output.second);
+  };
+  if (version.size > 0 && (is_declared || std::ranges::any_of(value_outputs_, has_values)))
     old_output_checksums_[target] = ComputeChecksum(MapFile(path));
 }
 
