@@ -21,7 +21,7 @@ compared.
 
 If the last answer is all zeros, the replay also repeats and compares the last task of that gap with another answer,
 which shows the lost set-up. This detects more, but not all: a set-up that changes none of the repeated answers is still
-missed. Only a replay of every task could exclude that.
+missed (reissue_drops_setup_of_later_tasks.md).
 
 ## Cost
 

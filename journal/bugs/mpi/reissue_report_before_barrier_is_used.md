@@ -18,8 +18,8 @@ workers all acknowledge the stop value alike.
 
 Holding the answer any longer deadlocks those programs, and refusing it ends them. Repeating the work suits all of them.
 Rank 0 archives every task (`StepArchive`). When a process that lacks tasks goes from an answer to a collective call or
-MPI_Finalize, rank 0 discards that answer, and a new process repeats every task. Empty answers, and the one with which the
-intact workers have left their loops, are exempt. Each repeated result must have its recorded checksum, because rank 0 may
+MPI_Finalize, rank 0 discards that answer, and a new process repeats every task. Only empty answers
+are exempt. Each repeated result must have its recorded checksum, because rank 0 may
 have used a wrong one. reissue_report_beyond_archive_is_used has the remaining form.
 
 Two cases of `test_misuse_ends_the_job_and_names_the_call` required a refusal of such a report. The same programs must now give

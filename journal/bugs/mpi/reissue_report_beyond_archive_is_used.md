@@ -14,8 +14,16 @@ No complete replay is possible, and until the barrier the messages equal those o
 
 ## Fix
 
-Open. A refusal at the barrier would end that correct program, and an archive without a limit would fill the disk in jobs
-without any fault. To avoid it: give the stop message a tag of its own, or discard the output of a failed job.
+Open. Two fixes were tried, and undone:
+
+- A refusal at the barrier. It ended a correct job that release 0.3.0 survives: two workers with 168 MB of tasks, which
+  acknowledge the stop value with 0 and then enter a barrier.
+- A complete replay at each death, while the archive is still complete. It gave 55 here, but cannot help after a later death,
+  and overwrote the files of a calibration (../known/reissue_drops_setup_of_later_tasks.md).
+
+An archive without a limit would fill the disk in jobs without any fault.
+
+To avoid it: give the stop message a tag of its own, or discard the output of a failed job.
 
 ## Cost
 

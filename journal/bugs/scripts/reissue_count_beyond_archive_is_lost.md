@@ -18,6 +18,8 @@ Open. A program whose workers acknowledge the stop value with the constant 0 sen
 documents that it survives a restart. Only the omitted tasks could tell the two apart, and they are discarded. To avoid it:
 let rank 0 count.
 
+A refusal of every such answer was tried, and ended that program (../mpi/reissue_report_beyond_archive_is_used.md).
+
 ## Cost
 
 None.
