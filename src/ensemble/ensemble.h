@@ -5,6 +5,7 @@
 #include <string>
 
 #include "datatype/type.h"
+#include "ensemble/context/file_decoder.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
 #include "result_log/state/steering.h"
@@ -69,6 +70,7 @@ struct EnsembleDefinition {
   TypePtr input_type, shared_input_type, result_type;
   // The first saved result decides the result type, and others fail if they differ.
   bool selects_result_type = false;
+  ResultFileDecoder decode_file;  // Optional; for the comparison of contexts.
 
   // The fingerprint has the process's arguments, executable, script and libraries and the shared input,
   // unless this is set.

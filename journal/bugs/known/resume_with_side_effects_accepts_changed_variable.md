@@ -29,6 +29,8 @@ It passed this script, and was undone because it harmed correct resumes (see ../
 - a mix of both environments removed other files (former_variables_remove_other_directory.md).
 
 Repeating a saved unit would overwrite its files. Refusing every changed variable would refuse a resume with another `PATH`.
+Nor would it help to know which variables the model reads: the corrected licence port is read too, and must be accepted. Only an
+execution with each value tells the two apart. Repeating a saved unit on private copies of the files that it writes was not tried.
 
 To avoid it: pass settings as arguments or in files, or resume with the same variables.
 

@@ -14,11 +14,13 @@ A changed test or listing is checked by repeating a saved unit, which side effec
 
 ## Fix
 
-Open: an unsaved unit cannot run in the earlier context, since that would mean removing or restoring the user's files. A
-marker `breach` and a marker `verbose` give the same observations, and need opposite verdicts.
+An empty regular file matters only by existing. If earlier units have missed it, the job has not written it, and it was created
+between two launches, it now counts like an edited input: the resume ends with status 2, and saves no result that has found it.
 
-To avoid it: pass such settings as arguments, or as the contents of a file.
+Other changes of tested paths stay unchecked, since ordinary work makes them (resume_with_side_effects_accepts_own_markers.sh):
+a new directory or log, a file that the user removes before a retry, and a marker that appears during the run, which another
+site's unit may have created.
 
 ## Cost
 
-None.
+A harmless marker, such as `verbose`, is refused too. `--accept-changes` continues with the saved results.

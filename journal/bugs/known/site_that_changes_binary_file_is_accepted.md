@@ -23,7 +23,8 @@ a path (../checks/date_in_binary_output_fails_site.md, ../checks/site_path_in_bi
 cannot tell those from other numbers.
 
 No rule can pass this script: its file has 8 bytes without a format, and a correct model that writes the `threads` of its
-site.cfg there gives the same observations. Comparing the variables of a NetCDF file was not tried; it would cover only that format.
+site.cfg there gives the same observations. The variables of a NetCDF file are compared
+(site_that_changes_netcdf_file_is_accepted.md).
 
 To avoid it: save the important numbers as arrays or columns too.
 

@@ -135,7 +135,7 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
   });
   const bool has_effect = std::ranges::any_of(jumps_, [&](const auto& entry) {
     return entry.second > 0 && GetValue(variations_, entry.first) <= kScaleIncrement &&
-           !is_metadata(entry.first);
+           !is_metadata(entry.first) && !GetField(first_sample_, entry.first).is_decoded;
   });
   const Differences stable_differences = MeasureDifferences(reference_, stable_sample_);
   const Differences scaled_differences = MeasureDifferences(reference_, scaled_sample_);
@@ -173,8 +173,10 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
     if (is_threshold && (!is_smooth || jump <= kDifferenceWithoutSensitivity) &&
         difference <= kExplainedJumpCount * jump)
       continue;
+    // A file also has diagnostics that nobody has selected as results, and that may amplify rounding.
+    if (field.is_decoded && !is_smooth && !has_other_data_) continue;
     const bool lacks_sensitivity =
-        is_threshold ? !is_smooth : !has_effect && (scaling_count_ > 0 || !can_scale_);
+        is_threshold ? !is_smooth : (!has_effect || field.is_decoded) && (scaling_count_ > 0 || !can_scale_);
     if (lacks_sensitivity &&
         ((difference <= kDifferenceWithoutSensitivity && !has_other_data_) || HasResidualName(path) ||
          magnitude <= std::min(kMaxResidualMagnitude, kMaxRelativeResidualMagnitude * max_magnitude)))

@@ -23,6 +23,8 @@ constexpr size_t kSketchBucketCount = 4096;
 constexpr size_t kMaxListedFieldCount = 5;
 // A longer text without numbers is a log.
 constexpr size_t kMaxWordCount = 256, kMaxWordSize = 64;
+// Each decoded file costs a process, and each array up to 300 KB of a sample.
+constexpr size_t kMaxDecodedFileCount = 32, kMaxDecodedArrayCount = 32;
 
 // Consecutive scalars of one field.
 struct ScalarRun {
@@ -214,6 +216,39 @@ double MeasureDifference(const FieldSample& reference, const FieldSample& sample
                                                              sample.all_numbers.value_or(sample)));
 }
 
+void AddDecodedArrays(const Type& type, ByteView packed, const ResultFileDecoder& decode_file,
+                      ValueSample& sample) {
+  size_t file_count = 0, array_count = 0;
+  std::vector<std::string_view> file_names;  // The remaining ones of a file set, in reverse order.
+  VisitValues(type, packed, [&](const ScalarRun& run) {
+    if (run.path.ends_with(".paths")) {
+      file_names = SplitText(AsText(run.bytes), '\n');
+      std::ranges::reverse(file_names);
+    }
+    if (run.scalar.format().encoding != Encoding::kOpaque) return;
+    std::string file_name = run.path;
+    if (run.path.ends_with(".contents") && !file_names.empty()) {
+      file_name = file_names.back();
+      file_names.pop_back();
+    }
+    if (file_count == kMaxDecodedFileCount || array_count == kMaxDecodedArrayCount) return;
+    const std::vector<DecodedArray> arrays = decode_file(run.bytes);
+    file_count += arrays.empty() ? 0 : 1;
+    for (const DecodedArray& array : arrays) {
+      if (array_count == kMaxDecodedArrayCount) return;
+      ++array_count;
+      const std::string path = file_name + ':' + array.name;
+      FieldSampler sampler;
+      sampler.AddRun({path, *array.scalar, array.elements, array.missing_value});
+      // It may be a setting of the site, such as a number of processes.
+      const auto& values = sampler.sample.values;
+      if (values.size() == 1 && IsInteger(values.begin()->second)) continue;
+      sampler.sample.is_decoded = true;
+      sample.try_emplace(path, std::move(sampler.sample));
+    }
+  });
+}
+
 }  // namespace
 
 bool IsInteger(double value) { return value == std::trunc(value); }
@@ -233,9 +268,9 @@ void MaskName(ValueSample& sample, std::string_view name) {
   }
 }
 
-ValueSample SampleValues(const Type& type, ByteView packed) {
+ValueSample SampleValues(const Type& type, ByteView packed, const ResultFileDecoder& decode_file) {
   if (type.fields().size() == 1 && type.fields()[0].attributes.contains(kPlainValueAttribute))
-    return SampleValues(*type.fields()[0].type, packed);
+    return SampleValues(*type.fields()[0].type, packed, decode_file);
   std::map<std::string, FieldSampler> samplers;
   VisitValues(type, packed,
               [&](const ScalarRun& run) { samplers[run.path.empty() ? "result" : run.path].AddRun(run); });
@@ -260,6 +295,7 @@ ValueSample SampleValues(const Type& type, ByteView packed) {
     if (is_table_result && (has_numeric_field || has_numeric_text)) sampler.sample.words.reset();
     sample[path] = std::move(sampler.sample);
   }
+  if (decode_file) AddDecodedArrays(type, packed, decode_file, sample);
   return sample;
 }
 
@@ -274,6 +310,7 @@ std::map<std::string, double> MeasureDifferences(const ValueSample& reference, c
   std::map<std::string, double> differences;
   for (const ValueSample* fields : {&reference, &sample}) {
     for (const auto& [path, field] : *fields) {
+      if (field.is_decoded && !(reference.contains(path) && sample.contains(path))) continue;
       if (!field.values.empty() && !differences.contains(path))
         differences[path] = MeasureDifference(GetField(reference, path), GetField(sample, path));
     }

@@ -3,6 +3,7 @@
 
 #include "base/serialization.h"
 #include "datatype/type.h"
+#include "ensemble/context/file_decoder.h"
 
 namespace metacomm {
 
@@ -37,15 +38,17 @@ struct FieldSample : ElementSample {
   bool is_text = false;
   // Of a short text without numbers. An empty word, which stands for a name, matches any other.
   std::optional<std::vector<std::string>> words;
-  METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words)
+  // It is an array of a binary file. Another host may be unable to read that, so both samples must have it.
+  bool is_decoded = false;
+  METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words, is_decoded)
 };
 // By field path without indices, such as "reaches.length". A value that is no record has the path "result".
 using ValueSample = std::map<std::string, FieldSample>;
 
 // `packed` has any number of values of `type`. Throws kProtocol if it is malformed.
 // Bytes without control characters are a text. If a table's member has other numeric outputs, its standard
-// output and its log files have only their checksums.
-ValueSample SampleValues(const Type& type, ByteView packed);
+// output and its log files have only their checksums. The arrays from `decode_file` are further fields.
+ValueSample SampleValues(const Type& type, ByteView packed, const ResultFileDecoder& decode_file = {});
 bool HasNonzeroNumber(const ValueSample& sample);
 bool IsInteger(double value);
 // Returns an empty field if `sample` lacks `path`.

@@ -191,7 +191,7 @@ void ExperimentGuard::ResolveSavedResults() {
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(), files_.site_files(),
                     std::bind_front(&ExperimentGuard::RunWhenDurable, this),
-                    std::bind_front(&ExperimentGuard::BeginGeneration, this));
+                    std::bind_front(&ExperimentGuard::BeginGeneration, this), ensemble_.decode_file);
   node_ = &node;
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())

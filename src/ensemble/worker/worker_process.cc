@@ -360,7 +360,8 @@ class WorkerProcess : private WorkerEnvironment {
     const bool has_erased_file = observation_.report() != nullptr && observation_.report()->has_erased_file;
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
-      sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result);
+      sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result,
+                            ensemble_.decode_file);
     const bool has_gained_code = code_.UpdateFingerprint();
     lock.lock();
     loop_.CancelTimer(timer);

@@ -19,6 +19,7 @@
 #include "table/member/staging/stored_inputs.h"
 #include "table/member/table_resume.h"
 #include "table/member/table_update.h"
+#include "table/output/output_file_decoder.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -46,7 +47,10 @@ RankArgument ParseRankArgument(std::string_view text) {
 // The input comes from MemberInputReader, and the shared input is a serialized MemberDefinition.
 EnsembleDefinition DefineByteInputs() {
   const TypePtr bytes = Type::MakeVariableArray(Type::MakeScalar(CType::kByte, GetNativeAbi()));
-  return {.input_type = bytes, .shared_input_type = bytes, .has_custom_fingerprint = true};
+  return {.input_type = bytes,
+          .shared_input_type = bytes,
+          .decode_file = DecodeOutputFile,
+          .has_custom_fingerprint = true};
 }
 
 // A file server may be away for a while. After that, the master stops, and the run can be resumed.

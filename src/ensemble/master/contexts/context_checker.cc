@@ -39,12 +39,14 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                               const SiteFileIndex& site_files, uint32_t master_environment_id)
+                               const SiteFileIndex& site_files, uint32_t master_environment_id,
+                               ResultFileDecoder decode_file)
     : job_(job),
       log_(log),
       environment_(environment),
       site_files_(site_files),
       master_environment_id_(master_environment_id),
+      decode_file_(std::move(decode_file)),
       was_finished_(AssessCompleteness(log.state()).missing_units.empty()),
       checked_revision_(log.state().generations.GetRevision()) {
   for (const auto& [id, context] : history().contexts()) {

@@ -48,7 +48,8 @@ class ContextChecker {
   };
 
   ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                 const SiteFileIndex& site_files, uint32_t master_environment_id);
+                 const SiteFileIndex& site_files, uint32_t master_environment_id,
+                 ResultFileDecoder decode_file = {});
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
@@ -210,6 +211,7 @@ class ContextChecker {
   Environment& environment_;
   const SiteFileIndex& site_files_;
   const uint32_t master_environment_id_;
+  const ResultFileDecoder decode_file_;
   const bool was_finished_;
   Progress progress_;                            // Of the latest Update.
   std::map<uint32_t, Check> checks_;             // By context id, in checked_revision_.

@@ -104,7 +104,7 @@ void ContextChecker::KeepHeldResult(const ResultBatch& batch, uint64_t unit_id) 
 ValueSample ContextChecker::SampleHeldResult(uint32_t context_id) const {
   const auto& [unit_id, batch] = held_results_.at(context_id);
   return SampleValues(*ParseType(log_.state().types.at(batch.type_id)),
-                      SelectResults(batch, RangeSet::Of(unit_id)).payload);
+                      SelectResults(batch, RangeSet::Of(unit_id)).payload, decode_file_);
 }
 
 // The unit has passed to another site. While that site's batch is held, no worker runs the unit.

@@ -9,14 +9,16 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context) {
   return ComputeContextId("", DescribeEnvironment(context.host));
 }
 
-std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units) {
+std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units,
+                                                       const ResultFileDecoder& decode_file) {
   std::optional<ContextChecker::Reference> reference;
   units.ForEach([&](uint64_t unit_id) {
     if (reference && HasNonzeroNumber(reference->sample)) return;
     const StoredResult result = reader.ReadResult(unit_id);
     // A model's restart file may not have its whole state.
     if (result.cost.restart_count > 0) return;
-    ValueSample sample = SampleValues(*ParseType(reader.state().types.at(result.type_id)), result.bytes);
+    ValueSample sample =
+        SampleValues(*ParseType(reader.state().types.at(result.type_id)), result.bytes, decode_file);
     if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample)};
   });
   return reference;
@@ -25,7 +27,8 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                                MasterEnvironment& environment, EventScheduler& loop,
                                const InputFileMonitor& files, const SiteFileIndex& site_files,
-                               DurableRunner run_when_durable, GenerationStarter begin_generation)
+                               DurableRunner run_when_durable, GenerationStarter begin_generation,
+                               const ResultFileDecoder& decode_file)
     : context_(context),
       log_(log),
       node_(node),
@@ -34,7 +37,8 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       files_(files),
       run_when_durable_(std::move(run_when_durable)),
       begin_generation_(std::move(begin_generation)),
-      checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context)) {}
+      decode_file_(decode_file),
+      checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context), decode_file) {}
 
 ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
@@ -56,7 +60,7 @@ void ContextService::LoadReference(const RangeSet& units) {
   const auto read_reference = [this, units] {
     try {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory, UnitScope::kAll);
-      loop_.Post([this, reference = ReadReference(reader, units)] {
+      loop_.Post([this, reference = ReadReference(reader, units, decode_file_)] {
         if (!reference) return checker_.HandleReference(std::nullopt);
         MakeInput(*reference);
       });

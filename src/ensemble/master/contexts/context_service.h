@@ -19,7 +19,7 @@ class ContextService : private ContextChecker::Environment {
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
                  const SiteFileIndex& site_files, DurableRunner run_when_durable,
-                 GenerationStarter begin_generation);
+                 GenerationStarter begin_generation, const ResultFileDecoder& decode_file);
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }
@@ -50,6 +50,7 @@ class ContextService : private ContextChecker::Environment {
   const InputFileMonitor& files_;
   const DurableRunner run_when_durable_;
   const GenerationStarter begin_generation_;
+  const ResultFileDecoder decode_file_;
   ContextChecker checker_;
   ContextChecker::Reference reference_;  // While its input is being made.
   SpillBuffer spill_buffer_{context_.data_directory};
@@ -61,6 +62,7 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
 // not set. Units that were continued from a checkpoint are left out.
-std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units);
+std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units,
+                                                       const ResultFileDecoder& decode_file = {});
 
 }  // namespace metacomm

@@ -23,6 +23,8 @@ TypedArray ReadModflowArray(const OutputDeclaration& declaration, std::string_vi
 // These two readers load their libraries on first use, and throw kNotFound if the host lacks them.
 bool IsNetcdfFile(std::string_view contents);
 TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_view contents);
+// Returns the named variables of the root group that are floats once unpacked, up to a total size of 256 MiB.
+std::vector<TypedArray> ReadNetcdfFloatVariables(std::string_view contents);
 
 bool IsTiffFile(std::string_view contents);
 TypedArray ReadGeotiffImage(const OutputDeclaration& declaration, std::string_view contents);

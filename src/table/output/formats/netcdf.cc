@@ -21,6 +21,7 @@ constexpr std::string_view kHdf5Signature = "\x89HDF\r\n\x1a\n";
 constexpr size_t kPaddingSize = 16 << 10;
 // Types repeat in memory and in the log, so a long attribute is left out.
 constexpr size_t kMaxAttributeSize = 8 << 10;
+constexpr uint64_t kMaxFloatVariablesSize = 256 << 20;
 
 using Name = std::array<char, NC_MAX_NAME + 1>;
 
@@ -176,6 +177,28 @@ class NetcdfReader {
     return array;
   }
 
+  std::vector<TypedArray> ReadFloatVariables() {
+    int count = 0;
+    CheckStatus(NETCDF_FUNCTION(nc_inq_nvars)(file_id_, &count));
+    std::vector<TypedArray> arrays;
+    uint64_t free_size = kMaxFloatVariablesSize;
+    for (Variable variable{file_id_}; variable.id < count; ++variable.id) {
+      const nc_type type = variable.GetType();
+      const bool is_packed = variable.DescribeAttribute("scale_factor").first != NC_NAT &&
+                             FindElementType(type, false).value_or(CType::kChar) != CType::kChar;
+      if (type != NC_FLOAT && type != NC_DOUBLE && !is_packed) continue;
+      double size = type == NC_FLOAT ? sizeof(float) : sizeof(double);
+      for (const int dimension : variable.ListDimensions())
+        size *= static_cast<double>(GetDimensionLength(file_id_, dimension));
+      if (size > static_cast<double>(free_size)) continue;
+      free_size -= static_cast<uint64_t>(size);
+      Name name{};
+      CheckStatus(NETCDF_FUNCTION(nc_inq_varname)(file_id_, variable.id, name.data()));
+      arrays.emplace_back(ReadArray(variable)).name = name.data();
+    }
+    return arrays;
+  }
+
  private:
   // Also searches the enclosing groups.
   static std::optional<Variable> FindVariable(int group_id, const std::string& name) {
@@ -191,6 +214,12 @@ class NetcdfReader {
     Name name{};
     CheckStatus(NETCDF_FUNCTION(nc_inq_dimname)(group_id, dimension_id, name.data()));
     return name.data();
+  }
+
+  static size_t GetDimensionLength(int group_id, int dimension_id) {
+    size_t length = 0;
+    CheckStatus(NETCDF_FUNCTION(nc_inq_dimlen)(group_id, dimension_id, &length));
+    return length;
   }
 
   static bool IsUnlimited(int group_id, int dimension_id) {
@@ -271,9 +300,7 @@ class NetcdfReader {
         MakeEmptyArray(FindElementType(type, ToLowerCase(variable.ReadText("_Unsigned")) == "true").value());
     const std::vector<int> dimensions = variable.ListDimensions();
     for (const int dimension : dimensions) {
-      size_t length = 0;
-      CheckStatus(NETCDF_FUNCTION(nc_inq_dimlen)(variable.group_id, dimension, &length));
-      array.shape.push_back(length);
+      array.shape.push_back(GetDimensionLength(variable.group_id, dimension));
       array.dimension_names.push_back(GetDimensionName(variable.group_id, dimension));
     }
     array.units = variable.ReadText("units");
@@ -396,6 +423,17 @@ TypedArray ReadNetcdfVariable(const OutputDeclaration& declaration, std::string_
   CheckStatus(NETCDF_FUNCTION(nc_initialize)());
   return ReadInChildProcess("NetCDF", contents.size(),
                             [&] { return NetcdfReader(contents).ReadVariable(declaration); });
+}
+
+std::vector<TypedArray> ReadNetcdfFloatVariables(std::string_view contents) {
+  CheckStatus(NETCDF_FUNCTION(nc_initialize)());
+  // The child returns one array, with any number of coordinates.
+  const auto read_variables = [&] {
+    TypedArray container = MakeEmptyArray(CType::kDouble);
+    container.coordinates = NetcdfReader(contents).ReadFloatVariables();
+    return container;
+  };
+  return ReadInChildProcess("NetCDF", contents.size(), read_variables).coordinates;
 }
 
 }  // namespace metacomm
