@@ -91,8 +91,8 @@ class JobModel : private LeaseScheduler::Environment {
   void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override;
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override { log.attempts[unit_id] = counts; }
-  void AppendRewrite(uint64_t unit_id, bool is_pending) override {
-    log.attempts[unit_id] = is_pending ? kPendingRewriteCounts : AttemptCounts();
+  void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) override {
+    log.attempts[unit_id] = EncodeRewrite(site);
   }
   void AppendFailure(const UnitFailure& failure) override;
   void CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> site);

@@ -172,7 +172,15 @@ void ExperimentGuard::ResolveSavedResults() {
         !units.empty() && revisions_.accepts_master_changes())
       BeginGeneration(PlanDiscard(state, std::move(units)));
   }
-  if (!state.steering.recomputes || !revisions_.accepts_master_changes())
+  // After a site has failed in this launch, the others finish the job, whose end refuses its results.
+  const bool continues_launch = log_.epoch() != state.launch_epoch &&
+                                std::ranges::none_of(state.contexts.contexts(), [&](const auto& entry) {
+                                  const ContextRecord& record = entry.second.record;
+                                  return record.verdict == ContextVerdict::kFailed &&
+                                         !entry.second.units.empty() &&
+                                         (record.is_resume || record.epoch < state.launch_epoch);
+                                });
+  if (!continues_launch && (!state.steering.recomputes || !revisions_.accepts_master_changes()))
     RefuseDisputedResults(state.contexts);
   if (state.steering.recomputes) {
     RangeSet units(0, state.job.value().unit_count);

@@ -115,7 +115,9 @@ class MasterNode : private LeaseScheduler::Environment {
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override {
     log_.AppendAttempts(unit_id, counts);
   }
-  void AppendRewrite(uint64_t unit_id, bool is_pending) override { log_.AppendRewrite(unit_id, is_pending); }
+  void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) override {
+    log_.AppendRewrite(unit_id, site);
+  }
   void AppendFailure(const UnitFailure& failure) override;
   uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
   void HandleResults(uint16_t gateway_index, const Results& results);

@@ -193,10 +193,9 @@ uint64_t ResultLog::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {
   return FinishAppend();
 }
 
-uint64_t ResultLog::AppendRewrite(uint64_t unit_id, bool is_pending) {
+uint64_t ResultLog::AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) {
   if (state().saved_units.Contains(unit_id)) {
-    store_.Append(RecordType::kAttempts,
-                  Serialize(AttemptsRecord{unit_id, is_pending ? kPendingRewriteCounts : AttemptCounts()}));
+    store_.Append(RecordType::kAttempts, Serialize(AttemptsRecord{unit_id, EncodeRewrite(site)}));
   }
   return FinishAppend();
 }

@@ -102,8 +102,9 @@ class ResultLog {
   uint64_t AppendJob(const JobRecord& job);
   uint64_t AppendAddition(const AdditionRecord& record);
   uint64_t AppendWithdrawal(const WithdrawalRecord& record);
-  // Whether a saved unit has a further execution that must finish. Has no effect on other units.
-  uint64_t AppendRewrite(uint64_t unit_id, bool is_pending);
+  // A unit that `site` has saved needs a further execution, or with nullopt no longer does. Has no effect on
+  // a unit that is not saved.
+  uint64_t AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site);
   // AppendAttempts and AppendFailure have no effect on a unit that has an outcome.
   uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts);
   uint64_t AppendFailure(const UnitFailure& failure);

@@ -29,6 +29,17 @@ Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
       completeness.context_warnings.push_back(record.message);
     }
   }
+  RangeSet rewritten_units;
+  for (const auto& [unit_id, site] : state.ListPendingRewrites()) {
+    if (required_units.Contains(unit_id)) rewritten_units.Insert(unit_id);
+  }
+  if (!rewritten_units.empty()) {
+    completeness.context_warnings.push_back(fmt::format(
+        "{0} saved units, such as unit {1}, have a second execution that has not finished, so their files "
+        "outside the scratch directory may be incomplete; resume the job, or use `metacomm retry DIR --units "
+        "{1}`",
+        rewritten_units.size(), rewritten_units.front()));
+  }
   return completeness;
 }
 

@@ -18,6 +18,15 @@ RangeSet LogState::SelectAcceptedUnits(const ResultBatch& batch) const {
   return batch.units.Subtract(saved_units).Subtract(failed_units).Subtract(SelectStaleUnits(batch));
 }
 
+std::map<uint64_t, SiteIndex> LogState::ListPendingRewrites() const {
+  std::map<uint64_t, SiteIndex> sites;
+  for (const auto& [unit_id, counts] : attempts) {
+    if (counts.loss_count > 0 && saved_units.Contains(unit_id))
+      sites[unit_id] = static_cast<SiteIndex>(counts.failure_count);
+  }
+  return sites;
+}
+
 const Generation* LogState::FindLaunchGeneration() const {
   const auto epoch = std::ranges::find(epochs, launch_epoch, &EpochStart::epoch);
   const uint64_t position = epoch != epochs.end() ? epoch->position : 0;

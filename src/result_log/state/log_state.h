@@ -69,8 +69,11 @@ struct AttemptCounts {
   bool operator==(const AttemptCounts&) const = default;
   METACOMM_FIELDS(failure_count, loss_count)
 };
-// Those of a saved unit whose files another, unfinished execution may have truncated.
-constexpr AttemptCounts kPendingRewriteCounts = {.loss_count = 1};
+// The counts of a saved unit whose files another, unfinished execution may have truncated. `site` has saved
+// it.
+inline AttemptCounts EncodeRewrite(std::optional<SiteIndex> site) {
+  return site ? AttemptCounts{*site, 1} : AttemptCounts();
+}
 
 struct UnitFailure {
   uint64_t unit_id = 0;
@@ -153,6 +156,8 @@ struct LogState {
   RangeSet ListDependentUnits() const;
   // Returns the first unit that may depend on the outcome of `unit_id`, or the unit count.
   uint64_t FindDependentUnit(uint64_t unit_id) const;
+  // Returns the saved units that have the counts of EncodeRewrite, each with its site.
+  std::map<uint64_t, SiteIndex> ListPendingRewrites() const;
   // Returns INT64_MAX if the master has applied no limit.
   uint64_t GetUnitLimit() const;
   // Returns the number of units that are not withdrawn.

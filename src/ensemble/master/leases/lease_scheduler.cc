@@ -48,10 +48,8 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
     sites_[index].is_retired = job.sites[index].IsRetired();
   }
   sites_.at(job.master_site).is_remote = false;
-  for (const auto& [unit_id, counts] : log.attempts) {
-    if (counts == kPendingRewriteCounts && log.saved_units.Contains(unit_id))
-      logged_rewrites_.Insert(unit_id);
-  }
+  saving_sites_ = log.ListPendingRewrites();
+  for (const auto& [unit_id, site] : saving_sites_) logged_rewrites_.Insert(unit_id);
   duplicated_units_ = unleased_rewrites_ = logged_rewrites_;
 }
 
@@ -202,6 +200,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.recalled_units.Erase(returned_units);
   if (!returned_units.empty()) planner_.RecordReturn(returned_units);
   RequeueUnits(returned_units);
+  abandoned_rewrites_.Insert(report.returned_units.Intersect(site.load.rewritten_units));
   LogRewrites();
 }
 
@@ -271,6 +270,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
         site.withdrawn_units.Insert(leased_units.Intersect(log_.withdrawn_units));
       } else if (std::cmp_not_equal(&site - sites_.data(), *site_index) && PresumesSideEffects(site)) {
         duplicated_units_.Insert(leased_units);
+        leased_units.ForEach([&](uint64_t unit_id) { saving_sites_[unit_id] = *site_index; });
         has_changed_ = true;
       }
       // Its storage may have limited its queue.

@@ -39,7 +39,7 @@ class LeaseScheduler {
     virtual void MakeInputs(InputRequest request) = 0;
     // These append to the log, which changes its state at once. A failure ends in HandleOutcomes.
     virtual void AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
-    virtual void AppendRewrite(uint64_t unit_id, bool is_pending) = 0;
+    virtual void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) = 0;
     virtual void AppendFailure(const UnitFailure& failure) = 0;
   };
 
@@ -162,9 +162,11 @@ class LeaseScheduler {
   // Their failures may have counted during an outage. They fail only once no other unit is left, after a
   // success they get their attempts again, and the log does not have their counts.
   RangeSet provisional_units_;
-  RangeSet duplicated_units_;   // Saved while another site had a lease on them, and may have side effects.
-  RangeSet logged_rewrites_;    // Those of them whose other execution is unfinished.
-  RangeSet unleased_rewrites_;  // Those of an earlier master, until a site has them.
+  RangeSet duplicated_units_;    // Saved while another site had a lease on them, and may have side effects.
+  RangeSet logged_rewrites_;     // Those of them whose other execution is unfinished.
+  RangeSet unleased_rewrites_;   // Those of an earlier master, until a site has them.
+  RangeSet abandoned_rewrites_;  // This master cannot finish them, so they stay in the log.
+  std::map<uint64_t, SiteIndex> saving_sites_;  // Of duplicated_units_.
   Duration stall_duration_{};
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;

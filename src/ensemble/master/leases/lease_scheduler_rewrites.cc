@@ -25,9 +25,11 @@ bool LeaseScheduler::HasRedundantWriter() const {
 
 void LeaseScheduler::LogRewrites() {
   if (duplicated_units_.empty() && logged_rewrites_.empty()) return;
+  duplicated_units_ = duplicated_units_.Intersect(log_.saved_units);
+  abandoned_rewrites_ = abandoned_rewrites_.Intersect(duplicated_units_);
   // Another revision would write other files than those of the saved result.
-  duplicated_units_ = log_.generations.SelectUnitsOfRevision(duplicated_units_.Intersect(log_.saved_units),
-                                                             log_.generations.GetRevision());
+  abandoned_rewrites_.Insert(unleased_rewrites_.Subtract(
+      log_.generations.SelectUnitsOfRevision(unleased_rewrites_, log_.generations.GetRevision())));
   RangeSet units;
   for (const SiteRecord& site : sites_) {
     units.Insert(site.load.rewritten_units);
@@ -38,14 +40,16 @@ void LeaseScheduler::LogRewrites() {
         units.Insert(execution.units);
     }
   }
-  unleased_rewrites_ = unleased_rewrites_.Intersect(duplicated_units_).Subtract(units);
-  units = units.Intersect(duplicated_units_);
+  unleased_rewrites_ =
+      unleased_rewrites_.Subtract(abandoned_rewrites_).Subtract(units).Intersect(duplicated_units_);
   units.Insert(unleased_rewrites_);
+  units.Insert(abandoned_rewrites_);
+  units = units.Intersect(duplicated_units_);
   units.Subtract(logged_rewrites_).ForEach([&](uint64_t unit_id) {
-    environment_.AppendRewrite(unit_id, true);
+    environment_.AppendRewrite(unit_id, saving_sites_.at(unit_id));
   });
   logged_rewrites_.Subtract(units).ForEach(
-      [&](uint64_t unit_id) { environment_.AppendRewrite(unit_id, false); });
+      [&](uint64_t unit_id) { environment_.AppendRewrite(unit_id, std::nullopt); });
   logged_rewrites_ = std::move(units);
 }
 
@@ -60,9 +64,14 @@ void LeaseScheduler::LeaseRewrite() {
                                  return !transfer.units.Intersect(units).empty();
                                }));
   };
-  const auto site = std::ranges::find_if(
-      sites_, [](const SiteRecord& other) { return other.IsActive() && other.load.usable_count > 0; });
-  if (site != sites_.end() && std::ranges::none_of(sites_, has_unit_in_transit))
+  const auto is_usable = [](const SiteRecord& site) { return site.IsActive() && site.load.usable_count > 0; };
+  auto site = std::ranges::find_if(sites_, is_usable);
+  // Only the site that has saved the unit is known to finish it.
+  if (const SiteIndex index = saving_sites_.at(units.front());
+      index < sites_.size() &&
+      (is_usable(sites_[index]) || plan_time_ < start_time_ + timings_.silence_timeout))
+    site = sites_.begin() + index;
+  if (site != sites_.end() && is_usable(*site) && std::ranges::none_of(sites_, has_unit_in_transit))
     RequestInputs(*site, {.units = units.TakeFirst(1), .kind = LeaseKind::kRewrite});
 }
 
