@@ -181,7 +181,6 @@ def simulate(x):
         "simulate.options.update({'bounds': [0, 3]})",
         "simulate.options.update(json.loads('{\"bounds\": [0, 3]}'))",
         "simulate.configure(limit=3)",
-        "import scenario",
         "set_item(simulate.options, 'limit', 3)",
         "simulate.options.update(json.loads('{\"limit\": 3}'))",
         "for function in compute_depth, simulate: function.factor = 2",
@@ -194,7 +193,6 @@ def simulate(x):
 )
 def test_assigned_value_travels_beside_the_state_of_a_trial_call(workspace, run_script, statement):
     workspace.write_file("basin.py", LAZY_MODULE)
-    workspace.write_file("scenario.py", "import basin\nbasin.simulate.options['limit'] = 3")
     script = f"""
         import json
         from basin import compute_depth, simulate

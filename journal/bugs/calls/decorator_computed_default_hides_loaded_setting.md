@@ -11,7 +11,7 @@ use the default. The call is refused only if that affects the unit that the scri
 ## Cause
 
 Neither value is a literal, so a trial call may have stored it. An assignment that the source
-does not show, such as one inside an installed package, is missed too.
+does not show, such as one in another module, is missed too.
 
 ## Fix
 

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 from .assignments import AccessPath, Assignment, FunctionEffects, Value
 from .decorator_state import is_immutable
-from .modules import ModuleSet, collect_modules, list_nodes, scan_source
+from .modules import list_nodes
 from .mutations import MUTATING_METHOD_NAMES
 
 READING_METHOD_NAMES = ("copy", "get", "items", "keys", "values")
@@ -112,21 +112,11 @@ def select_reachable_scopes(scopes: list[Scope], names: Iterable[str]) -> list[S
     return selected
 
 
-@functools.lru_cache(maxsize=16)
-def collect_loaded_modules(names: frozenset[str]) -> ModuleSet:
-    return collect_modules(names, {})
-
-
-def list_script_sources(modules: ModuleSet) -> tuple[bytes, ...]:
-    """Returns the script or the cells of an IPython session, and its modules apart from `modules`."""
+def list_script_sources() -> tuple[bytes, ...]:
+    """Returns the script, or the cells of an IPython session."""
     variables = vars(sys.modules["__main__"])
     texts = ["".join(linecache.getlines(variables.get("__file__") or "")), *variables.get("_ih", ())]
-    sources = [text.encode(errors="replace") for text in texts]
-    names = frozenset(name for source in sources for name in scan_source(source)[0] if name in sys.modules)
-    imported = collect_loaded_modules(names).sources
-    return *sources, *(
-        imported[name][1] for name in imported if name in sys.modules and name not in modules.sources
-    )
+    return tuple(text.encode(errors="replace") for text in texts)
 
 
 class DecoratorUse(NamedTuple):

@@ -261,7 +261,7 @@ def list_decorator_settings(
         code_name = wrapper.__code__.co_name if isinstance(wrapper, types.FunctionType) else "__call__"
         use = DecoratorUse(
             tuple(source for _, source in modules.sources.values()),
-            list_script_sources(modules),
+            list_script_sources(),
             decorator_names,
             frozenset([name, *aliases]),
             code_name,
