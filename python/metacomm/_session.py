@@ -254,7 +254,9 @@ class Session:
             "function_name": function.name,
             "has_variable_values": any(function.environment.values()),
             "generator_copies": function.generator_copies,
-            "has_undigested_variables": bool(function.generator_copies)
+            # The stored function of release 0.3.0 may parse the arguments of an earlier script.
+            "has_undigested_variables": self.has_legacy_digests
+            or bool(function.generator_copies)
             or any(f"environment variable {name}" not in function.digests for name in function.environment),
             "options": {
                 "input_schema": input_schema,
