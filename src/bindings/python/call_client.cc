@@ -36,6 +36,7 @@ bool CallClient::HasProvisionalOutcomes() {
     return !units.empty() && (record.verdict == ContextVerdict::kFailed || record.message.empty());
   };
   return std::ranges::any_of(reader_->state().contexts.contexts(), is_provisional) ||
+         !reader_->state().ListPendingRewrites().empty() ||
          !ListPendingRetries(output_directory_, reader_->state()).empty();
 }
 

@@ -24,7 +24,7 @@ class CallClient {
   // `has_ended` is whether each unit has its final outcome.
   Json GetProgress(uint64_t row_count, bool tolerates_damage);
   // Whether a master may still discard or refuse saved outcomes: those of `metacomm retry`, or of a context
-  // that has failed its check or awaits it.
+  // that has failed its check or awaits it. It may also have to run a saved unit again for its files.
   bool HasProvisionalOutcomes();
   // Returns the hashes of the arguments in the log's kCommandLineAttribute values, by those of the functions.
   Json ListParsedArguments();
