@@ -24,9 +24,10 @@ The writes before the interruption cannot tell this model from `stages_get_no_ch
 can. If it replaces each file of a first checkpoint once, and then adds another, that checkpoint has lacked the file. The
 attempt starts again from the beginning (`CheckpointVerifier`).
 
-A first checkpoint is still continued by a model that ends without writing the second file, or closes the first one twice.
+A first checkpoint is still continued by a model that ends without writing the second file, closes the first one twice, or
+gives each version new names.
 
 ## Cost
 
-A model that adds a file only with its second version loses two versions if it is interrupted between them. That happens at
+A model that adds a file only with its second version loses its work until then if it is interrupted between them. That happens at
 most once for a unit, so it still finishes across allocations.

@@ -16,10 +16,9 @@ attempt gets no further checkpoint, and the status has a warning.
 
 This model and that of `checkpoint_mixes_files_after_long_pause` make the same writes, and can be continued at opposite points.
 The set before the longer pause is now stored once the next version is complete, so the continued attempt has a version left
-to write. It is kept only if it changes the older file first, as the interrupted attempt did (`CheckpointVerifier`). Writing the restored
-contents again is no change.
+to write. It is kept only if it changes the older file first, as the interrupted attempt did (`CheckpointVerifier`).
 
-A model that also repeats its initial write with other bytes, such as a timestamp, still starts again.
+A model that also repeats its initial write when it continues still starts again (`repeated_initial_write_stops_checkpoints`).
 
 ## Cost
 

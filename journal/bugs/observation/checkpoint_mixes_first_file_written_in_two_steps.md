@@ -18,6 +18,8 @@ A file that has followed several writes of another is outdated while the other h
 those writes span at most two thirds of the pause before them. A model that writes its restart file at each step, and its output
 less often, spaces its writes evenly. Also tested by `CheckpointHistoryTest.FirstFileMayBeClosedTwice`.
 
+The rule needs earlier writes of the same attempt, so it does not cover the first version of a continued one.
+
 ## Cost
 
 None known.

@@ -70,9 +70,7 @@ bool CheckpointHistory::IsNewFile(const std::string& path) const {
   return GetWrites(path).count == 1 && GetWrites(path).times.size() == 1;
 }
 
-bool CheckpointHistory::IsGrowingFile(const std::string& path) const {
-  return GetWrites(path).count > 1 && GetWrites(path).has_always_grown;
-}
+bool CheckpointHistory::IsGrowingFile(const std::string& path) const { return GetWrites(path).IsGrowing(); }
 
 Duration CheckpointHistory::GetTolerance(const Writes& newer_file) const {
   return (newer_file.times.back() - std::max(newer_file.GetPreviousTime(), start_time_)) / kPeriodDivisor;
@@ -92,11 +90,10 @@ bool CheckpointHistory::IsOutdated(const Writes& file, const Writes& newer_file)
 bool CheckpointHistory::IsOutdatedAfterRepeatedWrites(const Writes& file, const Writes& newer_file) const {
   const std::deque<Duration>& times = newer_file.times;
   const auto next = std::ranges::upper_bound(times, file.times.back());
-  if (next == times.begin() || next == times.end()) return false;
+  if (file.count == 0 || next == times.begin() || next == times.end()) return false;
   const Duration pause = *next - std::max(next[-1], start_time_);
   const Duration max_span = pause - pause / kPeriodDivisor;
   if (!IsShortPause(file.times.back() - next[-1], pause) || times.back() - *next > max_span) return false;
-  if (file.count == 0) return times.end() - next <= 2;
   const auto first =
       file.times.size() > 1 ? std::upper_bound(times.begin(), next, file.GetPreviousTime()) : times.begin();
   return next - first > 1 && times.end() - next <= next - first && next[-1] - *first <= max_span;
@@ -138,7 +135,10 @@ std::optional<std::string> CheckpointHistory::FindOutdatedFile(const FileVersion
 }
 
 std::optional<AmbiguousFilePair> CheckpointHistory::FindAmbiguousPair(const FileVersions& files) const {
-  return FindPair(files, std::bind_front(&CheckpointHistory::IsAmbiguous, this));
+  const auto pair = FindPair(files, [this](const Writes& file, const Writes& newer_file) {
+    return !file.IsGrowing() && IsAmbiguous(file, newer_file);
+  });
+  return pair ? pair : FindPair(files, std::bind_front(&CheckpointHistory::IsAmbiguous, this));
 }
 
 }  // namespace metacomm

@@ -30,6 +30,7 @@ class CheckpointHistory {
   void RecordFiles(const FileVersions& files);
   // Returns one of `files` that belongs to the previous version of another.
   std::optional<std::string> FindOutdatedFile(const FileVersions& files) const;
+  // Prefers a pair whose older file does not grow.
   std::optional<AmbiguousFilePair> FindAmbiguousPair(const FileVersions& files) const;
 
   // In the next three, the files of a series count as versions of one file.
@@ -48,6 +49,7 @@ class CheckpointHistory {
     bool has_always_grown = true;
 
     void AddVersion(const FileVersion& version);
+    bool IsGrowing() const { return count > 1 && has_always_grown; }
     Duration GetPreviousTime() const { return times[times.size() - 2]; }
   };
   struct Series {

@@ -47,7 +47,6 @@ TEST(CheckpointHistoryTest, FirstFileMayBeClosedTwice) {
   EXPECT_EQ(
       ClassifyWrites({{"a", 100}, {"a", 105}, {"b", 106}, {"a", 200}, {"a", 205}, {"b", 206}, {"a", 300}}),
       "+++--+-");
-  EXPECT_EQ(ClassifyWrites({{"a", -506}, {"b", -500}, {"a", 100}, {"a", 105}, {"b", 106}}), "--+");
 }
 
 TEST(CheckpointHistoryTest, RareOutputDelaysNoCheckpoint) {

@@ -40,40 +40,35 @@ void CheckpointVerifier::HandleExit() {
   if (metadata_.successor) SetOrderKind(OrderKind::kUndecidable);
 }
 
-std::optional<CheckpointVerifier::Change> CheckpointVerifier::FindChange(const std::string& path,
-                                                                         const FileVersions& files) const {
-  for (FileVersions earlier_files = restored_files_;;) {
-    const std::optional<std::string> next_path = FindNextVersion(path, earlier_files, files);
-    if (!next_path) return std::nullopt;
-    const FileVersion& version = earlier_files[*next_path] = files.at(*next_path);
-    const std::optional<uint64_t> checksum = read_checksum_(*next_path, version);
-    if (!checksum || checksum != restored_checksums_.at(path))
-      return Change{version.modification_time, checksum};
-  }
-}
-
 // A model that reaches the next version of the newer file without writing the older one has skipped that
-// write. Other contents prove nothing: they may be the restored state with a new timestamp.
+// write. Other contents prove nothing: they may be the restored state, or a day on which it has not changed.
 void CheckpointVerifier::CheckSuccessor(const FileVersions& files) {
   const CheckpointSuccessor& successor = *metadata_.successor;
-  const std::optional<Change> older = FindChange(successor.older_path, files);
-  const std::optional<Change> newer = FindChange(successor.newer_path, files);
-  if (older && (!newer || older->time < newer->time)) {
+  const auto older_path = FindNextVersion(successor.older_path, restored_files_, files);
+  const auto newer_path = FindNextVersion(successor.newer_path, restored_files_, files);
+  if (older_path &&
+      (!newer_path || files.at(*older_path).modification_time < files.at(*newer_path).modification_time)) {
     // If the newer file is open, the model may have begun it first.
-    if (newer || files.contains(successor.newer_path)) SetOrderKind(OrderKind::kEndsWithNewerFile);
-  } else if (newer) {
-    const bool has_skipped_write =
-        !older && files.contains(successor.older_path) && newer->checksum == successor.newer_checksum;
+    if (!newer_path && !files.contains(successor.newer_path)) return;
+    const bool has_changed =
+        read_checksum_(*older_path, files.at(*older_path)) != restored_checksums_.at(successor.older_path);
+    SetOrderKind(has_changed ? OrderKind::kEndsWithNewerFile : OrderKind::kUndecidable);
+  } else if (newer_path) {
+    const std::optional<uint64_t> checksum = read_checksum_(*newer_path, files.at(*newer_path));
+    const bool has_skipped_write = !older_path && files.contains(successor.older_path) &&
+                                   checksum == successor.newer_checksum &&
+                                   checksum != restored_checksums_.at(successor.newer_path);
     SetOrderKind(has_skipped_write ? OrderKind::kBeginsWithNewerFile : OrderKind::kUndecidable);
   }
 }
 
 void CheckpointVerifier::SetOrderKind(OrderKind kind) {
   const CheckpointSuccessor successor = *std::exchange(metadata_.successor, std::nullopt);
-  if (kind == OrderKind::kUndecidable && successor.is_older_file_growing) return;
+  if (kind == OrderKind::kUndecidable && successor.is_older_file_growing)
+    kind = OrderKind::kUndecidableWithOutput;
   metadata_.order.kind = kind;
   if (kind == OrderKind::kBeginsWithNewerFile) metadata_.order.first_path = successor.newer_path;
-  is_refuted_ = kind != OrderKind::kEndsWithNewerFile;
+  is_refuted_ = kind == OrderKind::kBeginsWithNewerFile || kind == OrderKind::kUndecidable;
 }
 
 // A version that replaces all files of the first one, and then adds a file, shows that the first lacked it.
@@ -90,7 +85,9 @@ void CheckpointVerifier::CheckFirstVersion(const FileVersions& files, const Chec
       std::ranges::find_if(files, [&](const auto& file) { return history.IsNewFile(file.first); });
   if (new_file == files.end()) return;
   if (new_file->second.modification_time >= replacement_time &&
-      std::ranges::all_of(paths, [&](const std::string& path) { return history.CountWrites(path) == 1; })) {
+      std::ranges::all_of(paths, [&](const std::string& path) {
+        return FindNextVersion(path, restored_files_, files) == path;
+      })) {
     metadata_.order.late_path = new_file->first;
     is_refuted_ = true;
   }

@@ -15,6 +15,7 @@ struct CheckpointWriteOrder {
     kEndsWithNewerFile,    // Of an AmbiguousFilePair, as is the next.
     kBeginsWithNewerFile,  // That is first_path.
     kUndecidable,
+    kUndecidableWithOutput,  // The older file grows, and the sets that end with the newer one are taken.
   };
   Kind kind = Kind::kUnknown;
   std::string first_path;
@@ -68,13 +69,6 @@ class CheckpointVerifier {
   const CheckpointWriteOrder& order() const { return metadata_.order; }
 
  private:
-  struct Change {
-    Duration time;
-    std::optional<uint64_t> checksum;
-  };
-
-  // A model may write the restored contents again when it starts, which is no change.
-  std::optional<Change> FindChange(const std::string& path, const FileVersions& files) const;
   void CheckSuccessor(const FileVersions& files);
   void CheckFirstVersion(const FileVersions& files, const CheckpointHistory& history);
   void SetOrderKind(CheckpointWriteOrder::Kind kind);

@@ -36,15 +36,15 @@ bool RefutesFirstVersion(const Contents& writes) {
 }
 
 TEST(CheckpointVerifierTest, OlderFileConfirmsTheCheckpoint) {
-  EXPECT_FALSE(ContinueAmbiguousPair({{"day_3", 3}}).IsVerified());
-  const CheckpointVerifier verifier = ContinueAmbiguousPair({{"day_3", 3}, {"flow", 30}, {"day_4", 4}});
+  EXPECT_FALSE(ContinueAmbiguousPair({}).IsVerified());
+  const CheckpointVerifier verifier = ContinueAmbiguousPair({{"flow", 30}, {"day_4", 4}});
   EXPECT_TRUE(verifier.IsVerified());
   EXPECT_EQ(verifier.order().kind, OrderKind::kEndsWithNewerFile);
 }
 
 TEST(CheckpointVerifierTest, SkippedWriteRefutesTheCheckpoint) {
   for (const std::string path : {"day_3", "day_4"}) {
-    const CheckpointVerifier verifier = ContinueAmbiguousPair({{"flow", 20}, {path, 4}}, true);
+    const CheckpointVerifier verifier = ContinueAmbiguousPair({{path, 4}}, true);
     EXPECT_TRUE(verifier.is_refuted());
     EXPECT_EQ(verifier.order().kind, OrderKind::kBeginsWithNewerFile);
   }
@@ -55,6 +55,11 @@ TEST(CheckpointVerifierTest, OtherContentsRefuteOnlyAPairOfRestartFiles) {
   const CheckpointVerifier verifier = ContinueAmbiguousPair({{"day_3", 99}});
   EXPECT_TRUE(verifier.is_refuted());
   EXPECT_EQ(verifier.order().kind, OrderKind::kUndecidable);
+}
+
+TEST(CheckpointVerifierTest, EqualContentsProveNothing) {
+  EXPECT_EQ(ContinueAmbiguousPair({{"day_3", 3}, {"flow", 30}}).order().kind, OrderKind::kUndecidable);
+  EXPECT_EQ(ContinueAmbiguousPair({{"flow", 20}, {"day_3", 4}}).order().kind, OrderKind::kUndecidable);
 }
 
 TEST(CheckpointVerifierTest, FileThatFollowsTheSecondVersionRefutesTheFirst) {

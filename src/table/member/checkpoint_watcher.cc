@@ -247,6 +247,9 @@ void CheckpointWatcher::RecordVersions(FileVersions files) {
   ambiguous_pair_ = verifier_.order().kind == OrderKind::kEndsWithNewerFile
                         ? std::nullopt
                         : history_.FindAmbiguousPair(recorded_files_);
+  if (ambiguous_pair_ && verifier_.order().kind == OrderKind::kUndecidableWithOutput &&
+      history_.IsGrowingFile(ambiguous_pair_->older_path))
+    ambiguous_pair_.reset();
   if (held_files_) RecordSuccessor();
 }
 

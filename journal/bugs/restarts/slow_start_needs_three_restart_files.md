@@ -1,0 +1,20 @@
+# Slow start needs three restart files
+
+Class: other. Found by: tester, checkpoints.
+Test: `tests/cases/bugs/restarts/slow_start_needs_three_restart_files.sh`.
+
+## Symptom
+
+A continued attempt with a slow start writes two restart files, and stores neither.
+
+## Cause
+
+`IsOutdatedAfterRepeatedWrites` took two writes after a long pause for one version, without any earlier such writes.
+
+## Fix
+
+The rule applies only if the same attempt has written the older file.
+
+## Cost
+
+None.

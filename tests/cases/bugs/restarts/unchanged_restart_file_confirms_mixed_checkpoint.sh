@@ -1,0 +1,37 @@
+#!/bin/bash
+# Each day, a model melts snow and writes snow.rst, routes the water for 2.5 s and writes river.rst, and then computes for
+# 0.6 s. The last snow melts on day 3, and the worker is killed on day 4. The stored checkpoint has the snow of day 3 and the
+# river of day 2. The continued attempt writes 0 to snow.rst again, which CheckpointVerifier counts as no change, so it
+# confirms the mixed set. The melt of day 3 is lost, with status 0.
+# Expected: the saved volume is 30, that of an undisturbed run.
+# CONTROL=1 has snow that lasts until day 5, so snow.rst changes each day.
+# shellcheck disable=SC2016 # An awk condition.
+source "$(dirname "$0")/../known/checkpoint_common.sh"
+
+daily_melt=$(is_control && echo 6 || echo 10)
+cat > model.sh <<SCRIPT
+day=0 volume=0 snow=30
+[ ! -e river.rst ] || { read word day volume < river.rst; read word snow < snow.rst; }
+while [ \$day -lt 5 ]; do
+  day=\$((day + 1)) melt=\$((snow < $daily_melt ? snow : $daily_melt))
+  snow=\$((snow - melt))
+  echo snow \$snow > snow.rst
+  echo \$day >> $PWD/progress.log
+  until [ \$day != 4 ] || [ -e $barrier_path ]; do sleep 0.1; done
+  [ -e $barrier_path ] || sleep 2
+  sleep 0.5
+  volume=\$((volume + melt))
+  echo day \$day \$volume > river.rst
+  sleep 0.6
+done
+printf \$volume
+SCRIPT
+write_table 1
+write_local_site 1 'checkpoint_interval = "300ms"'
+start_job --config sites.toml --table table.csv --checkpoint snow.rst --checkpoint river.rst -- sh model.sh '{x}'
+wait_until 30 grep -qsx 4 progress.log || report_setup_error "the member has not reached day 4 within 30 s"
+wait_until 8 has_checkpoint_with "snow $((30 - 3 * daily_melt))"
+kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+release_barrier
+wait_for_job
+report_job_outcome '$4 == 30' "lack the melt of one day"
