@@ -14,7 +14,8 @@ The launcher retired dropped replicas before any check.
 
 ## Fix
 
-See replica_dropped_after_takeover_is_not_retired.
+It retires them only after its own checks, once `job.json` has the new hosts. A later refusal by the master leaves the replica dropped
+and retired, until a launch has its host again.
 
 ## Cost
 

@@ -18,10 +18,10 @@ Observed: status 0, with the notice that the copy may be outdated.
 
 ## Fix
 
-A launch records the dropped replicas in `run/dropped_replicas`, and retires them once its master has accepted it. A quorum
-then has every saved result. A holder that has served a later launch is not marked, since a successor on a shared file system
-has the same directory.
+A launch records the dropped replicas in `run/dropped_replicas`. It retires them after the launcher's checks if its log is known to be
+the latest, and otherwise once its master has accepted it, when a quorum has every saved result. A holder that has served a later
+launch is not marked, since a successor on a shared file system has the same directory.
 
 ## Cost
 
-A launcher that is killed before that leaves the marking to the next launch.
+In the second case, a launcher that is killed before the acceptance leaves the marking to the next launch.

@@ -15,10 +15,16 @@ The master has `log/commit` and the last segment open. It separates linked files
 
 ## Fix
 
-The writer checks the link count before each append and each commit. It begins a new segment if the last one has another link,
-and replaces `commit` with a copy.
+Open. Two attempts were undone, because each made some copies unreadable, which is worse:
+
+1. The writer began a new segment, or replaced `commit`, as soon as that file had another link. cp links one file after the other,
+   so half of the copies on a slow file system had a commit point in a segment that they lacked
+   (slow_hard_linked_backup_is_unreadable).
+2. It separated both files together, once both were linked. A single copy was then correct, but 1 of 60 consecutive copies was not:
+   the separation from one copy fell between the listing and the links of the next.
+
+The writer cannot see when a copy begins or ends. To avoid it: copy a running job with `cp -a`.
 
 ## Cost
 
-Two `statx` calls for each group commit, and one more segment for each such copy. As with `cp -a`, the copy is not atomic.
-NFS may show a link that another host has made only after the next write.
+None.

@@ -104,16 +104,6 @@ class PosixFile : public File {
     return error_number == 0;
   }
 
-  bool HasOtherLinks() override {
-#if defined(SYS_statx) && defined(STATX_NLINK)
-    // On NFS, fstat first writes the dirty pages.
-    struct statx status{};
-    if (syscall(SYS_statx, descriptor_.get(), "", AT_EMPTY_PATH, STATX_NLINK, &status) == 0)
-      return status.stx_nlink > 1;
-#endif
-    return GetStatus().st_nlink > 1;
-  }
-
  private:
   // Writes the next `size` bytes, and advances `offset` and `cursor`.
   void WriteBuffered(uint64_t& offset, PartCursor& cursor, uint64_t size) {

@@ -1,6 +1,7 @@
 #include "launcher/ownership/replica_retirement.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/placement.h"
@@ -17,7 +18,7 @@ namespace fs = std::filesystem;
 // Has a subdirectory for each record, with kJobFile and kConfigFile. Its name is at least the session of
 // every launch that has used that job.
 constexpr const char* kDroppedReplicasDirectory = "run/dropped_replicas";
-// In a record: the log's generation at the latest attempt.
+// In a record: the result of FindDiscardingGeneration at the latest attempt.
 constexpr const char* kGenerationFile = "generation";
 constexpr Duration kTimeout = 5s;  // A host is often dropped because it is down.
 
@@ -29,6 +30,20 @@ std::map<HolderIndex, std::string> ListDroppedHosts(const Config& stored, const 
     if (!host.empty() && std::ranges::count(config.replica_hosts, host) == 0) hosts[index] = host;
   }
   return hosts;
+}
+
+// Returns the latest generation of a retry or a new revision, or 0. Each launch begins one too.
+uint64_t FindDiscardingGeneration(const Path& output_directory) {
+  const LogSnapshot snapshot(GetLogDirectory(output_directory));
+  uint64_t id = 0;
+  uint32_t revision = 1;
+  for (const Generation& generation : snapshot.state().generations.generations()) {
+    const GenerationRecord& record = generation.record;
+    if (std::exchange(revision, record.revision) != record.revision || record.request_id != 0 ||
+        !record.site_counts.empty())
+      id = record.id;
+  }
+  return id;
 }
 
 // Returns whether `record` is no longer needed.
@@ -48,8 +63,7 @@ bool RetireRecordedReplicas(const Path& output_directory, const Path& record, co
     if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
   }
   if (hosts.empty()) return true;
-  const std::string generation =
-      std::to_string(LogSnapshot(GetLogDirectory(output_directory)).state().generations.GetGeneration());
+  const std::string generation = std::to_string(FindDiscardingGeneration(output_directory));
   if (ReadFileIfExists(record / kGenerationFile) == generation) return false;
   const HolderAnswer answer = QueryHolderHosts(stored.sites[stored.master_site], hosts, query, kTimeout);
   ReplaceFile(record / kGenerationFile, generation);

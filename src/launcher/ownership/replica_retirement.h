@@ -11,9 +11,9 @@ namespace metacomm {
 void RecordDroppedReplicas(const Path& output_directory, const Config& config);
 bool HasDroppedReplicas(const Path& output_directory);
 
-// Marks the recorded replicas. Call it once the master has accepted a launch with `config`, since a dropped
-// replica may have the only copy of some results until then. A host that does not answer is asked again only
-// after results were discarded. Errors are logged.
+// Marks the recorded replicas. They may have the only copy of some results, so call it only if the log is
+// known to be the latest, or a master has served the launch with `config`. A host that does not answer is
+// asked again only after results were discarded. Errors are logged.
 void RetireDroppedReplicas(const Path& output_directory, const Config& config);
 
 }  // namespace metacomm

@@ -86,10 +86,18 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   const auto latest = std::ranges::max_element(runs, {}, [&](const HeldRun& run) {
     return std::tuple(prefers_command && run.is_live,
                       prefers_command && run.stored.run.command_digest == digest, run.stored.epoch,
-                      !run.awaits_origin);
+                      !run.is_retired, !run.awaits_origin);
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
   if (latest == runs.end()) return;
+  if (latest->is_retired && !own_run) {
+    if (!request.adopts_run) return;
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("--adopt found only replicas that a later launch has replaced, whose results may "
+                            "have been discarded; use the hosts of that launch. Only if those are gone for "
+                            "good, remove {} from the holders' directories on the replaced hosts",
+                            kRetiredHolderFile));
+  }
   const bool is_repeated =
       latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));
   if (!own_run && !request.adopts_run) {

@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "base/text.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/faults/fault_schedule.h"
@@ -100,6 +101,9 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const CommandLine master_command = GetRankCommand(master_site, options.program);
   options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run,
                                       options.accepts_changes});
+
+  if (!options.config.settings.is_origin_unchecked && GetLogDirectory(directory).IsKnownLatest())
+    RetireDroppedReplicas(directory, options.config);
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
@@ -235,7 +239,7 @@ class Launcher {
     try {
       const JobState state = ReadJobStatus(directory_).state;
       is_accepted_ |= state == JobState::kRunning || state == JobState::kPaused ||
-                      state == JobState::kComplete || state == JobState::kFailed;
+                      run_status_.exit_status.value_or(kExitInterrupted) <= kExitFailure;
     } catch (const Error&) {
       return;  // PollJob reports the loss of the directory.
     }

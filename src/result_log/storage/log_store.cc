@@ -350,7 +350,6 @@ bool LogStore::Commit(uint64_t position) {
 
 bool LogStore::WriteCommitFile(const CommitPoint& point) {
   try {
-    if (commit_file_->HasOtherLinks()) commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
     LogDirectory::WriteCommitPoint(*commit_file_, point);
     is_commit_file_dirty_ = true;
     return true;
@@ -413,7 +412,7 @@ void LogStore::SyncCommitPoint() {
     return;
   is_syncing_commit_file_ = true;
   executor_.Submit(
-      Executor::Queue::kCheckpoint, [file = commit_file_] { file->Sync(); },
+      Executor::Queue::kCheckpoint, [this] { commit_file_->Sync(); },
       [this, point = commit_point_](const std::optional<Error>& error) {
         is_syncing_commit_file_ = false;
         is_commit_file_dirty_ |= error.has_value();

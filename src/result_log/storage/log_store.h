@@ -140,7 +140,7 @@ class LogStore {
   LogDirectory directory_;
   std::unique_ptr<File> lock_;
   uint64_t token_ = 0;
-  std::shared_ptr<File> commit_file_;  // A running sync shares it.
+  std::unique_ptr<File> commit_file_;
   // Belongs to the commit queue while is_writing_.
   std::optional<SegmentedStorage> segments_;
   Promise promise_;

@@ -39,12 +39,6 @@ SegmentedStorage::Extent SegmentedStorage::FindExtent(uint64_t position) const {
   return {next == segments_.begin() ? 0 : *std::prev(next), next == segments_.end() ? UINT64_MAX : *next};
 }
 
-bool SegmentedStorage::ExtendsLinkedSegment(uint64_t begin, uint64_t position) const {
-  const auto entry = write_files_.find(begin);
-  return entry != write_files_.end() && entry->second->HasOtherLinks() &&
-         position >= begin + entry->second->GetSize();
-}
-
 std::string SegmentedStorage::GetPath(uint64_t begin) const {
   return directory_ + "/" + FormatSegmentName(begin, kExtension);
 }
@@ -93,10 +87,7 @@ void SegmentedStorage::WriteParts(uint64_t position, std::span<const ByteView> p
       File* file = position - extent.begin >= segment_size_ ? OpenForReading(extent.begin) : nullptr;
       const uint64_t file_end = extent.begin + (file != nullptr ? file->GetSize() : 0);
       extent.end = std::max(extent.begin + segment_size_, file_end);
-      if (position >= extent.end || ExtendsLinkedSegment(extent.begin, position)) {
-        extent = {position, position + segment_size_};
-        write_files_.erase(position);  // An empty segment is opened again, which replaces it.
-      }
+      if (position >= extent.end) extent = {position, position + segment_size_};
     }
     const uint64_t offset = position - extent.begin;
     std::vector<ByteView> file_parts;

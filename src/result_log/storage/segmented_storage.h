@@ -19,8 +19,7 @@ class SegmentedStorage : public Storage {
  public:
   static constexpr uint64_t kDefaultSegmentSize = uint64_t{1} << 30;
 
-  // A write starts a new segment once the last one has `segment_size` bytes, or has got another hard link,
-  // which must keep its contents.
+  // A write starts a new segment once the last one has `segment_size` bytes.
   SegmentedStorage(FileSystem& file_system, std::string directory,
                    uint64_t segment_size = kDefaultSegmentSize);
 
@@ -43,8 +42,6 @@ class SegmentedStorage : public Storage {
   };
 
   Extent FindExtent(uint64_t position) const;
-  // Whether a write at `position` would extend the open segment `begin`, and that has other hard links.
-  bool ExtendsLinkedSegment(uint64_t begin, uint64_t position) const;
   std::string GetPath(uint64_t begin) const;
   File* OpenForReading(uint64_t begin);  // Null if the file does not exist.
   File& OpenForWriting(uint64_t begin);
