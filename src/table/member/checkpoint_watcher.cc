@@ -122,11 +122,24 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
   history_.SetFirstPath(metadata.order.first_path);
   verifier_ = {std::move(metadata), saved_files_, std::bind_front(&CheckpointWatcher::ReadChecksum, this)};
   // Otherwise an interruption before the next checkpoint could lead to the same discarded one again.
-  if (!is_loaded && order != CheckpointWriteOrder()) {
-    SaveFiles({PackCheckpointFiles(scratch_path_, {}, [](const auto&) { return true; }).value(),
-               saved_files_,
-               {.order = order, .has_files = false}});
-  }
+  if (!is_loaded && order != CheckpointWriteOrder()) SaveEmptyCheckpoint();
+}
+
+void CheckpointWatcher::SaveEmptyCheckpoint() {
+  SaveFiles({PackCheckpointFiles(scratch_path_, {}, [](const auto&) { return true; }).value(),
+             staged_entries_.files,
+             {.order = verifier_.order(), .has_files = false}});
+}
+
+bool CheckpointWatcher::HasSavedMixedPair() const {
+  if (is_restored_ || !NeedsSuccessor()) return false;
+  const auto& [older_path, newer_path] = *ambiguous_pair_;
+  if (!saved_files_.contains(newer_path) ||
+      !ContainsAll(saved_files_, {{older_path, recorded_files_.at(older_path)}}))
+    return false;
+  const Duration time = recorded_files_.at(newer_path).modification_time;
+  const Duration period = time - saved_files_.at(newer_path).modification_time;
+  return period > 0s && IsShortPause(time - saved_files_.at(older_path).modification_time, period);
 }
 
 // The next attempt is staged as this one was.
@@ -377,6 +390,7 @@ void CheckpointWatcher::SaveChangedFiles(MemberState state) {
     const CheckpointEntries entries = ListEntries();
     RecordVersions(entries.files);
     if (!verifier_.IsVerified()) return;
+    if (HasSavedMixedPair()) SaveEmptyCheckpoint();
     // The successor of an ambiguous set must be known by the time that a checkpoint is due.
     const bool should_pack = NeedsSuccessor() && state != MemberState::kExited ? !held_files_ : is_due;
     std::optional<PackedFiles> packed = should_pack ? PackChangedFiles(entries, state) : std::nullopt;

@@ -57,6 +57,10 @@ class CheckpointWatcher {
   // Returns nullopt unless `entries` are a new checkpoint.
   std::optional<PackedFiles> PackChangedFiles(const CheckpointEntries& entries, MemberState state);
   void SaveFiles(PackedFiles packed);
+  // The next attempt then starts from the beginning.
+  void SaveEmptyCheckpoint();
+  // Whether the latest checkpoint was taken in the short pause between the files of the ambiguous pair.
+  bool HasSavedMixedPair() const;
   // Whether an ambiguous set is stored with its successor, for the next attempt to verify.
   bool NeedsSuccessor() const;
   void RecordSuccessor();
