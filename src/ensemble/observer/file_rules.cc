@@ -153,6 +153,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
     RecordWrite(file, WriteMode::kAppend);
+    if (is_truncated) TruncateOutput(file.path);
     return can_read ? resolved_path : std::nullopt;
   }
   if (is_exclusive && HasLockName(path)) held_locks_[file.path] = ++operation_count_;
@@ -171,6 +172,11 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     if (is_exclusive) has_fixed_output_path_ = had_fixed_output_path;
   }
   return can_read && !is_exclusive ? resolved_path : std::nullopt;
+}
+
+void FileRules::TruncateOutput(const std::string& resolved_path) {
+  if (const auto output = outputs_.find(resolved_path); output != outputs_.end())
+    output->second.is_truncated = true;
 }
 
 void FileRules::RecordPrivateOverwrite(const std::string& path) {

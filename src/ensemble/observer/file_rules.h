@@ -180,12 +180,14 @@ class FileRules {
   bool HasReport() const;
   // Whether a second execution of the running unit would write the same files.
   bool has_fixed_output_path() const { return has_fixed_output_path_; }
+  // For a file that the attempt has opened for writing, even if only to append. It affects only HasOutputs.
+  void TruncateOutput(const std::string& resolved_path);
   // Whether the attempt may have overwritten or removed a file that another execution of its unit has left.
   bool HasOutputs() const {
     constexpr size_t kMaxScannedOutputCount = 64;  // This is called for each system call.
     return has_fixed_output_path_ || report_.has_side_effects || outputs_.size() > kMaxScannedOutputCount ||
            std::ranges::any_of(outputs_, [](const auto& entry) {
-             return entry.second.had_contents && entry.second.is_overwritten;
+             return entry.second.had_contents && (entry.second.is_overwritten || entry.second.is_truncated);
            });
   }
   AttemptSnapshot TakeSnapshot();
@@ -220,6 +222,7 @@ class FileRules {
   struct Output {
     uint64_t initial_stamp = 0;
     bool had_contents = false;
+    bool is_truncated = false;  // See TruncateOutput.
     bool is_overwritten = false;
     bool is_appended = false;
     bool is_replaced = false;               // It is a new entry, was truncated, or is the target of a rename.

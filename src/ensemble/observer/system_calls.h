@@ -39,6 +39,7 @@ enum class Operation : uint8_t {
   kLink,
   kLockFile,
   kLockRange,
+  kTruncateDescriptor,
   kFork,
   kVfork,
   kClone,

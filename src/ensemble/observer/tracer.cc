@@ -459,6 +459,8 @@ class Tracer {
                                      : lock.l_type == F_RDLCK ? LockType::kShared
                                                               : LockType::kUnlocked);
       }
+      case Operation::kTruncateDescriptor:
+        return rules_.TruncateOutput(ReadDescriptorPath(thread_id, arguments[0]));
       case Operation::kClone:
         // LeakSanitizer creates its tracer like this.
         if ((arguments[0] & CLONE_UNTRACED) != 0) return StopObserving(thread_id, "uses a sanitizer");
