@@ -21,4 +21,6 @@ Trusting an answer that equals the intact workers' was tried too, and lost a cou
 
 ## Cost
 
-None.
+The removal of that trust made this bug more frequent. The script's earlier control, which killed the worker that
+acknowledges second, now fails too: 42 tasks are repeated instead of 2. It was therefore replaced by one that sets
+`stop_tags`. Several such replays can run in series (../messages/reissue_acknowledgements_repeat_tasks_in_series.md).

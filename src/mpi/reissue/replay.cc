@@ -171,6 +171,7 @@ Replay::Consumption Replay::HandleConsumption(Receipt receipt, bool is_specific)
   const bool is_task = (receipt & kIsTask) != 0;
   const bool is_collective = (receipt & kIsCollective) != 0;
   poll_counts_.clear();
+  if (!is_collective) may_have_consumed_stop_ = !is_task;
   may_have_asked_for_task_ |= is_task || !(is_collective || is_specific);
   // The loop has asked for a task after its last filler too, and this is the reply to the surplus request.
   if (is_in_filler_ && has_open_task_ && has_requested_next_task_ && id != kFillerId)
@@ -316,6 +317,11 @@ bool Replay::MayAwaitOmittedTask(const Stall& stall) const {
       awaited.HasDeclaredTag(stall.tag == MPI_ANY_TAG ? std::vector{MPI_ANY_TAG} : rules_.task_tags) &&
       (history_.has_mixed_gap || task_addresses_.contains(stall.address));
   if (!is_for_task || has_unanswered_task()) return false;
+  // A program may poll while it does other work. So a poll never ends the job, and after a stop message it
+  // counts only if a gap follows that message.
+  if (stall.kind == Stall::Kind::kPoll &&
+      (!history_.has_alternative || (may_have_consumed_stop_ && omitted_input_count_ == 0)))
+    return false;
   // A delivered task of the same communicator has matched another receive.
   return (wait_ && wait_->is_ordered) || !withheld_steps_.empty() ||
          std::ranges::any_of(unconsumed_task_addresses_,

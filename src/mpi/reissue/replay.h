@@ -159,6 +159,7 @@ class Replay {
   std::optional<bool> polls_during_tasks_;  // Unknown until it has answered one.
   bool has_requested_next_task_ = false;    // Its latest result is a request, and directly follows a task.
   bool has_surplus_request_ = false;        // It stands for the first request of the next generation.
+  bool may_have_consumed_stop_ = false;     // Its latest point-to-point input is no task.
   bool has_taken_task_ = false;
   bool has_taken_new_task_ = false;  // One that no earlier process is known to have taken.
   bool has_open_task_ = false;
