@@ -32,7 +32,6 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
     checked_count, was_call_replaced = 0, False
-    first_saved_count = None
     path = session.output_directory / FIRST_CALL_FILE
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
@@ -45,9 +44,7 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
             progress, _ = session.client.send_request(
                 "get_progress", row_count=row_count, tolerates_damage=start_count < 2
             )
-            if first_saved_count is None:
-                first_saved_count = progress["saved_count"]
-            check.has_new_results |= progress["saved_count"] != first_saved_count
+            check.has_new_results |= not progress["has_ended"]
             has_new_master = was_running and session.client.send_request("get_epoch")[0] > first_epoch
             # Another script now finds the running job, to which it may add rows.
             if has_new_master or (session.is_detached and was_running):

@@ -16,9 +16,8 @@ Two or more `#` before a delimiter counted as a value that was too wide, anywher
 
 ## Fix
 
-That takes three `#`. In the first row, where a comment is as likely, the member fails and the message names `skip` and
-`ragged`.
+Above the first row, two `#` start a comment. For the other forms, see ../messages/comment_with_tab_is_saved_as_row.md.
 
 ## Cost
 
-Release 0.3.0 ignored a first line such as `###,7154500`; it now needs `skip=1`.
+None.

@@ -17,9 +17,9 @@ One row whose words each started or ended with those of the header turned the ch
 
 ## Fix
 
-Every row must be aligned, and all columns but the first on the same side.
+Every row must be aligned, and all its numbers but a first one on the same side.
 
 ## Cost
 
-A table with mixed alignment is refused if each of its rows also fits the reading with spaces, and that gives another
-column.
+A table with numbers on both sides is refused if each of its rows also fits the reading with spaces, and that gives
+another column.

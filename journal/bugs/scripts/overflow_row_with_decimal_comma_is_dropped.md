@@ -17,8 +17,8 @@ The test for an overflow knew only decimal points, and needed a comma, semicolon
 
 ## Fix
 
-It takes both decimal marks, tabs, and spaces before the delimiter. Between spaces alone, such a line is a comment, as
-the manual says: a heading such as `### 2020` looks the same.
+It takes both decimal marks, tabs, and spaces before the delimiter, and the member fails. Between spaces alone, such a
+line is a comment, as the manual says: a heading such as `### 2020` looks the same.
 
 ## Cost
 

@@ -13,8 +13,8 @@ Every line that starts with `#` was a comment.
 
 ## Fix
 
-Three or more `#` before a comma, a semicolon, a bar or a tab are a cell, if the row has a number. Alone or before a space
-they stay a comment, since rules and headings look the same. A declared `shape` finds such a missing row.
+The member fails (../messages/comment_with_tab_is_saved_as_row.md). Alone or before a space, several `#` stay a comment, since
+rules and headings look the same. A declared `shape` finds such a missing row.
 
 ## Cost
 

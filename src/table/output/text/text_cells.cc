@@ -22,9 +22,9 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
 // A formatter fills a cell with "#" if its value is too wide.
-bool StartsWithOverflow(const RecordReader& reader) {
+bool MayStartWithOverflow(const RecordReader& reader, std::string_view prefix) {
   const std::string_view line = TrimWhitespace(reader.line());
-  if (!line.starts_with("###")) return false;
+  if (!line.starts_with(prefix)) return false;
   const size_t offset = line.find_first_not_of(' ', line.find_first_not_of('#'));
   std::string buffer;
   const auto is_number = [&](std::string_view cell) {
@@ -36,8 +36,7 @@ bool StartsWithOverflow(const RecordReader& reader) {
 // "#DIV/0!" is a cell. So is a quoted label such as "#1" beside other cells, except in a header.
 bool IsComment(const RecordReader& reader) {
   const std::span<const std::string_view> cells = reader.cells();
-  if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0]) || StartsWithOverflow(reader))
-    return false;
+  if (!cells[0].starts_with('#') || IsMissingValueMarker(cells[0])) return false;
   const auto is_name = [](std::string_view cell) {
     return !IsMissingValueMarker(cell) && ClassifyLabel(cell) == LabelKind::kWord;
   };
@@ -184,29 +183,35 @@ std::vector<size_t> ListFieldIndexes(std::string_view line) {
   return indexes;
 }
 
-// Returns the offsets at which the words of `line` start and end, in bytes or in UTF-8 characters.
-std::vector<std::pair<size_t, size_t>> ListWordOffsets(std::string_view line, bool counts_characters) {
+struct WordExtent {
+  size_t begin, end;
+  bool is_name;  // It starts with a letter, or with a byte outside ASCII.
+};
+
+// The offsets are in bytes or in UTF-8 characters.
+std::vector<WordExtent> ListWordExtents(std::string_view line, bool counts_characters) {
   std::string text(line);
   if (counts_characters) std::erase_if(text, [](uint8_t byte) { return (byte & 0xc0) == 0x80; });
-  std::vector<std::pair<size_t, size_t>> offsets;
+  std::vector<WordExtent> words;
   for (size_t begin = 0, end = 0; (begin = text.find_first_not_of("# ", end)) != kNotFound;) {
     end = std::min(text.find(' ', begin), text.size());
-    offsets.emplace_back(begin, end);
+    words.push_back({begin, end, static_cast<uint8_t>(text[begin]) >= 'A'});
   }
-  return offsets;
+  return words;
 }
 
-// Whether the words of `row` all start, or all end, where those of `header` do. The first may do either.
-// Formatters pad to a number of bytes or of characters.
+// Whether the words of `row` all start, or all end, where those of `header` do. The first word and names may
+// do either. Formatters pad to a number of bytes or of characters.
 bool AreWordsAligned(std::string_view header, std::string_view row) {
   return std::ranges::any_of(std::array{false, true}, [&](bool counts_characters) {
-    const auto names = ListWordOffsets(header, counts_characters);
-    const auto values = ListWordOffsets(row, counts_characters);
-    constexpr auto kBegin = &std::pair<size_t, size_t>::first, kEnd = &std::pair<size_t, size_t>::second;
-    if (std::ranges::equal(names, values, {}, kBegin, kBegin)) return true;
-    const size_t label_count = !names.empty() && !values.empty() && names[0].first == values[0].first ? 1 : 0;
-    return std::ranges::equal(std::span(names).subspan(label_count), std::span(values).subspan(label_count),
-                              {}, kEnd, kEnd);
+    const auto names = ListWordExtents(header, counts_characters);
+    const auto values = ListWordExtents(row, counts_characters);
+    const auto is_aligned = [&](const WordExtent& name, const WordExtent& value) {
+      return name.end == value.end ||
+             (name.begin == value.begin && (value.is_name || &value == values.data()));
+    };
+    return std::ranges::equal(names, values, {}, &WordExtent::begin, &WordExtent::begin) ||
+           std::ranges::equal(names, values, is_aligned);
   });
 }
 
@@ -316,13 +321,15 @@ CellReader::CellReader(const OutputDeclaration& declaration, const TextLayout& l
 
 bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
-    if (records_.line_number() <= layout_.header_line || IsComment(records_)) continue;
-    if (cells_.empty() && !declaration_.allows_ragged_rows && StartsWithOverflow(records_)) {
+    if (records_.line_number() <= layout_.header_line) continue;
+    // Above the first row, two "#" are a usual mark of a comment.
+    if (!declaration_.allows_ragged_rows && MayStartWithOverflow(records_, cells_.empty() ? "###" : "##")) {
       throw InvalidOutput(
-          fmt::format("has {0} on line {1}, which may be a comment or a value that is too wide; omit that "
-                      "line with skip={1}, or keep it with ragged=yes",
+          fmt::format("has {} on line {}, which may be a value that is too wide; if that line is a comment, "
+                      "declare ragged=yes",
                       QuoteText(records_.cells()[0]), line_number()));
     }
+    if (IsComment(records_)) continue;
     cells_.clear();
     has_unverified_exponent_ = false;
     if (!declaration_.field_widths.empty()) {
