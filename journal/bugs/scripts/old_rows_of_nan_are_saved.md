@@ -14,6 +14,7 @@ Members append to an old output of a wildcard whose rows are all NaN. Their resu
 ## Fix
 
 Markers of missing values count too. In the first line only NaN does, since `Na` or `inf` may name a column.
+Beside other words only NaN, `NA` and `n/a` do (messages/header_with_infiltration_column_is_refused).
 
 ## Cost
 

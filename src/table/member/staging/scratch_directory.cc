@@ -22,18 +22,21 @@ bool IsNameCharacter(unsigned char character) {
   return std::isalnum(character) != 0 || character == '_' || character == '^';
 }
 
-// Whether a word starts with a digit, or marks a missing value. In a first line, "Na" or "inf" may be a name.
+// Whether a word starts with a digit, or marks a missing value. "Na" or "inf" is a column's name in a first
+// line, or beside other names.
 bool HasValue(std::string_view line, bool is_first_line) {
   if (!is_first_line && ToLowerCase(line).find("n/a") != std::string::npos) return true;
-  for (auto begin = line.begin(); begin != line.end();) {
+  bool has_marker = false, has_name = false;
+  for (auto begin = std::ranges::find_if(line, IsNameCharacter); begin != line.end();) {
     const auto end = std::find_if_not(begin, line.end(), IsNameCharacter);
     const std::string_view word(begin, end);
-    if (!word.empty() && (std::isdigit(static_cast<unsigned char>(word[0])) != 0 ||
-                          (is_first_line ? ToLowerCase(word) == "nan" : IsMissingValueMarker(word))))
+    if (std::isdigit(static_cast<unsigned char>(word[0])) != 0 || ToLowerCase(word) == "nan" ||
+        (!is_first_line && word == "NA"))
       return true;
+    (IsMissingValueMarker(word) ? has_marker : has_name) = true;
     begin = std::find_if(end, line.end(), IsNameCharacter);
   }
-  return false;
+  return has_marker && !has_name && !is_first_line;
 }
 
 // Whether `contents` are text without values, other than in comments and the first `header_line_count` lines.
