@@ -18,7 +18,7 @@ enum class FrameType : uint8_t {
   kEnsemble = 7,             // Ensemble protocol.
   kReplication = 8,          // Between the master and a log replica.
   kStreamOffer = 9,          // Between two ranks: the description of a StreamOffer, or empty.
-  kStoredRuns = 11,          // From a replica that serves no run yet: a list of ReplicaRun.
+  kStoredRuns = 11,          // From a replica that serves no run yet: a list of StoredRun.
   kAgentRanks = 12,          // Agent to gateway: wire/rank_restart.h.
   kRestartRank = 13,         // Gateway to agent: wire/rank_restart.h.
   kRunState = 14,            // Gateway to agent: wire/run_state.h.

@@ -14,11 +14,13 @@ Only replicas that are reached with ssh were asked for a run that awaits its ori
 
 ## Fix
 
-A replica that serves no run yet reports each run's output path, and whether the run went on after a takeover without its origin.
-The launcher restores the latest run of its path if that holds and the command digest is equal. A run without a takeover is not
-restored: `cancel` cannot release a stopped manual replica, so a user who removes the directory after a batch job was killed could
-never begin again. See also manual_run_before_replicas_recomputes_job.
+Open. An attempt was undone: idle replicas reported whether a run had gone on after a takeover without its origin, and the launcher
+restored such a run if its path and command digest were equal. That passed this case, but also restored a run that its user had
+cancelled and removed (cancelled_manual_run_is_restored). No command reaches a stopped manual replica, so the replicas have the same
+files in both histories, and the origin has none. See also manual_run_before_replicas_recomputes_job.
+
+To avoid it: add `--adopt`.
 
 ## Cost
 
-A new run at a manual site waits up to 3 s for a replica to listen.
+None.

@@ -7,7 +7,7 @@
 #include "base/files/file_system.h"
 #include "base/files/pinned_directory.h"
 #include "base/system/termination_signal.h"
-#include "launcher/ownership/replica_runs.h"
+#include "result_log/reader/stored_runs.h"
 #include "transport/listener.h"
 
 namespace metacomm {
@@ -30,7 +30,7 @@ RunIdentity WaitForRun(const ProcessContext& context, bool is_gateway, const Run
   const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
     if (connection->GetPeer().run.id != 0) return accept_run(connection->GetPeer().run);
     if (!is_gateway) {
-      const auto runs = ListReplicaRuns(GetParentDirectory(context.data_directory), context.job.job_id);
+      const auto runs = ListStoredRuns(GetParentDirectory(context.data_directory), context.job.job_id);
       connection->Send(FrameType::kStoredRuns, {}, Serialize(runs));
     }
     const auto entry = connections.insert(connections.end(), std::move(connection));

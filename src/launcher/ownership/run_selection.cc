@@ -8,9 +8,9 @@
 #include "base/checksum.h"
 #include "base/system/executable.h"
 #include "launcher/config/job_files.h"
-#include "launcher/ownership/replica_runs.h"
 #include "launcher/plan/launch_plan.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/reader/stored_runs.h"
 #include "result_log/storage/log_directory.h"
 #include "transport/connection.h"
 #include "wire/directory_layout.h"
@@ -22,8 +22,6 @@ namespace {
 // not cause a refusal.
 constexpr Duration kJoinDelay = 3s;
 constexpr Duration kRefusalDelay = 5s;
-// For replicas that are started together with the master. `status` and `cancel` do not work meanwhile.
-constexpr Duration kReplicaStartDelay = 3s;
 constexpr Duration kReplicaTimeout = 60s;
 
 std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t job_id) {
@@ -41,7 +39,7 @@ std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t 
 
 struct ServiceAnswer {
   ClientIdentity peer;
-  std::vector<ReplicaRun> stored_runs;  // Only from a replica that serves no run yet.
+  std::vector<StoredRun> stored_runs;  // Only from a replica that serves no run yet.
 };
 
 // Connects once to each replica and each gateway of the master's site, and returns the answers that arrive
@@ -73,7 +71,7 @@ std::vector<ServiceAnswer> ProbeServices(const ProcessContext& context) {
     };
     handlers.on_frame = [&, index](FrameType type, const SharedBytes& frame) {
       if (type != FrameType::kStoredRuns) return;
-      answers.push_back({connections[index]->GetPeer(), Deserialize<std::vector<ReplicaRun>>(frame)});
+      answers.push_back({connections[index]->GetPeer(), Deserialize<std::vector<StoredRun>>(frame)});
       finish(index);
     };
     handlers.on_closed = [&, index](const Error&) { finish(index); };
@@ -109,21 +107,12 @@ class RunSelector {
   uint64_t SelectRunId() const {
     const LogDirectory log(GetPosixFileSystem(), output_directory_ / kResultLogDirectory);
     if (stored_run_ && stored_run_->id != 0 && HasStartedRun(output_directory_)) return stored_run_->id;
-    std::vector<ServiceAnswer> answers;
-    const std::optional<RunIdentity> live_run = FindRunToJoin(answers);
+    const std::optional<RunIdentity> live_run = FindRunToJoin();
     if (live_run && stored_run_ && live_run->id == stored_run_->id) return live_run->id;
     if (live_run || request_.adopts_run) {
       const uint64_t run_id = live_run ? live_run->id : FindRunToAdopt();
       log.RemoveLatestMarker();
       return run_id;
-    }
-    if (const std::optional<uint64_t> run_id = FindRunToRestore(answers)) {
-      LogMessage(
-          fmt::format("{} is restored from the replicas, which have continued its run; to begin a new "
-                      "run instead, cancel it while they run, and then remove it",
-                      output_directory_.string()));
-      log.RemoveLatestMarker();
-      return *run_id;
     }
     // The log was never written, but the gateways and replicas of a manual site may serve that run already.
     if (stored_run_ && stored_run_->id != 0 && HasSameCommand(*stored_run_)) return stored_run_->id;
@@ -131,48 +120,17 @@ class RunSelector {
     return GenerateRandomNumber() | 1;
   }
 
-  // For a manual site, as RestoreRun is for the others. No command can release a stopped replica there, so
-  // the run must have gone on without this directory: its user may have removed it after a crash of all
-  // hosts.
-  std::optional<uint64_t> FindRunToRestore(const std::vector<ServiceAnswer>& answers) const {
-    std::vector<ReplicaRun> runs;
-    for (const ServiceAnswer& answer : answers) {
-      std::ranges::copy_if(answer.stored_runs, std::back_inserter(runs), [this](const ReplicaRun& run) {
-        return run.origin_directory == output_directory_;
-      });
-    }
-    const auto latest = std::ranges::max_element(runs, {}, [](const ReplicaRun& run) {
-      return std::pair(run.stored.epoch, !run.has_outlived_origin);
-    });
-    if (latest == runs.end() || !latest->has_outlived_origin || request_.accepts_changes ||
-        latest->stored.run.command_digest != command_digest_)
-      return std::nullopt;
-    return latest->stored.run.id;
-  }
-
-  bool LacksManualReplica(const std::vector<ServiceAnswer>& answers) const {
-    const Config& config = request_.config;
-    return config.sites[config.master_site].launcher == LauncherKind::kManual &&
-           context_.job.CountActiveReplicas() > 0 && std::ranges::none_of(answers, [](const auto& answer) {
-             return answer.peer.role == ClientRole::kReplica;
-           });
-  }
-
-  // Sets `answers` to the latest ones.
-  std::optional<RunIdentity> FindRunToJoin(std::vector<ServiceAnswer>& answers) const {
+  std::optional<RunIdentity> FindRunToJoin() const {
     if (!request_.may_share_job) return std::nullopt;
     for (const TimePoint start_time = GetMonotonicTime();; std::this_thread::sleep_for(100ms)) {
-      answers = ProbeServices(context_);
+      const std::vector<ServiceAnswer> answers = ProbeServices(context_);
       const auto live =
           std::ranges::find_if(answers, [](const auto& answer) { return answer.peer.run.id != 0; });
-      const Duration elapsed = GetMonotonicTime() - start_time;
-      if (live == answers.end()) {
-        if (elapsed < kReplicaStartDelay && LacksManualReplica(answers)) continue;
-        return std::nullopt;
-      }
+      if (live == answers.end()) return std::nullopt;
       const RunIdentity& run = live->peer.run;
       const bool may_join = request_.adopts_run || HasSameCommand(run);
       const bool is_own = stored_run_ && stored_run_->id == run.id;
+      const Duration elapsed = GetMonotonicTime() - start_time;
       if (may_join && (is_own || elapsed > kJoinDelay)) return run;
       if (elapsed < kRefusalDelay) continue;
       throw Error(
@@ -183,10 +141,10 @@ class RunSelector {
     }
   }
 
-  std::vector<ReplicaRun> AskManualReplicas() const {
+  std::vector<StoredRun> AskManualReplicas() const {
     for (const TimePoint deadline = GetMonotonicTime() + kReplicaTimeout; GetMonotonicTime() < deadline;
          std::this_thread::sleep_for(100ms)) {
-      std::vector<ReplicaRun> runs;
+      std::vector<StoredRun> runs;
       size_t replica_count = 0;
       for (const ServiceAnswer& answer : ProbeServices(context_)) {
         replica_count += answer.peer.role == ClientRole::kReplica;
@@ -204,14 +162,13 @@ class RunSelector {
     // RestoreRun has asked those that are reached with ssh.
     const Config& config = request_.config;
     if (config.sites[config.master_site].launcher != LauncherKind::kManual) ThrowMissingRun();
-    const std::vector<ReplicaRun> runs = AskManualReplicas();
-    const auto best = std::ranges::max_element(runs, {}, [this](const ReplicaRun& run) {
-      const StoredRun& stored = run.stored;
+    const std::vector<StoredRun> runs = AskManualReplicas();
+    const auto best = std::ranges::max_element(runs, {}, [this](const StoredRun& stored) {
       return std::tuple(stored_run_ && stored_run_->id == stored.run.id, HasSameCommand(stored.run),
                         stored.epoch);
     });
     if (best == runs.end()) ThrowMissingRun();
-    return best->stored.run.id;
+    return best->run.id;
   }
 
   const Path& output_directory_;

@@ -117,8 +117,7 @@ class ForegroundRun {
     QueueLaunch(directory_, options.accepts_changes, options.recomputes, options.adopts_run);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
-                                  .adopts_run = options.adopts_run,
-                                  .accepts_changes = options.accepts_changes});
+                                  .adopts_run = options.adopts_run});
     std::filesystem::remove(directory_ / kHolderStateFile);
     RemoveMasterInputs(directory_);
     ForwardStandardInput(directory_);

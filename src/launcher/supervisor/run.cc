@@ -99,8 +99,7 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
   if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
-  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run,
-                                      options.accepts_changes});
+  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
 
   if (!options.config.settings.is_origin_unchecked && GetLogDirectory(directory).IsKnownLatest())
     RetireDroppedReplicas(directory, options.config);
