@@ -175,6 +175,7 @@ class MasterEndpoint final : public ReissueEndpoint {
     bool lacked_tasks_at_result = false;  // At the latest.
     bool needs_complete_replay = false;
     bool has_failed_complete_replay = false;
+    bool has_unverified_last_answer = false;  // As in Replay::History.
   };
 
   static bool IsInWindow(const Step& input) {
@@ -283,7 +284,11 @@ class MasterEndpoint final : public ReissueEndpoint {
       return SwitchReplay(worker, worker.needs_complete_replay ? "does not reproduce all its answers"
                                                                : "depends on tasks that its replay omits");
     }
-    if (header.has_stopped_at_result && header.role != MessageRole::kResult && MayHoldReport(worker) &&
+    worker.has_unverified_last_answer |= header.has_stopped_at_result &&
+                                         header.role == MessageRole::kFinalize &&
+                                         MayHaveDeliveredReport(worker);
+    if (header.has_stopped_at_result && header.role != MessageRole::kResult &&
+        (MayHoldReport(worker) || (worker.has_unverified_last_answer && !worker.needs_complete_replay)) &&
         CanReplayCompletely(worker)) {
       return SwitchReplay(worker,
                           "has left its loop with an answer that may report on all its tasks (if not, set "
@@ -309,6 +314,14 @@ class MasterEndpoint final : public ReissueEndpoint {
     return worker.process->lacks_tasks && job_.mpi_reissue.stop_tags.empty() &&
            std::ranges::any_of(worker.process->partial_answer,
                                [](const auto& part) { return part.second.bytes.size() > 0; });
+  }
+
+  // As MayHoldReport, for an answer that rank 0's program already has.
+  bool MayHaveDeliveredReport(const Worker& worker) const {
+    const auto answer = worker.log.FindLastAnswer();
+    return worker.lacked_tasks_at_result && !worker.needs_complete_replay && !worker.has_finalized &&
+           job_.mpi_reissue.stop_tags.empty() && worker.process->partial_answer.empty() && answer &&
+           answer->has_values;
   }
 
   // Replaces the process, and discards its held answer. A complete replay follows one with gaps, and the
@@ -432,7 +445,7 @@ class MasterEndpoint final : public ReissueEndpoint {
                  .history = {{worker.log.has_started_tasks() && !trial_,
                               worker.log.has_dropped_persistent_messages() && !is_complete, is_complete,
                               (lacks_tasks || is_complete) && CanReplayCompletely(worker),
-                              worker.log.has_mixed_gap()}}});
+                              worker.log.has_mixed_gap(), worker.has_unverified_last_answer}}});
     for (const Step& step : steps) SendStep(worker, step);
   }
 

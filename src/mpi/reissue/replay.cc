@@ -373,7 +373,12 @@ bool Replay::SuppressOutput(MessageRole role, const Envelope& envelope, const Bl
     ThrowMisuse("does not repeat the sends of its earlier process in their order");
   }
   // Rank 0 may have used a result that depended on omitted tasks.
-  if (history_.is_complete && expected->checksum != checksum) ThrowDivergence();
+  if (history_.is_complete && expected->checksum != checksum) {
+    if (!history_.has_unverified_last_answer || replayed_task_count_ > 0) ThrowDivergence();
+    ThrowMisuse<MpiError>(
+        "rank 0 has received a last answer that changes when all tasks are repeated; if that does not "
+        "matter, set stop_tags in [mpi_reissue] to any other tag");
+  }
   // A request for work must not take the place of an answer, or the reverse.
   if (has_taken_task_ && expected->envelope.tag != envelope.tag &&
       (is_request || IsRequest(role, expected->checksum) || !has_open_task_))

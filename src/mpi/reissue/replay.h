@@ -36,8 +36,10 @@ class Replay {
     bool is_complete = false;      // The steps are from the StepArchive, and each result must be identical.
     bool has_alternative = false;  // After a ReplayMismatch, rank 0 can try another replay.
     bool has_mixed_gap = false;    // As in WorkerLog.
+    // Rank 0 has received the last answer from a process that lacked tasks, and then left its loop.
+    bool has_unverified_last_answer = false;
     METACOMM_FIELDS(has_started_tasks, has_dropped_persistent_messages, is_complete, has_alternative,
-                    has_mixed_gap)
+                    has_mixed_gap, has_unverified_last_answer)
   };
   struct Consumption {
     std::optional<uint64_t> new_input_id;  // None if rank 0 knows that it is consumed.

@@ -134,7 +134,7 @@ static int answer_task(int task) {
   return task;
 }
 
-/* Returns the sum of the tasks. */
+/* Returns the sum of the tasks. With the option positive_terms, each adds 1 more, so that task 0 counts. */
 static int answer_tasks(void) {
   int total = 0, next_task;
   MPI_Request request = MPI_REQUEST_NULL;
@@ -151,7 +151,7 @@ static int answer_tasks(void) {
     const int task = next_task;
     if (task < 0) break;
     if (has_option("nonblocking")) MPI_Irecv(&next_task, 1, MPI_INT, 0, MPI_ANY_TAG, comm, &request);
-    total += answer_task(task);
+    total += answer_task(task) + (has_option("positive_terms") ? 1 : 0);
   }
   return total;
 }
