@@ -27,6 +27,9 @@ again, and the unit's later checkpoints are taken after the row.
 This needs a model whose restart file is reproducible. With a timestamp in it, the row is still lost: that model looks like a
 correct one that writes its restored state again when it starts.
 
+On an overloaded host, such a model still lost a row in 3 of 8 completed runs with repeated kills. The cause was not found. The
+rule depends on counts of polled versions, so one that is missed or seen twice may be enough.
+
 ## Cost
 
 Until a continued attempt has shown the order, the worker reads each ambiguous set, keeps up to two in memory, and an

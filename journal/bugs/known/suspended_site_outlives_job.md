@@ -14,10 +14,11 @@ No process remains to tell it of the end.
 
 ## Fix
 
-A site's only host exits after 20 times `reissue_timeout` if it has lost the master in a suspension of over `reissue_timeout`,
-and the master's site refuses connections. A host that was not suspended keeps waiting, since the master's site may have rebooted.
+Open: the site sees the same as in an outage of the master's site, through which it must keep its results. Exiting after a
+suspension if that site refuses connections was built, and undone (`earlier_pause_ends_site_after_master_crash`).
+
+To avoid it: stop that command yourself.
 
 ## Cost
 
-If such a suspension coincides with a reboot of the master's site, and the job is not started again within that time, the
-host's command must be repeated too.
+None.

@@ -19,7 +19,6 @@ constexpr int kStartDelayFactor = 5;
 SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now)
     : regular_count_(job.sites.at(site).GetRegularGatewayCount()),
       spare_timeout_(LivenessTiming(job.reissue_timeout).holder_timeout),
-      reissue_timeout_(job.reissue_timeout),
       gateway_timeout_(std::max<Duration>(kGatewayTimeoutFactor * job.reissue_timeout, 30s)),
       // By then, the ranks of a job with [mpi_reissue] have moved elsewhere.
       master_timeout_(job.mpi_reissue.is_enabled() ? 2 * gateway_timeout_
@@ -42,15 +41,13 @@ void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
 }
 
 void SiteMonitor::AdvanceTime(TimePoint now, bool counts_masters, bool expects_master) {
-  const Duration pause = clock_.Update(now);
+  clock_.Update(now);
   const TimePoint time = clock_.GetTime();
-  if (pause > reissue_timeout_) suspension_time_ = time;
-  // A host that has lost the master in a suspension, or together with every other host of its site, was away,
-  // and may have missed the end. One that has lost only the master belongs to a site that is cut off.
-  const std::optional<TimePoint> absence_time =
-      std::ranges::all_of(gateways_, &Gateway::is_local) ? suspension_time_ : remote_host_time_;
+  // A host that has lost the master together with every other host of its site was away, and may have missed
+  // the end. One that has lost only the master belongs to a site that is cut off, and computes on.
   const bool counts_local_gateways =
-      !absence_time || std::chrono::abs(*absence_time - master_time_) > gateway_timeout_ / 2;
+      std::ranges::all_of(gateways_, &Gateway::is_local) ||
+      std::chrono::abs(remote_host_time_ - master_time_) > gateway_timeout_ / 2;
   bool has_regular_gateway = false;
   size_t connected_count = 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {

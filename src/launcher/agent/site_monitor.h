@@ -43,13 +43,12 @@ class SiteMonitor {
   };
 
   const size_t regular_count_;
-  const Duration spare_timeout_, reissue_timeout_, gateway_timeout_, master_timeout_;
+  const Duration spare_timeout_, gateway_timeout_, master_timeout_;
   RunningClock clock_;
   std::vector<Gateway> gateways_;
   TimePoint gateway_time_;  // Of the latest connection to a gateway that serves the run.
   TimePoint master_time_;
-  TimePoint remote_host_time_;                // Of the latest contact with another host of the site.
-  std::optional<TimePoint> suspension_time_;  // Of this process's latest pause above reissue_timeout_.
+  TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
   bool is_isolated_ = false;
   std::optional<RunState> final_state_;
   TimePoint end_time_;

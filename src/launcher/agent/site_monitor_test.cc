@@ -107,24 +107,6 @@ TEST_F(SiteMonitorTest, OwnGatewayHidesNoMissedEndButServesACutOffSite) {
   EXPECT_FALSE(has_lost_run({connected, {.has_master = true}, {}})) << "the others die before a cut";
 }
 
-TEST_F(SiteMonitorTest, OnlyHostHasMissedTheEndIfItWasSuspendedAndIsRefused) {
-  const auto has_lost_run = [](Duration suspension, bool is_refused) {
-    JobDescription job = MakeJob();
-    job.sites[0].gateway_hosts.assign(4, "g0");
-    TimePoint now;
-    SiteMonitor monitor(job, 0, "g0", now);
-    monitor.HandleRunState(0, {.has_master = true});
-    monitor.AdvanceTime(now += suspension);
-    monitor.HandleRunState(0, {});
-    for (const TimePoint end_time = now + 21min; now < end_time;)
-      monitor.AdvanceTime(now += SiteMonitor::kUpdateInterval);
-    return monitor.DescribeLossOfRun(is_refused).has_value();
-  };
-  EXPECT_TRUE(has_lost_run(1h, true));
-  EXPECT_FALSE(has_lost_run(1h, false)) << "the site is cut off";
-  EXPECT_FALSE(has_lost_run(0s, true)) << "the master's site has rebooted";
-}
-
 TEST_F(SiteMonitorTest, CutOffSiteWaitsForTwiceItsAutonomy) {
   ConnectGateways({0}, {});
   AdvanceTime(119min);

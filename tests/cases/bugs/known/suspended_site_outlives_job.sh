@@ -2,6 +2,7 @@
 # The only host of a manual site is suspended, and continues after the job has ended. reissue_timeout is 1.5 s.
 # Expected: its command exits within 40 s, which is over 20 times reissue_timeout.
 # CONTROL=1 suspends nothing.
+# Expected failure: open
 # shellcheck disable=SC2034,SC2154 # hosts_common.sh reads program, and sets command_pid.
 source "$(dirname "$0")/hosts_common.sh"
 
