@@ -14,13 +14,12 @@ A changed test or listing is checked by repeating a saved unit, which side effec
 
 ## Fix
 
-An empty regular file matters only by existing. If earlier units have missed it, the job has not written it, and it was created
-between two launches, it now counts like an edited input: the resume ends with status 2, and saves no result that has found it.
+Open. A resume was refused if it found an empty file that earlier units had missed, and that was created between two launches.
+That was undone: it also ended correct jobs whose own members had created the file
+(../comparisons/marker_of_other_site_ends_job_after_master_crash.md). Nothing durable records who has created a tested file.
 
-Other changes of tested paths stay unchecked, since ordinary work makes them (resume_with_side_effects_accepts_own_markers.sh):
-a new directory or log, a file that the user removes before a retry, and a marker that appears during the run, which another
-site's unit may have created.
+To avoid it: pass such settings as arguments, or as the contents of a file.
 
 ## Cost
 
-A harmless marker, such as `verbose`, is refused too. `--accept-changes` continues with the saved results.
+None.

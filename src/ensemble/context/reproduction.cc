@@ -128,19 +128,29 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
   const auto is_metadata = [&](const std::string& path) {
     return has_other_field && has_metadata_name(path);
   };
-  const bool has_numeric_field = std::ranges::any_of(
-      first_sample_, [](const auto& entry) { return !entry.second.is_text && !entry.second.values.empty(); });
+  // The arrays of a file change no verdict on another field.
+  const auto is_decoded = [&](const std::string& path) {
+    return GetField(first_sample_, path).is_decoded || GetField(reference_, path).is_decoded;
+  };
+  const bool has_numeric_field = std::ranges::any_of(first_sample_, [](const auto& entry) {
+    return !entry.second.is_text && !entry.second.is_decoded && !entry.second.values.empty();
+  });
   const bool has_random_outcome = std::ranges::any_of(variations_, [&](const auto& entry) {
-    return entry.second > kMaxScalingEffect && IsDiscrete(entry.first) && !is_metadata(entry.first);
+    return entry.second > kMaxScalingEffect && IsDiscrete(entry.first) && !is_metadata(entry.first) &&
+           !is_decoded(entry.first);
   });
   const bool has_effect = std::ranges::any_of(jumps_, [&](const auto& entry) {
     return entry.second > 0 && GetValue(variations_, entry.first) <= kScaleIncrement &&
-           !is_metadata(entry.first) && !GetField(first_sample_, entry.first).is_decoded;
+           !is_metadata(entry.first) && !is_decoded(entry.first);
   });
   const Differences stable_differences = MeasureDifferences(reference_, stable_sample_);
   const Differences scaled_differences = MeasureDifferences(reference_, scaled_sample_);
   const auto magnitudes = MeasureMagnitudes(reference_, first_sample_);
-  const double max_magnitude = GetMaximum(magnitudes);
+  auto selected_magnitudes = magnitudes;
+  std::erase_if(selected_magnitudes, [&](const auto& entry) { return is_decoded(entry.first); });
+  const double max_selected_magnitude = GetMaximum(selected_magnitudes),
+               max_file_magnitude = GetMaximum(magnitudes);
+  const bool has_any_effect = GetMaximum(jumps_) > 0;
   Assessment assessment;
   for (const auto& [path, whole_difference] : MeasureDifferences(reference_, first_sample_, tolerance_)) {
     const double variation = GetValue(variations_, path), difference = GetValue(stable_differences, path);
@@ -156,6 +166,7 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
     const double effect = is_threshold ? later_effect : std::max(jump, later_effect);
     const bool is_smooth = effect > 0 && effect <= tolerance_;
     const double magnitude = magnitudes.at(path);
+    const double max_magnitude = is_decoded(path) ? max_file_magnitude : max_selected_magnitude;
     if (difference <= kReportedEffectRatio * effect || effect > kMaxScalingEffect ||
         (magnitude <= std::min(kMaxNoiseMagnitude, kMaxRelativeNoiseMagnitude * max_magnitude) &&
          !is_smooth && (scaling_count_ > 0 || !can_scale_)) ||
@@ -173,10 +184,13 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
     if (is_threshold && (!is_smooth || jump <= kDifferenceWithoutSensitivity) &&
         difference <= kExplainedJumpCount * jump)
       continue;
-    // A file also has diagnostics that nobody has selected as results, and that may amplify rounding.
-    if (field.is_decoded && !is_smooth && !has_other_data_) continue;
+    // A file also has diagnostics that nobody has selected as results. They may amplify rounding, or depend
+    // on no parameter.
+    if (field.is_decoded && (has_other_data_ ? has_any_effect && jump == 0 && effect == 0
+                                             : !is_smooth || difference <= kDifferenceWithoutSensitivity))
+      continue;
     const bool lacks_sensitivity =
-        is_threshold ? !is_smooth : (!has_effect || field.is_decoded) && (scaling_count_ > 0 || !can_scale_);
+        is_threshold || field.is_decoded ? !is_smooth : !has_effect && (scaling_count_ > 0 || !can_scale_);
     if (lacks_sensitivity &&
         ((difference <= kDifferenceWithoutSensitivity && !has_other_data_) || HasResidualName(path) ||
          magnitude <= std::min(kMaxResidualMagnitude, kMaxRelativeResidualMagnitude * max_magnitude)))

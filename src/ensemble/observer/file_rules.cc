@@ -278,8 +278,6 @@ void FileRules::FinishListing(const std::string& name, const Listing& listing) {
       !outputs_.contains(listing.state.path) &&
       !FindCoveringMark(environment_.ReadState(listing.state.path))) {
     reported->second.digest = listing.digest;
-    reported->second.stamp =
-        listing.digest == 1 && listing.state.type != Type::kRegular ? listing.state.stamp : 0;
     reported->second.change_time =
         std::max(ReadChangeTime(listing.state), is_new ? 0s : environment_.ReadPathTime(listing.path));
   }

@@ -88,7 +88,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
     } else {
       for (const auto& [name, other_site] : sites_) {
         const Entry* other = name != record.site ? FindEntry(sites_, name, file) : nullptr;
-        if (other != nullptr && file.is_input() && file.stamp != 0 && other->stamp == file.stamp)
+        if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
           shared_directory_keys_.insert(ComputeDirectoryKey(name, record.site, file.path));
       }
       Entry entry{file.digest,       file.stamp,      file.change_time,
@@ -303,23 +303,6 @@ std::optional<PathChange> InputFileMonitor::FindAddedInput(const Site& site,
   return std::nullopt;
 }
 
-// Units of an earlier launch have missed it, and it was created after the site's last record. A later one may
-// be the work of another site's units.
-std::optional<PathChange> InputFileMonitor::FindAddedMarker(const Site& site,
-                                                            const LoggedObservation& record) const {
-  for (const ObservedFile& file : record.files) {
-    if (!file.IsMarker() || file.change_time <= site.report_time || file.change_time > options_.start_time)
-      continue;
-    const Entry* entry = FindEntry(sites_, record.site, file);
-    if (entry == nullptr || entry->digest != kMissingFileDigest || MayChange(record, {Kind::kData}, *entry))
-      continue;
-    ObservedFile marker = file;
-    marker.path.resize(file.path.size() - std::string_view(kStatusSuffix).size());
-    return DescribeNewFile(marker, true);
-  }
-  return std::nullopt;
-}
-
 bool InputFileMonitor::HasNewFiles(const Site& site, const LoggedObservation& record) const {
   // Appended units bring their own files.
   const Duration start_time =
@@ -392,10 +375,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   }
   std::optional<PathChange>& change = comparison.path_change =
       FindReplacement(site, record, context, has_other_staged_files);
-  if (!context.can_repeat_unit && has_side_effects_) {
-    if (!change) change = FindAddedInput(site, record);
-    if (!change) change = FindAddedMarker(site, record);
-  }
+  if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {{change->description}, change->is_acceptable};
   if (!change && has_earlier_units) change = FindChangedPath(site, record);

@@ -124,7 +124,6 @@ class InputFileMonitor {
   std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record,
                                             const BatchContext& context, bool has_other_staged_files);
   std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
-  std::optional<PathChange> FindAddedMarker(const Site& site, const LoggedObservation& record) const;
   bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
   static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);
   std::optional<PathChange> FindChangedListing(Site& site, const LoggedObservation& record) const;

@@ -55,10 +55,6 @@ struct ObservedFile {
   bool DiffersOnlyInSize(uint64_t other_digest) const {
     return digest > 1 && other_digest > 1 && path.ends_with(kStatusSuffix);
   }
-  // Whether this is a tested, empty, regular file. A tested directory has the same digest, but a stamp.
-  bool IsMarker() const {
-    return kind == Kind::kListing && digest == 1 && stamp == 0 && path.ends_with(kStatusSuffix);
-  }
   bool operator==(const ObservedFile&) const = default;
 };
 
