@@ -19,18 +19,19 @@ checkpoint_history.cc, IsOutdated: exempts a file that has always grown (2740108
 
 ## Fix
 
-The model of `initial_restart_file_stops_checkpoints` makes the same writes, and can be continued only after its restart file.
-So no rule on those writes can be right, and the continued attempt decides (`CheckpointVerifier`). Such an ambiguous set is stored
-one version late, with the checksum of the next restart file. An attempt that produces that file without the row has skipped a write. It starts
-again, and the unit's later checkpoints are taken after the row.
+Open: no rule on the writes can be right. The model of `initial_restart_file_stops_checkpoints` makes the same ones: a
+restart file, a row after a long pause, a restart file after a short one. It can be continued only after the restart
+file, and this model only after the row. Following the order of the first writes was tried, and left that model without
+checkpoints. Taking the longer pause for the computation was tried, and fails this script.
 
-This needs a model whose restart file is reproducible. With a timestamp in it, the row is still lost: that model looks like a
-correct one that writes its restored state again when it starts.
+Letting the continued attempt decide was built, and undone. An ambiguous set was stored one version late, and discarded if the
+continued attempt wrote the files in another order. A first checkpoint was discarded if its second version added a file, and
+several closes of one file counted as one version. That passed this script and three others. But of 80 random models with two
+files, each interrupted six times, 27 still had a wrong result, against 32 before. It also caused five regressions, whose scripts
+are in `restarts/`.
 
-On an overloaded host, such a model still lost a row in 3 of 8 completed runs with repeated kills. The cause was not found. The
-rule depends on counts of polled versions, so one that is missed or seen twice may be enough.
+To avoid it: append to the output immediately before writing the restart file.
 
 ## Cost
 
-Until a continued attempt has shown the order, the worker reads each ambiguous set, keeps up to two in memory, and an
-interruption loses one more version. A refuted checkpoint loses the unit's progress once.
+None.

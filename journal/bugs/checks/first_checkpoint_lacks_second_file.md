@@ -20,14 +20,14 @@ conflicts with stages_get_no_checkpoint).
 
 ## Fix
 
-The writes before the interruption cannot tell this model from `stages_get_no_checkpoint`, but those of the continued attempt
-can. If it replaces each file of a first checkpoint once, and then adds another, that checkpoint has lacked the file. The
-attempt starts again from the beginning (`CheckpointVerifier`).
+Open: no rule on the writes can be right. Until its second stage ends, the wrapper of `stages_get_no_checkpoint` looks
+the same: it has written the first named file once, and no other. It needs that checkpoint, and this model must not get
+it. Waiting for a match of each pattern was tried, and undone.
 
-A first checkpoint is still continued by a model that ends without writing the second file, closes the first one twice, or
-gives each version new names.
+A later attempt passed this script, and was undone (`checks/checkpoint_lacks_row_of_growing_file`).
+
+To avoid it: let the model start from the beginning unless all its restart files exist.
 
 ## Cost
 
-A model that adds a file only with its second version loses its work until then if it is interrupted between them. That happens at
-most once for a unit, so it still finishes across allocations.
+None.

@@ -14,12 +14,22 @@ attempt gets no further checkpoint, and the status has a warning.
 
 ## Fix
 
-This model and that of `checkpoint_mixes_files_after_long_pause` make the same writes, and can be continued at opposite points.
-The set before the longer pause is now stored once the next version is complete, so the continued attempt has a version left
-to write. It is kept only if it changes the older file first, as the interrupted attempt did (`CheckpointVerifier`).
+Open: no rule on the writes can be right. This model and that of `checkpoint_mixes_files_after_long_pause` write
+`day.rst`, then `volume.rst` after 2.5 s, `day.rst` after 0.6 s, and so on. This one can be continued only after
+`day.rst`, and the other only after `volume.rst`. Each rule was run on both:
 
-A model that also repeats its initial write when it continues still starts again (`repeated_initial_write_stops_checkpoints`).
+| Rule | This model | The other |
+|---|---|---|
+| Release 0.3.0: wait for a quiet time | Continues | Wrong answer |
+| The longer pause is the computation, without any other rule | Continues | Wrong answer |
+| Store nothing if times and order disagree (kept) | Starts again | Right answer |
+
+Checking which file a continued attempt writes first fails for a model that repeats its initial write.
+
+A later attempt passed this script, and was undone (`checks/checkpoint_lacks_row_of_growing_file`).
+
+To avoid it: write all restart files at the start, or none.
 
 ## Cost
 
-See `checkpoint_lacks_row_of_growing_file`.
+None.

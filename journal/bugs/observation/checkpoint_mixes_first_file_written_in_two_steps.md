@@ -14,12 +14,13 @@ second file. The member continues from the mixed state, with status 0.
 
 ## Fix
 
-A file that has followed several writes of another is outdated while the other has been written at most as often again, and
-those writes span at most two thirds of the pause before them. A model that writes its restart file at each step, and its output
-less often, spaces its writes evenly. Also tested by `CheckpointHistoryTest.FirstFileMayBeClosedTwice`.
+Open. A correct model that writes its restart file at each step, and its output at every second one, writes in the same
+order. Only a further threshold of time could tell the two apart.
 
-The rule needs earlier writes of the same attempt, so it does not cover the first version of a continued one.
+A later attempt passed this script, and was undone (`checks/checkpoint_lacks_row_of_growing_file`).
+
+To avoid it: write the files of one state under temporary names, and then rename them.
 
 ## Cost
 
-None known.
+None.

@@ -13,8 +13,8 @@ A wrapper with numbered stages is interrupted once. Its correct result is discar
 
 ## Fix
 
-Only a file of the same name counts as a replacement.
+The attempt that caused this is undone, with the code named above (`checks/checkpoint_lacks_row_of_growing_file`).
 
 ## Cost
 
-None.
+The bugs that it had fixed are open again.

@@ -9,13 +9,15 @@ A model writes a restart file at its start. An interruption on its second day re
 
 ## Cause
 
-The set of the initial restart file and the first row is stored before any period is known, and the next one is ambiguous.
+The set of the initial restart file and the first row is stored before any period is known, and the next one is refused.
 
 ## Fix
 
-Once the next restart file follows that row after a short pause, the stored set is withdrawn. An interruption within that
-one pause can still continue it.
+Open, and worse than release 0.3.0. Withdrawing the stored set once the next restart file follows passed this script. It was part
+of the attempt in `checks/checkpoint_lacks_row_of_growing_file`, and was undone with it.
+
+To avoid it: write all files at the start, or none.
 
 ## Cost
 
-Such a member has no checkpoint until its second version is complete.
+None.

@@ -13,8 +13,8 @@ Its first write decides nothing, so each attempt delayed its checkpoints for ano
 
 ## Fix
 
-The unit's later checkpoints are stored without a delay.
+The attempt that caused this is undone, with the code named above (`checks/checkpoint_lacks_row_of_growing_file`).
 
 ## Cost
 
-None.
+The bugs that it had fixed are open again.

@@ -13,8 +13,8 @@ A continued attempt with a slow start writes two restart files, and stores neith
 
 ## Fix
 
-The rule applies only if the same attempt has written the older file.
+The attempt that caused this is undone, with the code named above (`checks/checkpoint_lacks_row_of_growing_file`).
 
 ## Cost
 
-None.
+The bugs that it had fixed are open again.

@@ -13,8 +13,8 @@ A member continues from a mixed pair of restart files, and loses a day's melt, w
 
 ## Fix
 
-Such a write confirms and proves nothing, in either file.
+The attempt that caused this is undone, with the code named above (`checks/checkpoint_lacks_row_of_growing_file`).
 
 ## Cost
 
-See `repeated_initial_write_stops_checkpoints`.
+The bugs that it had fixed are open again.

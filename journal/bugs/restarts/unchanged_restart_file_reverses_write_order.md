@@ -13,8 +13,8 @@ A correct checkpoint is refuted, and after a second interruption a day's rain co
 
 ## Fix
 
-That of `unchanged_restart_file_confirms_mixed_checkpoint`.
+The attempt that caused this is undone, with the code named above (`checks/checkpoint_lacks_row_of_growing_file`).
 
 ## Cost
 
-None.
+The bugs that it had fixed are open again.

@@ -110,13 +110,7 @@ std::optional<SharedBytes> PackCheckpointFiles(
   return SharedBytes(buffer, {buffer.get(), std::ranges::copy(trailer_bytes, end).out});
 }
 
-SharedBytes AppendArchiveMetadata(const SharedBytes& archive, ByteView metadata) {
-  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(archive.size() + metadata.size());
-  uint8_t* end = std::ranges::copy(ByteView(archive), buffer.get()).out;
-  return SharedBytes(buffer, {buffer.get(), std::ranges::copy(metadata, end).out});
-}
-
-SharedBytes UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
+void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
   ByteReader reader(archive);
   std::vector<ArchiveEntry> entries;
   ReadValue(reader, archive, entries);
@@ -141,7 +135,6 @@ SharedBytes UnpackCheckpointFiles(const SharedBytes& archive, const std::filesys
   for (const ArchiveLink& link : trailer.links)
     std::filesystem::create_symlink(link.is_below_scratch ? (directory / link.target).native() : link.target,
                                     clear_path(link.path));
-  return archive.Slice(reader.remaining());
 }
 
 uint64_t ComputeArchiveChecksum(const SharedBytes& archive) {

@@ -23,11 +23,8 @@ struct ArchivePaths {
 std::optional<SharedBytes> PackCheckpointFiles(
     const std::filesystem::path& directory, const ArchivePaths& paths,
     const std::function<bool(const std::vector<FileVersion>&)>& is_complete);
-// Returns a copy of `archive`, which has no metadata yet, with `metadata`.
-SharedBytes AppendArchiveMetadata(const SharedBytes& archive, ByteView metadata);
-// Replaces any files of the same names, without writing through their links. Returns the metadata, which may
-// be empty. Throws kSystem.
-SharedBytes UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory);
+// Replaces any files of the same names, without writing through their links. Throws kSystem.
+void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory);
 // Equal for two archives that differ only in the files' times.
 uint64_t ComputeArchiveChecksum(const SharedBytes& archive);
 

@@ -1,7 +1,6 @@
 #include "table/member/checkpoint_history.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 namespace metacomm {
@@ -11,7 +10,6 @@ namespace {
 constexpr int kPeriodDivisor = 3;
 // A shorter pause between two files is not the computation between two versions.
 constexpr Duration kMinComputeTime = 500ms;
-constexpr size_t kMaxRecordedTimeCount = 32;  // Of one file.
 
 }  // namespace
 
@@ -20,21 +18,17 @@ std::string GetSeriesName(std::string path) {
   return path;
 }
 
-bool IsShortPause(Duration pause, Duration period) { return pause <= period / kPeriodDivisor; }
-
 CheckpointHistory::CheckpointHistory(const FileVersions& files, Duration start_time)
     : start_time_(start_time), versions_(files) {
   for (const auto& [path, version] : files) {
-    writes_[path].times = {version.modification_time};
-    std::deque<Duration>& series_times = series_[GetSeriesName(path)].additions.times;
-    series_times = std::max(series_times, writes_[path].times);
+    std::optional<Duration>& series_time = series_[GetSeriesName(path)].additions.latest_time;
+    series_time = std::max(series_time, writes_[path].latest_time = version.modification_time);
   }
 }
 
 void CheckpointHistory::Writes::AddVersion(const FileVersion& version) {
   if (++count == 1) first_time = version.modification_time;
-  times.push_back(version.modification_time);
-  if (times.size() > kMaxRecordedTimeCount) times.pop_front();
+  previous_time = std::exchange(latest_time, version.modification_time);
   has_always_grown = has_always_grown && (count == 1 || version.size > size);
   size = version.size;
 }
@@ -55,90 +49,35 @@ void CheckpointHistory::RecordFiles(const FileVersions& files) {
   for (const auto& [name, version] : additions) series_[name].additions.AddVersion(version);
 }
 
-const CheckpointHistory::Writes& CheckpointHistory::GetWrites(const std::string& path) const {
-  static const Writes kNoWrites;
-  const auto series = series_.find(GetSeriesName(path));
-  if (series == series_.end()) return kNoWrites;
-  if (!series->second.is_replaced_in_place) return series->second.additions;
-  const auto writes = writes_.find(path);
-  return writes != writes_.end() ? writes->second : kNoWrites;
-}
-
-uint64_t CheckpointHistory::CountWrites(const std::string& path) const { return GetWrites(path).count; }
-
-bool CheckpointHistory::IsNewFile(const std::string& path) const {
-  return GetWrites(path).count == 1 && GetWrites(path).times.size() == 1;
-}
-
-bool CheckpointHistory::IsGrowingFile(const std::string& path) const { return GetWrites(path).IsGrowing(); }
-
-Duration CheckpointHistory::GetTolerance(const Writes& newer_file) const {
-  return (newer_file.times.back() - std::max(newer_file.GetPreviousTime(), start_time_)) / kPeriodDivisor;
-}
-
 bool CheckpointHistory::IsOutdated(const Writes& file, const Writes& newer_file) const {
-  if (!first_path_.empty() && &file == &GetWrites(first_path_) && file.count == newer_file.count)
-    return false;
   // A file that is written less often is no part of each version.
-  if (file.count + 1 < newer_file.count) return IsOutdatedAfterRepeatedWrites(file, newer_file);
-  const Duration tolerance = GetTolerance(newer_file);
-  const Duration offset = file.times.back() - newer_file.GetPreviousTime();
-  return offset <= tolerance ? offset >= -tolerance : file.count == 0;
-}
-
-// A model may close newer_file several times for each version.
-bool CheckpointHistory::IsOutdatedAfterRepeatedWrites(const Writes& file, const Writes& newer_file) const {
-  const std::deque<Duration>& times = newer_file.times;
-  const auto next = std::ranges::upper_bound(times, file.times.back());
-  if (file.count == 0 || next == times.begin() || next == times.end()) return false;
-  const Duration pause = *next - std::max(next[-1], start_time_);
-  const Duration max_span = pause - pause / kPeriodDivisor;
-  if (!IsShortPause(file.times.back() - next[-1], pause) || times.back() - *next > max_span) return false;
-  const auto first =
-      file.times.size() > 1 ? std::upper_bound(times.begin(), next, file.GetPreviousTime()) : times.begin();
-  return next - first > 1 && times.end() - next <= next - first && next[-1] - *first <= max_span;
-}
-
-// An output's header may precede the first restart file, so a newer file that grows begins no version.
-bool CheckpointHistory::IsAmbiguous(const Writes& file, const Writes& newer_file) const {
-  const Duration tolerance = GetTolerance(newer_file);
-  return file.count > 0 && file.count + 1 == newer_file.count && !newer_file.has_always_grown &&
-         file.times.back() - newer_file.GetPreviousTime() > tolerance &&
-         file.first_time - newer_file.first_time > tolerance &&
-         newer_file.times.back() - file.times.back() >= kMinComputeTime;
-}
-
-template <typename Predicate>
-std::optional<AmbiguousFilePair> CheckpointHistory::FindPair(const FileVersions& files,
-                                                             const Predicate& predicate) const {
-  std::map<const Writes*, std::string> paths;  // The newest of each series.
-  for (const auto& [path, version] : files) {
-    if (!writes_.contains(path)) continue;
-    std::string& newest_path = paths[&GetWrites(path)];
-    if (newest_path.empty() || version.modification_time >= files.at(newest_path).modification_time)
-      newest_path = path;
-  }
-  for (const auto& [newer_file, newer_path] : paths) {
-    if (newer_file->times.size() < 2) continue;
-    for (const auto& [file, path] : paths) {
-      if (!file->times.empty() && file->times.back() < newer_file->times.back() &&
-          predicate(*file, *newer_file))
-        return AmbiguousFilePair{path, newer_path};
-    }
-  }
-  return std::nullopt;
+  if (!newer_file.previous_time || !file.latest_time || !newer_file.latest_time ||
+      file.latest_time >= newer_file.latest_time || file.count + 1 < newer_file.count)
+    return false;
+  const Duration tolerance =
+      (*newer_file.latest_time - std::max(*newer_file.previous_time, start_time_)) / kPeriodDivisor;
+  const Duration offset = *file.latest_time - *newer_file.previous_time;
+  if (offset <= tolerance) return offset >= -tolerance;
+  if (file.count == 0) return true;
+  // An output's header may precede the first restart file, or an initial restart file the first output.
+  if (newer_file.has_always_grown || (file.count > 1 && file.has_always_grown)) return false;
+  // Each version begins with newer_file, as the first has.
+  return file.count < newer_file.count && file.first_time - newer_file.first_time > tolerance &&
+         *newer_file.latest_time - *file.latest_time >= kMinComputeTime;
 }
 
 std::optional<std::string> CheckpointHistory::FindOutdatedFile(const FileVersions& files) const {
-  const auto pair = FindPair(files, std::bind_front(&CheckpointHistory::IsOutdated, this));
-  return pair ? std::optional(pair->older_path) : std::nullopt;
-}
-
-std::optional<AmbiguousFilePair> CheckpointHistory::FindAmbiguousPair(const FileVersions& files) const {
-  const auto pair = FindPair(files, [this](const Writes& file, const Writes& newer_file) {
-    return !file.IsGrowing() && IsAmbiguous(file, newer_file);
-  });
-  return pair ? pair : FindPair(files, std::bind_front(&CheckpointHistory::IsAmbiguous, this));
+  std::map<const Writes*, std::string> paths;
+  for (const auto& [path, version] : files) {
+    if (!writes_.contains(path)) continue;
+    const Series& series = series_.at(GetSeriesName(path));
+    paths[series.is_replaced_in_place ? &writes_.at(path) : &series.additions] = path;
+  }
+  for (const auto& file : paths) {
+    if (std::ranges::any_of(paths, [&](const auto& other) { return IsOutdated(*file.first, *other.first); }))
+      return file.second;
+  }
+  return std::nullopt;
 }
 
 }  // namespace metacomm

@@ -11,9 +11,9 @@ struct Write {
   uint64_t size = 8;
 };
 
-// Returns a character for each write: '+' if the files are a checkpoint after it, '-' if one is outdated, and
-// '?' if a pair is ambiguous. Writes at negative times are restored files.
-std::string ClassifyWrites(const std::vector<Write>& writes, const std::string& first_path = "") {
+// Returns a character for each write: '+' if the files are a checkpoint after it, and '-' if one is outdated.
+// Writes at negative times are restored files.
+std::string ClassifyWrites(const std::vector<Write>& writes) {
   FileVersions files;
   CheckpointHistory history(files, 0s);
   std::string verdicts;
@@ -23,10 +23,8 @@ std::string ClassifyWrites(const std::vector<Write>& writes, const std::string& 
       history = CheckpointHistory(files, 0s);
       continue;
     }
-    history.SetFirstPath(first_path);
     history.RecordFiles(files);
-    const char verdict = history.FindAmbiguousPair(files) ? '?' : '+';
-    verdicts += history.FindOutdatedFile(files) ? '-' : verdict;
+    verdicts += history.FindOutdatedFile(files) ? '-' : '+';
   }
   return verdicts;
 }
@@ -41,17 +39,6 @@ TEST(CheckpointHistoryTest, SecondFileIsAwaitedHoweverLateItIs) {
 TEST(CheckpointHistoryTest, SecondFileMayBeClosedTwice) {
   EXPECT_EQ(ClassifyWrites({{"a", 100}, {"b", 105}, {"b", 106}, {"a", 200}, {"b", 205}, {"b", 206}}),
             "+++-++");
-}
-
-TEST(CheckpointHistoryTest, FirstFileMayBeClosedTwice) {
-  EXPECT_EQ(
-      ClassifyWrites({{"a", 100}, {"a", 105}, {"b", 106}, {"a", 200}, {"a", 205}, {"b", 206}, {"a", 300}}),
-      "+++--+-");
-}
-
-TEST(CheckpointHistoryTest, RareOutputDelaysNoCheckpoint) {
-  EXPECT_EQ(ClassifyWrites({{"a", 100}, {"a", 200}, {"a", 300}, {"out", 301}, {"a", 400}, {"a", 500}}),
-            "++++++");
 }
 
 TEST(CheckpointHistoryTest, RestoredFilesAreOneVersion) {
@@ -73,20 +60,18 @@ TEST(CheckpointHistoryTest, FileOfAnotherPeriodDelaysOneCheckpointAtMost) {
 
 TEST(CheckpointHistoryTest, FilesInRotationAreTakenAfterEachCycle) {
   EXPECT_EQ(ClassifyWrites({{"a", 100}, {"b", 210}, {"a", 300}, {"b", 410}, {"a", 500}, {"b", 590}}),
-            "++?+?+");
+            "++-+-+");
 }
 
 TEST(CheckpointHistoryTest, InitialWriteDoesNotShiftTheVersions) {
-  EXPECT_EQ(ClassifyWrites({{"a", 0}, {"out", 100, 1}, {"a", 109}, {"out", 200, 2}, {"a", 209}}), "++?-?");
+  EXPECT_EQ(ClassifyWrites({{"a", 0}, {"out", 100, 1}, {"a", 109}, {"out", 200, 2}, {"a", 209}}), "++--+");
   EXPECT_EQ(ClassifyWrites({{"out", 0, 1}, {"a", 100}, {"out", 109, 2}, {"a", 200}, {"out", 209, 3}}),
             "+++-+");
   EXPECT_EQ(ClassifyWrites({{"day", 0}, {"a", 100}, {"day", 100.1}, {"a", 200}, {"day", 200.1}}), "+++-+");
 }
 
-TEST(CheckpointHistoryTest, PairIsAmbiguousIfOrderAndTimesDisagree) {
-  const std::vector<Write> writes = {{"a", 0}, {"b", 9}, {"a", 10}, {"b", 19}, {"a", 20}, {"b", 29}};
-  EXPECT_EQ(ClassifyWrites(writes), "++?-?-");
-  EXPECT_EQ(ClassifyWrites(writes, "a"), "++?+?+");
+TEST(CheckpointHistoryTest, NothingIsTakenIfOrderAndTimesDisagree) {
+  EXPECT_EQ(ClassifyWrites({{"a", 0}, {"b", 9}, {"a", 10}, {"b", 19}, {"a", 20}, {"b", 29}}), "++----");
 }
 
 }  // namespace

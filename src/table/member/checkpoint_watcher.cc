@@ -8,8 +8,6 @@
 #include <ranges>
 #include <thread>
 
-#include "base/checksum.h"
-#include "base/files/file_system.h"
 #include "base/system/process_status.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
@@ -17,8 +15,6 @@
 
 namespace metacomm {
 namespace {
-
-using OrderKind = CheckpointWriteOrder::Kind;
 
 // The scratch directory may be on a file server, which thousands of workers share.
 constexpr int kPollsPerInterval = 40;
@@ -96,8 +92,7 @@ Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_
 
 CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
                                      const ScratchDirectory& scratch, const std::string& model_identity,
-                                     std::function<bool()> is_attempt_intact,
-                                     const CheckpointWriteOrder& order)
+                                     std::function<bool()> is_attempt_intact)
     : session_(session),
       options_(options),
       scratch_(scratch),
@@ -107,39 +102,14 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
   session_.SetStateChecksum(ComputeArchiveChecksum);
   Observer::GetInstance().RecordAbandonedFiles();
   session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
-  CheckpointMetadata metadata{order};
-  const bool is_loaded =
-      !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
-        const SharedBytes bytes = UnpackCheckpointFiles(archive, scratch_path_);
-        if (!bytes.empty()) metadata = Deserialize<CheckpointMetadata>(bytes);
-      });
-  is_restored_ = is_loaded && metadata.has_files;
+  is_restored_ = !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
+    UnpackCheckpointFiles(archive, scratch_path_);
+  });
   saved_files_ = ListEntries().files;
   // The directory has just been filled, and a file server's clock may differ from this host's.
   struct stat status{};
   stat(scratch_path_.c_str(), &status);
   history_ = CheckpointHistory(saved_files_, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns);
-  history_.SetFirstPath(metadata.order.first_path);
-  verifier_ = {std::move(metadata), saved_files_, std::bind_front(&CheckpointWatcher::ReadChecksum, this)};
-  // Otherwise an interruption before the next checkpoint could lead to the same discarded one again.
-  if (!is_loaded && order != CheckpointWriteOrder()) SaveEmptyCheckpoint();
-}
-
-void CheckpointWatcher::SaveEmptyCheckpoint() {
-  SaveFiles({PackCheckpointFiles(scratch_path_, {}, [](const auto&) { return true; }).value(),
-             staged_entries_.files,
-             {.order = verifier_.order(), .has_files = false}});
-}
-
-bool CheckpointWatcher::HasSavedMixedPair() const {
-  if (is_restored_ || !NeedsSuccessor()) return false;
-  const auto& [older_path, newer_path] = *ambiguous_pair_;
-  if (!saved_files_.contains(newer_path) ||
-      !ContainsAll(saved_files_, {{older_path, recorded_files_.at(older_path)}}))
-    return false;
-  const Duration time = recorded_files_.at(newer_path).modification_time;
-  const Duration period = time - saved_files_.at(newer_path).modification_time;
-  return period > 0s && IsShortPause(time - saved_files_.at(older_path).modification_time, period);
 }
 
 // The next attempt is staged as this one was.
@@ -192,15 +162,6 @@ void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
     SaveChangedFiles(has_exited ? MemberState::kExited : MemberState::kKilled);
 }
 
-void CheckpointWatcher::HandleSuccess() {
-  try {
-    if (is_restored_) RecordVersions(ListEntries().files);
-  } catch (const std::runtime_error& error) {
-    LogMessage(error.what());
-  }
-  verifier_.HandleExit();
-}
-
 // The signal would end a process without a handler, such as the shell that waits for the model.
 void CheckpointWatcher::SendSignal() {
   for (const pid_t pid : ListDescendantsWithHandler(options_.signal_number))
@@ -238,12 +199,11 @@ bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state)
   if (state != MemberState::kRunning) return state == MemberState::kKilled;
   const TimePoint now = GetMonotonicTime();
   if (std::exchange(polled_files_, files) != files) change_time_ = now;
-  const Duration spread = has_lost_files ? kMaxQuietTime : MeasureTimeSpread(files, saved_files_);
-  const bool is_recent = now - change_time_ < std::min(spread, kMaxQuietTime);
-  if (NeedsSuccessor()) return is_recent;  // No checkpoint need be due.
-  // A model may also write its files in rotation, or append to one all the time.
   mixed_since_ = mixed_since_.value_or(now);
-  return is_recent && now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);
+  const Duration spread = has_lost_files ? kMaxQuietTime : MeasureTimeSpread(files, saved_files_);
+  // A model may also write its files in rotation, or append to one all the time.
+  return now - change_time_ < std::min(spread, kMaxQuietTime) &&
+         now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);
 }
 
 void CheckpointWatcher::RecordVersions(FileVersions files) {
@@ -254,72 +214,12 @@ void CheckpointWatcher::RecordVersions(FileVersions files) {
   std::erase_if(files, [&](const auto& file) {
     return is_incomplete(file.second) || !ContainsAll(current_files, {file});
   });
-  if (files == recorded_files_) return;
   history_.RecordFiles(recorded_files_ = std::move(files));
-  verifier_.CheckFiles(recorded_files_, history_);
-  ambiguous_pair_ = verifier_.order().kind == OrderKind::kEndsWithNewerFile
-                        ? std::nullopt
-                        : history_.FindAmbiguousPair(recorded_files_);
-  if (ambiguous_pair_ && verifier_.order().kind == OrderKind::kUndecidableWithOutput &&
-      history_.IsGrowingFile(ambiguous_pair_->older_path))
-    ambiguous_pair_.reset();
-  if (held_files_) RecordSuccessor();
-}
-
-std::optional<uint64_t> CheckpointWatcher::ReadChecksum(const std::string& path,
-                                                        const FileVersion& version) const {
-  const std::string full_path = scratch_path_ / path;
-  try {
-    if (std::filesystem::is_symlink(full_path))
-      return ComputeChecksum(AsBytes(std::filesystem::read_symlink(full_path).native()));
-    const uint64_t checksum = ComputeChecksum(AsBytes(ReadFile(full_path)));
-    return ReadFileVersion(full_path) == version ? std::optional(checksum) : std::nullopt;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
-}
-
-// A refuted checkpoint loses all attempts before it, so a continued attempt adds no such risk for a restart
-// file that it can wait for.
-bool CheckpointWatcher::NeedsSuccessor() const {
-  return ambiguous_pair_ && verifier_.order().kind == OrderKind::kUnknown &&
-         (!is_restored_ || history_.IsGrowingFile(ambiguous_pair_->older_path));
-}
-
-void CheckpointWatcher::RecordSuccessor() {
-  CheckpointSuccessor& successor = held_files_->metadata.successor.value();
-  const auto newer_path = FindNextVersion(successor.newer_path, held_files_->files, recorded_files_);
-  if (!newer_path) return;
-  const FileVersion& version = recorded_files_.at(*newer_path);
-  const auto older_path = FindNextVersion(successor.older_path, held_files_->files, recorded_files_);
-  if (older_path && recorded_files_.at(*older_path).modification_time < version.modification_time) {
-    successor.is_older_file_growing = history_.IsGrowingFile(*older_path);
-    const Duration older_time = held_files_->files.at(successor.older_path).modification_time;
-    const Duration pause = held_files_->files.at(successor.newer_path).modification_time - older_time;
-    // After a long pause, as between files in rotation, the sets that end with the older file are taken.
-    if (successor.is_older_file_growing ||
-        IsShortPause(pause, recorded_files_.at(*older_path).modification_time - older_time)) {
-      successor.newer_checksum = ReadChecksum(*newer_path, version).value_or(0);
-      verifiable_files_ = std::move(held_files_);
-    }
-  }
-  held_files_.reset();
-}
-
-std::vector<std::string> CheckpointWatcher::ListFirstVersionPaths(const FileVersions& files) const {
-  if (is_restored_) return {};
-  std::vector<std::string> paths;
-  for (const auto& [path, version] : files) {
-    if (history_.CountWrites(path) > 1) return {};
-    if (history_.CountWrites(path) == 1) paths.push_back(path);
-  }
-  return paths;
 }
 
 bool CheckpointWatcher::HasOutdatedFile(const FileVersions& files) {
   if (files.size() > 1 && !ContainsAll(recorded_files_, files)) return true;
-  std::optional<std::string> path = history_.FindOutdatedFile(files);
-  if (!path && ambiguous_pair_ && !NeedsSuccessor()) path = ambiguous_pair_->older_path;
+  const std::optional<std::string> path = history_.FindOutdatedFile(files);
   if (path && std::exchange(refused_files_, files) != files &&
       ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
     session_.ReportWarning(
@@ -330,77 +230,36 @@ bool CheckpointWatcher::HasOutdatedFile(const FileVersions& files) {
   return path.has_value();
 }
 
-std::optional<CheckpointWatcher::PackedFiles> CheckpointWatcher::PackChangedFiles(
-    const CheckpointEntries& entries, MemberState state) {
-  const FileVersions& all_files = entries.files;
-  FileVersions files = all_files;
-  const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
-  if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
-      (state != MemberState::kExited && HasOutdatedFile(files)) || MayBeMixed(files, state))
-    return std::nullopt;
-  CheckpointMetadata metadata{verifier_.order()};
-  if (state != MemberState::kExited) {
-    if (NeedsSuccessor()) {
-      const auto& [older_path, newer_path] = *ambiguous_pair_;
-      if (!files.contains(older_path) || !files.contains(newer_path)) return std::nullopt;
-      metadata.successor = {older_path, newer_path};
-    }
-    std::vector<std::string> paths = ListFirstVersionPaths(files);
-    const std::string& late_path = metadata.order.late_path;
-    if (late_path.empty()) {
-      metadata.first_version_paths = std::move(paths);
-    } else if (!paths.empty() && history_.CountWrites(late_path) == 0 &&
-               !session_.IsHostEnding(kMinWriteTime)) {
-      // Only the end of the host justifies it: a model in stages may write that file in the next allocation.
-      return std::nullopt;
-    }
-  }
-  const ArchivePaths paths = SelectArchivePaths(entries, files);
-  uint64_t size = 0;
-  for (const std::string& path : paths.files) size += files.at(path).size;
-  if (!session_.AdmitSize(size) ||
-      (state == MemberState::kRunning && !metadata.successor && !session_.RequestUploadSlot()))
-    return std::nullopt;
-  const auto is_complete = [&](const std::vector<FileVersion>& versions) {
-    if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
-    return std::ranges::none_of(versions, FindIncompleteFiles()) &&
-           (all_files.size() == 1 || ContainsAll(ListEntries().files, files)) &&
-           (options_.signal_number != 0 || !IsWrittenAfterTermination(versions));
-  };
-  std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
-  if (!archive || !is_attempt_intact_()) return std::nullopt;
-  return PackedFiles{std::move(*archive), std::move(files), std::move(metadata)};
-}
-
-void CheckpointWatcher::SaveFiles(PackedFiles packed) {
-  if (packed.metadata != CheckpointMetadata())
-    packed.archive = AppendArchiveMetadata(packed.archive, Serialize(packed.metadata));
-  session_.SaveCheckpoint(std::move(packed.archive), false);
-  has_saved_ = true;
-  saved_files_ = std::move(packed.files);
-  mixed_since_.reset();
-  incomplete_since_.reset();
-  refusal_count_ = 0;
-  verifiable_files_.reset();
-}
-
 void CheckpointWatcher::SaveChangedFiles(MemberState state) {
   const bool is_due = state != MemberState::kRunning || session_.IsCheckpointDue() || has_signaled_;
   try {
     const CheckpointEntries entries = ListEntries();
-    RecordVersions(entries.files);
-    if (!verifier_.IsVerified()) return;
-    if (HasSavedMixedPair()) SaveEmptyCheckpoint();
-    // The successor of an ambiguous set must be known by the time that a checkpoint is due.
-    const bool should_pack = NeedsSuccessor() && state != MemberState::kExited ? !held_files_ : is_due;
-    std::optional<PackedFiles> packed = should_pack ? PackChangedFiles(entries, state) : std::nullopt;
-    if (packed && !packed->metadata.successor) {
-      held_files_.reset();
-      return SaveFiles(std::move(*packed));
-    }
-    if (packed) held_files_ = std::move(packed);
-    if (is_due && verifiable_files_ && (state != MemberState::kRunning || session_.RequestUploadSlot()))
-      SaveFiles(std::move(*verifiable_files_));
+    const FileVersions& all_files = entries.files;
+    RecordVersions(all_files);
+    if (!is_due) return;
+    FileVersions files = all_files;
+    const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
+    if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
+        (state != MemberState::kExited && HasOutdatedFile(files)) || MayBeMixed(files, state))
+      return;
+    const ArchivePaths paths = SelectArchivePaths(entries, files);
+    uint64_t size = 0;
+    for (const std::string& path : paths.files) size += files.at(path).size;
+    if (!session_.AdmitSize(size) || (state == MemberState::kRunning && !session_.RequestUploadSlot()))
+      return;
+    const auto is_complete = [&](const std::vector<FileVersion>& versions) {
+      if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
+      return std::ranges::none_of(versions, FindIncompleteFiles()) &&
+             (all_files.size() == 1 || ContainsAll(ListEntries().files, files)) &&
+             (options_.signal_number != 0 || !IsWrittenAfterTermination(versions));
+    };
+    std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
+    if (!archive || !is_attempt_intact_()) return;
+    session_.SaveCheckpoint(std::move(*archive), false);
+    has_saved_ = true;
+    saved_files_ = std::move(files);
+    mixed_since_.reset();
+    incomplete_since_.reset();
   } catch (const std::runtime_error&) {
     return;  // The member has removed a file meanwhile.
   }

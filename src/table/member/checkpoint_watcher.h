@@ -4,8 +4,8 @@
 
 #include "ensemble/checkpoint/checkpoint_session.h"
 #include "table/member/checkpoint_archive.h"
+#include "table/member/checkpoint_history.h"
 #include "table/member/checkpoint_options.h"
-#include "table/member/checkpoint_verifier.h"
 #include "table/member/process/command_runner.h"
 #include "table/member/staging/scratch_directory.h"
 
@@ -21,52 +21,28 @@ class CheckpointWatcher {
  public:
   // Call when the member's files are staged. Puts the unit's checkpoint in their place, if it has one from
   // the same `model_identity`. `is_attempt_intact` tells whether the member's data can still be trusted.
-  // `order` is that of the attempt which this one repeats.
   CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
                     const ScratchDirectory& scratch, const std::string& model_identity,
-                    std::function<bool()> is_attempt_intact, const CheckpointWriteOrder& order);
+                    std::function<bool()> is_attempt_intact);
 
   // Call after at most GetPollInterval() while the command runs.
   void PollMember();
   Duration GetPollInterval() const;
   // Call when the command has been interrupted. Saves what it has completed since the latest checkpoint.
   void SaveFinalCheckpoint(const CommandOutcome& outcome);
-  // Call when the command has succeeded.
-  void HandleSuccess();
 
-  // Tells whether the attempt has continued a mixed set of files.
-  const CheckpointVerifier& verifier() const { return verifier_; }
   bool is_restored() const { return is_restored_; }
   bool has_saved() const { return has_saved_; }
   // The member has got --checkpoint-signal, so its outputs may be incomplete whatever its exit status.
   bool has_signaled() const { return has_signaled_; }
 
  private:
-  struct PackedFiles {
-    SharedBytes archive;
-    FileVersions files;
-    CheckpointMetadata metadata;
-  };
-
   CheckpointEntries ListEntries() const { return ListCheckpointEntries(scratch_path_, options_.patterns); }
   // `files` are those of `entries` that are complete.
   ArchivePaths SelectArchivePaths(const CheckpointEntries& entries, const FileVersions& files) const;
   void SendSignal();
   enum class MemberState : uint8_t { kRunning, kExited, kKilled };
   void SaveChangedFiles(MemberState state);
-  // Returns nullopt unless `entries` are a new checkpoint.
-  std::optional<PackedFiles> PackChangedFiles(const CheckpointEntries& entries, MemberState state);
-  void SaveFiles(PackedFiles packed);
-  // The next attempt then starts from the beginning.
-  void SaveEmptyCheckpoint();
-  // Whether the latest checkpoint was taken in the short pause between the files of the ambiguous pair.
-  bool HasSavedMixedPair() const;
-  // Whether an ambiguous set is stored with its successor, for the next attempt to verify.
-  bool NeedsSuccessor() const;
-  void RecordSuccessor();
-  std::optional<uint64_t> ReadChecksum(const std::string& path, const FileVersion& version) const;
-  // Returns the files that this attempt has written, if it is the unit's first and has replaced none.
-  std::vector<std::string> ListFirstVersionPaths(const FileVersions& files) const;
   // Whether the model may have replaced only some of the files of one checkpoint so far.
   bool MayBeMixed(const FileVersions& files, MemberState state);
   // Whether the attempt's earlier writes show that one of its files has yet to come.
@@ -87,13 +63,9 @@ class CheckpointWatcher {
   FileVersions polled_files_;                  // Unchanged since change_time_.
   TimePoint poll_time_, change_time_;
   CheckpointHistory history_{{}, {}};
-  FileVersions recorded_files_;                      // The latest that history_ has got.
-  std::optional<AmbiguousFilePair> ambiguous_pair_;  // Of recorded_files_.
-  // Ambiguous sets. The first waits for its successor, and the second until a checkpoint is due.
-  std::optional<PackedFiles> held_files_, verifiable_files_;
-  CheckpointVerifier verifier_;
-  FileVersions refused_files_;  // The latest that had an outdated file.
-  size_t refusal_count_ = 0;    // Of such sets since the latest checkpoint.
+  FileVersions recorded_files_;  // The latest that history_ has got.
+  FileVersions refused_files_;   // The latest that had an outdated file.
+  size_t refusal_count_ = 0;     // Of such sets since the latest checkpoint.
   bool is_restored_ = false, has_saved_ = false, has_signaled_ = false;
 };
 

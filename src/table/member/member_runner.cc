@@ -96,7 +96,6 @@ bool MemberRunner::ShouldAbortCommand() {
   if (storage_monitor_.ProbeStorage(kStorageProbeInterval)) return true;
   const bool is_terminated = WasTerminatedFromOutside();
   if (checkpoints_) checkpoints_->PollMember();
-  if (checkpoints_ && checkpoints_->verifier().is_refuted()) return true;
   // A member that writes its checkpoint has until the batch system kills it.
   return is_terminated && !(checkpoints_ && checkpoints_->has_signaled());
 }
@@ -119,8 +118,7 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const Membe
   for (const auto& [target, file] : line.cell_files) cell_digests[target] = file.digest;
   session->inputs().SetStagedFiles(std::move(cell_digests));
   command_.process.checkpoint_signal = options_.checkpoint.signal_number;
-  checkpoints_.emplace(*session, options_.checkpoint, scratch, identity, is_attempt_intact,
-                       checkpoint_order_);
+  checkpoints_.emplace(*session, options_.checkpoint, scratch, identity, is_attempt_intact);
 }
 
 void MemberRunner::PrepareHost() {
@@ -138,7 +136,6 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
   const LinkedMemberInput member_input = UnpackMemberInput(definition_, input);
   if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
   std::optional<ExecutionOutcome> result;
-  checkpoint_order_ = {};
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
     Observer::GetInstance().BeginAttempt(unit_id);
     report_ = {};
@@ -154,10 +151,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
       result = FindStorageFault().value_or(
           ExecutionOutcome{is_invalid ? Kind::kFailure : Kind::kHostFault, exception.what()});
     }
-    if (!result && checkpoints_) {
-      CheckpointSession::Find()->RestartAttempt();
-      checkpoint_order_ = checkpoints_->verifier().order();
-    }
+    if (!result && checkpoints_) CheckpointSession::Find()->RestartAttempt();
     checkpoints_.reset();
     if (!result || result->kind != Kind::kSuccess) output.resize(initial_size);
     const bool was_killed = outcome_.has_killed_descendants || WasKilled(outcome_);
@@ -225,17 +219,12 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   } else if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside())) {
     checkpoints_->SaveFinalCheckpoint(outcome_);
   }
-  if (checkpoints_ && result.kind == Kind::kSuccess) checkpoints_->HandleSuccess();
   // The worker has read the outputs, and is not traced.
   if (const auto paths =
           result.kind == Kind::kSuccess ? ListExternalOutputs(output_paths) : std::vector<std::string>();
       !paths.empty())
     Observer::GetInstance().TakeSnapshot(paths);
   report_ = Observer::GetInstance().TakeReport();
-  if (checkpoints_ && checkpoints_->verifier().is_refuted()) {
-    LogMessage(fmt::format("unit {} starts again, because its checkpoint may mix two states", unit_id));
-    return std::nullopt;
-  }
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);

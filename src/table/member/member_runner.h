@@ -84,7 +84,6 @@ class MemberRunner {
   bool has_read_own_file_ = false;   // In a successful attempt.
   bool keeps_output_links_ = false;  // See ScratchDirectory::KeepOutputLinks.
   Command command_;
-  CheckpointWriteOrder checkpoint_order_;  // Of the running unit, for a repetition of its attempt.
   // Of the latest attempt.
   std::optional<CheckpointWatcher> checkpoints_;
   AttemptReport report_;

@@ -3,6 +3,7 @@
 # Its worker is killed between the two writes of day 3.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 kills the worker between those of day 2.
+# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 

@@ -3,6 +3,7 @@
 # worker is killed in between, in the first cycle.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 kills the worker at the same point of the second cycle.
+# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/barrier_common.sh"
 

@@ -3,6 +3,7 @@
 # is killed after day 4. The writes are those of checkpoint_mixes_files_after_long_pause.
 # Expected: the member continues after day 2 or later.
 # CONTROL=1 writes nothing on day 0.
+# Expected failure: open
 source "$(dirname "$0")/checkpoint_common.sh"
 
 cat > model.sh <<SCRIPT

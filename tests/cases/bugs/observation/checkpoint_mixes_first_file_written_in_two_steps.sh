@@ -3,6 +3,7 @@
 # killed between the two files.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 appends no trailer.
+# Expected failure: open
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 
 cat > model.sh <<SCRIPT

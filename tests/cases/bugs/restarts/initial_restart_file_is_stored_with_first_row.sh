@@ -4,6 +4,7 @@
 # back. So a kill at any time of day 2 repeats the row of day 1, with status 0.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 writes no restart file on day 0.
+# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 
