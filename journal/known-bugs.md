@@ -22,20 +22,20 @@ Each link leads to a bug's cause, fix and test. The README lists the open ones w
 | K16 | The observer's bounds | [1](bugs/known/observer_bounds_end_checks.md), [2](bugs/known/edit_of_later_open_file_is_missed.md) | | |
 | K17 | Exempt files | [1](bugs/known/input_below_cache_directory_is_not_compared.md), [2](bugs/known/system_file_upgrade_during_run_is_missed.md), [3](bugs/known/directory_named_lock_hides_conflict.md) | | |
 | K18 | Edits that keep the size and time | [1](bugs/known/large_input_with_same_time_is_not_compared.md), [2](bugs/known/member_inputs_with_same_time_are_not_compared.md) | | |
-| K19 | The check's sample | [1](bugs/known/difference_outside_sample_is_accepted.md), [2](bugs/known/site_that_differs_in_later_units_is_accepted.md) | | |
+| K19 | The check's sample | [1](bugs/known/difference_outside_sample_is_accepted.md), [2](bugs/known/site_that_differs_in_later_units_is_accepted.md) | [1](bugs/known/site_that_differs_in_unchecked_units_is_accepted.md) | |
 | K20 | Differences that only warn | [1](bugs/known/site_that_changes_a_word_is_accepted.md), [2](bugs/known/site_that_changes_one_field_is_accepted.md), [3](bugs/known/site_that_changes_output_file_is_accepted.md) | [1](bugs/known/site_that_changes_binary_file_is_accepted.md), [2](bugs/known/site_that_changes_word_beside_number_is_accepted.md), [3](bugs/known/site_that_changes_noisy_field_is_accepted.md) | |
 | K21 | Skipped checks | [1](bugs/known/side_effects_disable_site_check.md), [2](bugs/known/long_units_disable_site_check.md), [3](bugs/known/continued_results_disable_site_check.md) | [1](bugs/known/resume_with_side_effects_accepts_changed_variable.md) | |
 | K22 | Compiled settings of slow Python units | [1](bugs/known/slow_python_units_lose_compiled_setting.md), [2](bugs/known/slow_python_units_lose_later_compiled_setting.md) | [1](bugs/known/slow_pool_call_loses_later_compiled_setting.md) | |
 | K23 | The order of sets | [1](bugs/known/python_workers_differ_in_set_order.md) | | |
 | K24 | A model's incomplete restart file | | | Inherent |
-| K25 | Mixed checkpoints | [1](bugs/known/checkpoint_mixes_versions_of_two_files.md) | [1](bugs/known/checkpoint_with_timestamp_lacks_row.md), [2](bugs/known/checkpoint_ignores_variable_of_prolog.md) | |
+| K25 | Mixed checkpoints | [1](bugs/known/checkpoint_mixes_versions_of_two_files.md) | [1](bugs/known/checkpoint_ignores_variable_of_prolog.md) | |
 | K26 | Truncated outputs | [1](bugs/known/sigwait_saves_truncated_output.md), [2](bugs/known/brief_quota_truncates_result.md) | [1](bugs/known/brief_quota_of_other_process_truncates_result.md), [2](bugs/known/unobserved_warning_read_by_sigwait_truncates_results.md) | |
 | K27 | Text with two readings | [1](bugs/formats/text_with_two_exact_readings.md) | | Inherent without a declaration |
 | K28 | A truncated Fortran record | [1](bugs/formats/truncated_fortran_record_in_other_byte_order.md) | | |
 | K29 | The byte order of raw outputs | | | Inherent |
 | K30 | A blank line in one column | [1](bugs/formats/blank_line_drops_member_of_one_column.md) | | |
 | K31 | Members that read a base file | [1](bugs/known/later_members_read_base_file.md) | | |
-| K32 | An acknowledged set-up message | [1](bugs/known/reissue_drops_acknowledged_setup.md) | | |
+| K32 | An acknowledged set-up message | [1](bugs/known/reissue_drops_acknowledged_setup.md) | [1](bugs/known/reissue_drops_setup_of_later_tasks.md) | |
 | K33 | Reports of restarted workers | [1](bugs/mpi/reissue_report_is_used_before_refusal.md), [2](bugs/mpi/wrong_declaration_is_not_detected.md) | [1](bugs/mpi/reissue_report_beyond_archive_is_used.md) | |
 | K34 | `MPI_BYTE` across ABIs | [1](bugs/known/byte_field_crosses_abis_unrefused.md), [2](bugs/mpi/wrong_declaration_is_not_detected.md) | | |
 | K35 | A send after a revocation | [1](bugs/mpi/send_after_revocation_succeeds.md) | | See its journal file |
@@ -47,7 +47,7 @@ Each link leads to a bug's cause, fix and test. The README lists the open ones w
 | K41 | Removed files of a restarting rank | [1](bugs/known/reissue_removed_host_files_end_job.md) | | |
 | K42 | Host losses as attempts | [1](bugs/known/reissue_host_losses_count_as_attempts.md) | | |
 | K43 | Loss of the origin after `--append` | [1](bugs/known/origin_loss_after_append_stalls_job.md) | | |
-| K44 | Hosts that outlive the job | [1](bugs/known/suspended_gateway_host_outlives_job.md), [2](bugs/known/suspended_site_outlives_job.md) | | |
+| K44 | Hosts that outlive the job | [1](bugs/known/suspended_gateway_host_outlives_job.md) | [1](bugs/known/suspended_site_outlives_job.md) | |
 | K45 | A gateway's hung disk | [1](bugs/known/hung_gateway_disk_stalls_site.md), [2](bugs/sites/hung_disk_stalls_cut_off_site.md) | | |
 | K46 | A start needs all holders | | | Inherent |
 | K47 | A hung first master or rank 0 | [1](bugs/known/hung_first_master_is_not_replaced.md), [2](bugs/mpi/job_cannot_replace_a_rank_with_state.md) | | Inherent for rank 0 |

@@ -145,7 +145,7 @@ class FunctionEffects:
         ]
 
     def list_assignments(self, helpers: Mapping[str, "FunctionEffects"]) -> list[Assignment]:
-        """Includes those through local aliases, and those to the parameters of `helpers`, which are by name."""
+        """Includes those through local aliases, and to the parameters of `helpers`, which are by name."""
         assignments = list(self.assignments)
         for function_name, key, path in self.arguments:
             if helper := helpers.get(function_name):
