@@ -8,7 +8,7 @@ import signal
 import psutil
 import pytest
 from cluster_services import SlurmCluster
-from harness import SOURCE_DIRECTORY, wait_until
+from harness import DEFAULT_TIMEOUT, SOURCE_DIRECTORY, wait_until
 from launcher_support import assign_ports
 from simulated_hosts import HOSTS, SimulatedHosts
 
@@ -146,6 +146,19 @@ def test_final_report_covers_the_tasks_of_a_killed_process(start_job, form, tabl
     job = start_job("sends_total", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
     job.wait_for_exit(0)
     assert f"total {sum(range(task_count))}\n" in job.read_output()
+
+
+@pytest.mark.parametrize(("form", "table"), [("", ANY_TAGS), ("same_tags", {})])
+def test_synchronous_final_report_is_correct_or_refused(start_job, form, table):
+    job = start_job("sends_total", "synchronous", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
+    exit_status = job.process.wait(DEFAULT_TIMEOUT)
+    output = job.read_output()
+    # The total is right if the replay has omitted only task 0.
+    if exit_status == 0:
+        assert f"total {sum(range(24))}\n" in output
+    else:
+        assert exit_status == 1 and "a last answer that changes when all tasks are repeated" in output
+        assert SUCCESS_LINE not in output
 
 
 def run_accumulating_worker(workspace, compile_program, *arguments, expected_status=0):
