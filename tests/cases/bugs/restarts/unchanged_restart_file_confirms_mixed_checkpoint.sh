@@ -5,7 +5,7 @@
 # confirms the mixed set. The melt of day 3 is lost, with status 0.
 # Expected: the saved volume is 30, that of an undisturbed run.
 # CONTROL=1 has snow that lasts until day 5, so snow.rst changes each day. river.rst has a fixed size, since a
-# growing one would show checks/checkpoint_lacks_row_of_growing_file.
+# growing one shows checkpoint_mixes_restart_file_that_gains_a_digit.sh.
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 
@@ -22,7 +22,7 @@ while [ \$day -lt 5 ]; do
   [ -e $barrier_path ] || sleep 2
   sleep 0.5
   volume=\$((volume + melt))
-  printf 'day %s %2s\n' \$day \$volume > river.rst
+  printf 'day %s %${VOLUME_WIDTH:-2}s\n' \$day \$volume > river.rst
   sleep 0.6
 done
 printf \$volume
