@@ -3,7 +3,6 @@
 # 12, so river.rst grows by one byte, and CheckpointHistory takes it for an output. The snow of day 3 is stored with the
 # river of day 2.
 # Expected: the saved volume is 30, that of an undisturbed run.
-# CONTROL=1 pads the volume to two characters.
+# CONTROL=1 kills no worker.
 # Expected failure: race
-export VOLUME_WIDTH=$((1 + ${CONTROL:-0}))
-CONTROL=1 exec bash "$(dirname "$0")/unchanged_restart_file_confirms_mixed_checkpoint.sh"
+DAILY_MELT=6 VOLUME_WIDTH=1 exec bash "$(dirname "$0")/unchanged_restart_file_confirms_mixed_checkpoint.sh"

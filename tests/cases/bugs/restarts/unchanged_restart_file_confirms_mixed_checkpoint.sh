@@ -4,12 +4,12 @@
 # river of day 2. The continued attempt writes 0 to snow.rst again, which CheckpointVerifier counts as no change, so it
 # confirms the mixed set. The melt of day 3 is lost, with status 0.
 # Expected: the saved volume is 30, that of an undisturbed run.
-# CONTROL=1 has snow that lasts until day 5, so snow.rst changes each day. river.rst has a fixed size, since a
-# growing one shows checkpoint_mixes_restart_file_that_gains_a_digit.sh.
+# CONTROL=1 kills no worker. river.rst has a fixed size, since a growing one shows
+# checkpoint_mixes_restart_file_that_gains_a_digit.sh.
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../known/checkpoint_common.sh"
 
-daily_melt=$(is_control && echo 6 || echo 10)
+daily_melt=${DAILY_MELT:-10}
 cat > model.sh <<SCRIPT
 day=0 volume=0 snow=30
 [ ! -e river.rst ] || { read word day volume < river.rst; read word snow < snow.rst; }
@@ -32,7 +32,7 @@ write_local_site 1 'checkpoint_interval = "300ms"'
 start_job --config sites.toml --table table.csv --checkpoint snow.rst --checkpoint river.rst -- sh model.sh '{x}'
 wait_until 30 grep -qsx 4 progress.log || report_setup_error "the member has not reached day 4 within 30 s"
 wait_until 8 has_checkpoint_with "snow $((30 - 3 * daily_melt))"
-kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
+is_control || kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
 release_barrier
 wait_for_job
 report_job_outcome '$4 == 30' "lack the melt of one day"
