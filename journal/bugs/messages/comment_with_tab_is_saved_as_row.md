@@ -16,8 +16,8 @@ A line that might be a comment or a row with an overflow was read as a row, unle
 
 ## Fix
 
-Such a line is never read as a row. The member fails, and `ragged=yes` declares the line a comment.
+Such a line is neither read nor dropped: the member fails.
 
 ## Cost
 
-Release 0.3.0 ignored such a comment; it now needs that key.
+Release 0.3.0 ignored such a comment. It must now be skipped, or start with one `#`.

@@ -13,9 +13,9 @@ The resume's check repeated the first call's unit on the file's latest version.
 
 ## Fix
 
-A Pool's saved units are no reference once a file that they have read has other contents (`ContextService::LoadReference`).
-A rewrite between that test and the repetition can still refuse the resume.
+Open. Taking no reference from units whose file has changed was tried. It let a differing site pass
+(../repairs/pool_accepts_differing_site_while_data_file_changes.md), and is undone. To avoid it: pass the data as an argument.
 
 ## Cost
 
-Such a resume is not checked, as in release 0.3.0. Another site is then compared with a checked worker.
+None.

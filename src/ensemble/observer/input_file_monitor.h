@@ -62,7 +62,6 @@ class InputFileMonitor {
   std::optional<uint64_t> FindRequiredDigest(const std::string& site, const std::string& path,
                                              uint32_t revision) const;
 
-  bool allows_changes_between_rounds() const { return options_.allows_changes_between_rounds; }
   bool has_side_effects() const { return has_side_effects_; }
   // Why some units of a site were not observed, by its name. The empty name stands for a master, or for the
   // units of release 0.2.0.

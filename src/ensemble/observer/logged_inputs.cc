@@ -98,14 +98,4 @@ bool LoggedInputs::IsChanged(const LoggedObservation& record, const ObservedFile
   return files.ComputeDigest(state) != file.digest;
 }
 
-bool LoggedInputs::HasChangedFile(uint64_t end_unit) {
-  bool has_changed = false;
-  ForEachRecord(
-      [&](const LoggedObservation& record) {
-        for (const ObservedFile& file : record.files) has_changed = has_changed || IsChanged(record, file);
-      },
-      [&](uint64_t first_unit) { return first_unit < end_unit; });
-  return has_changed;
-}
-
 }  // namespace metacomm

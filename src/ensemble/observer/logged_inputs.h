@@ -57,8 +57,6 @@ class LoggedInputs {
   // Whether this host has other contents for the logged file. A file that is missing here, that the job
   // writes, or that may be another host's own, has not changed.
   bool IsChanged(const LoggedObservation& record, const ObservedFile& file);
-  // Whether that holds for any file that was logged for a unit below `end_unit`.
-  bool HasChangedFile(uint64_t end_unit);
   // Whether this host lacks the logged file, apart from the same exceptions.
   bool IsRemoved(const LoggedObservation& record, const ObservedFile& file);
 

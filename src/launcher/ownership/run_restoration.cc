@@ -90,13 +90,20 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
   if (latest == runs.end()) return;
+  if (request.adopts_run && !own_run &&
+      std::ranges::all_of(runs, [](const HeldRun& run) { return run.is_empty && !run.is_live; })) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "--adopt found only replicas that have never received the run's log; use the hosts of the "
+                "latest launch that has saved results");
+  }
   if (latest->is_retired && !own_run) {
     if (!request.adopts_run) return;
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("--adopt found only replicas that a later launch has replaced, whose results may "
-                            "have been discarded; use the hosts of that launch. Only if those are gone for "
-                            "good, remove {} from the holders' directories on the replaced hosts",
-                            kRetiredHolderFile));
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--adopt found only replicas that a later launch has replaced, whose results may "
+                    "have been discarded; use the hosts of that launch. Only if those are gone for "
+                    "good, or have no log, remove {} from the holders' directories on the replaced hosts",
+                    kRetiredHolderFile));
   }
   const bool is_repeated =
       latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));

@@ -104,10 +104,12 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
   const JobDescription job = ReadJobDescription(directory / kJobDirectory);
   HeldRun run{.job_id = job.job_id, .origin_directory = job.origin_directory};
   std::error_code is_missing;
-  bool has_active_holder = false;
+  bool has_active_holder = false, has_log = false;
   for (const Path& holder : fs::directory_iterator(directory / kHoldersDirectory, is_missing)) {
     has_active_holder |= !fs::exists(holder / kRetiredHolderFile);
     run.is_retired = !has_active_holder;
+    has_log |= !GetLogDirectory(holder).OpenSegments().segments().empty();
+    run.is_empty = !has_log;
     if (run.origin_directory.empty()) run.origin_directory = ReadOriginDirectory(holder);
     if (const std::optional<MasterCommand> master = ReadMasterCommand(holder))
       run.master_command = master->command;

@@ -36,10 +36,11 @@ struct HeldRun {
   // The run has gone on or has stopped without its output directory, which may so lack saved results.
   bool awaits_origin = false;
   bool is_retired = false;                        // Each holder on the host has kRetiredHolderFile.
+  bool is_empty = false;                          // No holder on the host has received any of the log.
   std::map<std::string, std::string> call_files;  // By name, if the query has reads_call_files.
   LogLineage lineage;  // Empty unless the query has its job_id, and its log is readable.
   METACOMM_FIELDS(stored, lineage, job_id, job_files, origin_directory, master_command, is_live,
-                  awaits_origin, is_retired, call_files)
+                  awaits_origin, is_retired, is_empty, call_files)
 };
 
 struct HolderAnswer {

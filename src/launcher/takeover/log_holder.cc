@@ -105,11 +105,13 @@ bool LogHolder::PrepareEnd() {
 
 bool LogHolder::HaveVotersTable() const {
   const auto holders = leadership_.GetHolders();
+  // A short launch ends before the timer has updated memory_.
+  const uint32_t voter_mask = (record_ != nullptr ? record_->GetHolderMemory() : memory_).voter_mask;
   for (const char* name : {kTableFile, kFirstCallFile}) {
     const auto digest = mirror_.file_digests().find(name);
     if (digest == mirror_.file_digests().end()) continue;
     for (HolderIndex index = 1; index < 32; ++index) {
-      if (index == options_.index || (memory_.voter_mask >> index & 1) == 0) continue;
+      if (index == options_.index || (voter_mask >> index & 1) == 0) continue;
       const auto holder = holders.find(index);
       if (holder == holders.end() ? !heard_holders_.contains(index)
                                   : std::ranges::count(holder->second->file_digests, *digest) == 0)

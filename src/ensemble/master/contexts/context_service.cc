@@ -2,7 +2,6 @@
 
 #include "ensemble/context/environment.h"
 #include "ensemble/master/run_stopped.h"
-#include "ensemble/observer/observer.h"
 
 namespace metacomm {
 
@@ -61,15 +60,6 @@ void ContextService::LoadReference(const RangeSet& units) {
   const auto read_reference = [this, units] {
     try {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory, UnitScope::kAll);
-      // The script of a Pool may have rewritten a data file, and these units would then have other results.
-      if (files_.allows_changes_between_rounds()) {
-        LoggedInputs inputs(LogDirectory(GetPosixFileSystem(), context_.data_directory),
-                            {context_.host, Observer::GetInstance().working_directory(),
-                             GetFileTableDirectory(context_.data_directory, true)});
-        inputs.Refresh(reader.state());
-        if (inputs.HasChangedFile(units.back() + 1))
-          return loop_.Post([this] { checker_.HandleReference(std::nullopt); });
-      }
       loop_.Post([this, reference = ReadReference(reader, units, decode_file_)] {
         if (!reference) return checker_.HandleReference(std::nullopt);
         MakeInput(*reference);

@@ -22,15 +22,13 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
 // A formatter fills a cell with "#" if its value is too wide.
-bool MayStartWithOverflow(const RecordReader& reader, std::string_view prefix) {
-  const std::string_view line = TrimWhitespace(reader.line());
-  if (!line.starts_with(prefix)) return false;
-  const size_t offset = line.find_first_not_of(' ', line.find_first_not_of('#'));
+bool MayStartWithOverflow(std::span<const std::string_view> cells, std::string_view prefix) {
   std::string buffer;
   const auto is_number = [&](std::string_view cell) {
     return NormalizeNumber(cell, '.', buffer) || NormalizeNumber(cell, ',', buffer);
   };
-  return offset == line.find_first_of(",;|\t") && std::ranges::any_of(reader.cells(), is_number);
+  return cells[0].starts_with(prefix) && cells[0].find_first_not_of('#') == kNotFound &&
+         std::ranges::any_of(cells, is_number);
 }
 
 // "#DIV/0!" is a cell. So is a quoted label such as "#1" beside other cells, except in a header.
@@ -323,10 +321,11 @@ bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line) continue;
     // Above the first row, two "#" are a usual mark of a comment.
-    if (!declaration_.allows_ragged_rows && MayStartWithOverflow(records_, cells_.empty() ? "###" : "##")) {
+    if (layout_.delimiter != kWhitespaceDelimiter &&
+        MayStartWithOverflow(records_.cells(), cells_.empty() ? "###" : "##")) {
       throw InvalidOutput(
           fmt::format("has {} on line {}, which may be a value that is too wide; if that line is a comment, "
-                      "declare ragged=yes",
+                      "omit it with skip or footer, or start it with one #",
                       QuoteText(records_.cells()[0]), line_number()));
     }
     if (IsComment(records_)) continue;

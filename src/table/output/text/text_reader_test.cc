@@ -263,12 +263,13 @@ TEST(TextReaderTest, RefusesLineThatMayStartWithAnOverflow) {
   ExpectValues({{",column=2", "##,7154500\n1,1.5\n", "1.5"},
                 {",column=2", "1 1.5\n### 2020\n####\n2 2.5\n", "1.5 2.5"},
                 {",column=Q", "V,Q\n1,1.5\n###,notes\n#,7\n", "1.5"},
-                {",column=Q,ragged=yes", "V\tQ\n###\t2020\n1\t1.5\n###\t2021\n", "1.5"}});
+                {",column=2,skip=1", "###,7154500\n1,1.5\n", "1.5"},
+                {",column=2", "1 1.5\n##\tafter 12 steps\n", "1.5"}});
   ExpectProblems({{",column=Q", "V;Q\n1;1,5\n####;90,5\n", "'####' on line 3"},
                   {",column=Q", "V\tQ\n1\t1.5\n####\t90.5\n", "'####' on line 3"},
                   {",column=Q", "   V ,    Q\n   1 ,  1.5\n#### , 90.5\n", "on line 3, which may be a value"},
                   {",column=Q", "V,Q\n99,1.5\n##,90.5\n", "'##' on line 3"},
-                  {",column=2", "###,7154500\n1,1.5\n", "declare ragged=yes"}});
+                  {",column=2,ragged=yes", "###,7154500\n1,1.5\n", "omit it with skip"}});
 }
 
 }  // namespace
