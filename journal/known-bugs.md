@@ -28,7 +28,7 @@ Each link leads to a bug's cause, fix and test. The README lists the open ones w
 | K22 | Compiled settings of slow Python units | [1](bugs/known/slow_python_units_lose_compiled_setting.md), [2](bugs/known/slow_python_units_lose_later_compiled_setting.md) | [1](bugs/known/slow_pool_call_loses_later_compiled_setting.md) | |
 | K23 | The order of sets | [1](bugs/known/python_workers_differ_in_set_order.md) | | |
 | K24 | A model's incomplete restart file | | | Inherent |
-| K25 | Mixed checkpoints | [1](bugs/known/checkpoint_mixes_versions_of_two_files.md) | [1](bugs/known/checkpoint_ignores_variable_of_prolog.md) | |
+| K25 | Mixed checkpoints | [1](bugs/known/checkpoint_mixes_versions_of_two_files.md) | [1](bugs/checks/first_checkpoint_lacks_second_file.md), [2](bugs/checks/checkpoint_lacks_row_of_growing_file.md), [3](bugs/known/checkpoint_ignores_variable_of_prolog.md) | |
 | K26 | Truncated outputs | [1](bugs/known/sigwait_saves_truncated_output.md), [2](bugs/known/brief_quota_truncates_result.md) | [1](bugs/known/brief_quota_of_other_process_truncates_result.md), [2](bugs/known/unobserved_warning_read_by_sigwait_truncates_results.md) | |
 | K27 | Text with two readings | [1](bugs/formats/text_with_two_exact_readings.md) | | Inherent without a declaration |
 | K28 | A truncated Fortran record | [1](bugs/formats/truncated_fortran_record_in_other_byte_order.md) | | |

@@ -14,12 +14,12 @@ Expected: a refusal.
 
 ## Cause
 
-A Pool's saved units were no reference once their data file had changed, and no check with a peer ended between two
-rewrites.
+A check needs one version of the data file for all its executions, and the script rewrites it meanwhile.
 
 ## Fix
 
-That rule is undone, so ../scripts/pool_with_changing_file_cannot_resume_from_other_shell.md is open.
+Open. Taking no reference from units whose file had changed made it more frequent, and is undone. It still occurs, with
+the warning that the difference may be harmless. To avoid it: pass the data as an argument.
 
 ## Cost
 

@@ -5,6 +5,7 @@
 # with no warning or one that says "may be harmless".
 # Expected: a refusal.
 # CONTROL=1 writes the file only once.
+# Expected failure: race
 source "$(dirname "$0")/../python/python_common.sh"
 
 write_ssh_site ''
