@@ -1,6 +1,7 @@
 #include "table/member/member_stager.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -80,6 +81,8 @@ void MemberStager::OpenScratchCache() {
   const uint64_t key = ComputePathKey(site_cache.directory());
   fs::create_directories(ResolvePinnedPath(options_.scratch_root));
   if (!AreOnDifferentMounts(site_cache.directory(), options_.scratch_root)) return;
+  // A copy is found again only by a listing.
+  if (access(options_.scratch_root.c_str(), R_OK) != 0) return;
   directories_.AcquireSharedDirectory(key);
   // Half of the space is left to the members' outputs. Other sites and hosts may be about to copy too. The
   // lock file shows that another worker has begun this copy.

@@ -1,8 +1,7 @@
 #!/bin/bash
 # A wrapper has a spin-up and a forecast, each of which leaves stage_N.rst and is skipped if that file exists. It then
 # writes peak.txt. All are in the directory that --checkpoint names. The worker is killed once, in the forecast. The
-# continued attempt succeeds, but CheckpointVerifier takes stage_2.rst for a replacement of stage_1.rst, and peak.txt for a
-# file that the checkpoint has lacked. The complete, correct result is discarded, and the whole member runs again.
+# continued attempt succeeds, and its result must not be discarded because of the new files.
 # Expected: the spin-up runs once.
 # CONTROL=1 writes peak.txt outside that directory.
 source "$(dirname "$0")/../known/checkpoint_common.sh"

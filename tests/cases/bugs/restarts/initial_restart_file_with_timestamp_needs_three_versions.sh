@@ -1,8 +1,6 @@
 #!/bin/bash
 # A model writes its restart file, which has a timestamp, whenever it starts. After each day of 2.5 s it appends to its
-# output, and 0.6 s later writes the restart file. --checkpoint names both. Each attempt is interrupted after two days. The
-# timestamp leaves the order of the writes unknown, so a continued attempt holds back the set of its second day until a
-# third is complete. Such allocations never advance.
+# output, and 0.6 s later writes the restart file. --checkpoint names both. Each attempt is interrupted after two days.
 # Expected: the third attempt begins later than the second, since the model writes "at least twice in each allocation".
 # CONTROL=1 writes no timestamp.
 # shellcheck disable=SC2016 # A command of the model.

@@ -1,8 +1,7 @@
 #!/bin/bash
 # A model reads its inputs for 1.5 s, and then writes day.rst each second. After every fourth day it also appends to
 # flow.txt. --checkpoint names both. The first attempt is interrupted after day 4, and later ones after two days each.
-# IsOutdatedAfterRepeatedWrites takes those two versions for one, because the start is slow. Neither is stored, so each
-# allocation repeats days 5 and 6.
+# The slow start must not make those two versions count as one.
 # Expected: the third attempt continues after day 6, since the model writes "at least twice in each allocation".
 # CONTROL=1 leaves out the 1.5 s.
 source "$(dirname "$0")/../known/checkpoint_common.sh"

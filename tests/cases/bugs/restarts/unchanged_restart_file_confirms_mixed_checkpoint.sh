@@ -1,8 +1,7 @@
 #!/bin/bash
 # Each day, a model melts snow and writes snow.rst, routes the water for 2.5 s and writes river.rst, and then computes for
-# 0.6 s. The last snow melts on day 3, and the worker is killed on day 4. The stored checkpoint has the snow of day 3 and the
-# river of day 2. The continued attempt writes 0 to snow.rst again, which CheckpointVerifier counts as no change, so it
-# confirms the mixed set. The melt of day 3 is lost, with status 0.
+# 0.6 s. The last snow melts on day 3, and the worker is killed on day 4. No checkpoint with the snow of day 3 and the
+# river of day 2 must be continued.
 # Expected: the saved volume is 30, that of an undisturbed run.
 # CONTROL=1 kills no worker. river.rst has a fixed size, since a growing one shows
 # checkpoint_mixes_restart_file_that_gains_a_digit.sh.

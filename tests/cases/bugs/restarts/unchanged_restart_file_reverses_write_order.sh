@@ -1,8 +1,7 @@
 #!/bin/bash
 # A model writes day.rst on day 0. After each day of 2.5 s it writes volume.rst, and 0.6 s later day.rst. It rains only on
-# day 3. The worker is killed after day 2. The continued attempt writes an equal volume.rst, which CheckpointVerifier takes
-# for a skipped write. It discards the correct checkpoint, and from then on stores the sets between the two files. After a
-# second kill there, the rain of day 3 is counted twice, with status 0.
+# day 3. The worker is killed after day 2. The continued attempt writes an equal volume.rst, and is killed between
+# the two files. The rain of day 3 must not count twice.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 also writes the day to volume.rst, so that it changes each day.
 # shellcheck disable=SC2016 # An awk condition, and a variable of the model.
