@@ -16,7 +16,7 @@ The test for an overflow ignored the table's delimiter.
 
 ## Fix
 
-It uses the table's cells, and does not apply between spaces.
+It uses the table's cells. Between whitespace, the second cell must be a number.
 
 ## Cost
 

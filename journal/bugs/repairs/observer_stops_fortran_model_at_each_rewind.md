@@ -11,14 +11,17 @@ member of 0.16 s took 0.7 s.
 
 Expected: the number of stops does not grow with the number of time steps.
 
+Observed: a job with 10,000 rewinds per member took 4.4-5.3 s instead of 1.2-1.3 s.
+
 ## Cause
 
-The observer stopped at every `ftruncate`.
+The observer stops at every `ftruncate`, since a filter cannot tell whether the file is open to append.
 
 ## Fix
 
-On 64-bit hosts it stops only for a length of 0.
+Open. Stopping only for a length of 0 was tried, and lost a file
+(../adoption/job_end_kills_member_that_truncated_file_to_its_header.md).
 
 ## Cost
 
-A truncation to another length, of a file that is open to append, does not make the job's end wait for that attempt.
+None.

@@ -78,11 +78,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLKW}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kSetOpenFileLock}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kWaitForOpenFileLock}}},
-#ifdef SYS_fcntl64
-    {kFtruncateCall, kTruncateDescriptor},  // The index of its length depends on the architecture.
-#else
-    {kFtruncateCall, kTruncateDescriptor, 0, false, {{1, 0}}},  // Fortran truncates at each rewritten record.
-#endif
+    {kFtruncateCall, kTruncateDescriptor},
     {SYS_clone, kClone},
     {kClone3Call, kFork},
     {SYS_kill, kKill, 0, false, {{1, SIGKILL}}},

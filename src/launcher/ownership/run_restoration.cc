@@ -85,8 +85,9 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
   // Of the holders of one epoch, any one may have missed its end.
   const auto latest = std::ranges::max_element(runs, {}, [&](const HeldRun& run) {
     return std::tuple(prefers_command && run.is_live,
-                      prefers_command && run.stored.run.command_digest == digest, run.stored.epoch,
-                      !run.is_retired, !run.awaits_origin);
+                      prefers_command && run.stored.run.command_digest == digest,
+                      request.adopts_run && (!run.is_empty || run.is_live), run.stored.epoch, !run.is_retired,
+                      !run.awaits_origin);
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
   if (latest == runs.end()) return;

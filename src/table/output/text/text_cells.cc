@@ -22,13 +22,18 @@ constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
 
 // A formatter fills a cell with "#" if its value is too wide.
-bool MayStartWithOverflow(std::span<const std::string_view> cells, std::string_view prefix) {
+bool MayStartWithOverflow(const RecordReader& reader, char delimiter, std::string_view prefix) {
+  const std::span<const std::string_view> cells = reader.cells();
+  if (!cells[0].starts_with(prefix) || cells[0].find_first_not_of('#') != kNotFound ||
+      !reader.StartsWithNumberSign() || cells.size() == 1)
+    return false;
   std::string buffer;
   const auto is_number = [&](std::string_view cell) {
     return NormalizeNumber(cell, '.', buffer) || NormalizeNumber(cell, ',', buffer);
   };
-  return cells[0].starts_with(prefix) && cells[0].find_first_not_of('#') == kNotFound &&
-         std::ranges::any_of(cells, is_number);
+  if (delimiter != kWhitespaceDelimiter) return std::ranges::any_of(cells, is_number);
+  // After a space, it is a heading such as "### 2020".
+  return reader.line().find("#\t") != kNotFound && is_number(cells[1]);
 }
 
 // "#DIV/0!" is a cell. So is a quoted label such as "#1" beside other cells, except in a header.
@@ -321,8 +326,7 @@ bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line) continue;
     // Above the first row, two "#" are a usual mark of a comment.
-    if (layout_.delimiter != kWhitespaceDelimiter &&
-        MayStartWithOverflow(records_.cells(), cells_.empty() ? "###" : "##")) {
+    if (MayStartWithOverflow(records_, layout_.delimiter, cells_.empty() ? "###" : "##")) {
       throw InvalidOutput(
           fmt::format("has {} on line {}, which may be a value that is too wide; if that line is a comment, "
                       "omit it with skip or footer, or start it with one #",
