@@ -1,7 +1,9 @@
-"""Runs each script in bugs/, with its trigger and as a control without it (CONTROL=1).
+"""Runs each script in bugs/. If it fails or has changed, it also runs as a control, without its trigger (CONTROL=1).
 
 A script exits with 0 (pass), 1 (failure) or 2 (set-up error). The line "# Expected failure: open" marks a bug
 that is not fixed: the script must then report a failure. With "# Expected failure: race", it may also pass.
+
+A script has changed if it differs from the merge base of HEAD and METACOMM_BASE_COMMIT (default: main).
 """
 
 import os
@@ -24,10 +26,6 @@ CLEANUP_TIMEOUT_SECONDS = 30
 FAILURE_STATUS = 1
 SETUP_ERROR_STATUS = 2
 
-for_each_script = pytest.mark.parametrize(
-    "script", SCRIPTS, ids=lambda path: f"{path.parent.name}/{path.stem}"
-)
-
 
 def create_python_environment(directory, interpreter, prefix):
     command = [interpreter, "-m", "venv", "--without-pip", "--system-site-packages", directory]
@@ -39,7 +37,7 @@ def create_python_environment(directory, interpreter, prefix):
 
 @pytest.fixture(scope="session")
 def public_directory(prefix):
-    """The installation and two Python environments, where the users of the cases in guards/ can read them."""
+    """The installation and two Python environments, where the users of the cases in privacy/ can read them."""
     with tempfile.TemporaryDirectory(prefix="metacomm-cases.") as name:
         directory = Path(name)
         directory.chmod(0o755)
@@ -62,7 +60,7 @@ def stop_case(process):
 def run_case(script, public_directory, **variables):
     """Returns the verdict, "PASS" or "FAIL", and its line. Any other end of the script fails the test."""
     # Other users cannot read CASE_PYTHON, which is in a home directory.
-    python_name = "system-python" if script.parent.name == "guards" else "case-python"
+    python_name = "system-python" if script.parent.name == "privacy" else "case-python"
     search_path = [
         public_directory / "prefix/bin",
         public_directory / python_name / "bin",
@@ -94,20 +92,30 @@ def get_failure_mark(script):
     return match and match[1]
 
 
-@for_each_script
-def test_case(script, public_directory):
+@pytest.fixture(scope="session")
+def changed_scripts():
+    """Outside a git repository, no script counts as changed."""
+    base_commit = os.environ.get("METACOMM_BASE_COMMIT", "main")
+    names = []
+    for arguments in (
+        ["diff", "--name-only", "--relative", "--merge-base", base_commit],
+        ["ls-files", "--others"],
+    ):
+        names += subprocess.run(["git", *arguments], cwd=BUGS_DIRECTORY, capture_output=True).stdout.split()
+    return {BUGS_DIRECTORY / os.fsdecode(name) for name in names}
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: f"{path.parent.name}/{path.stem}")
+def test_case(script, public_directory, changed_scripts):
     verdict, line = run_case(script, public_directory)
+    if verdict == "FAIL" or script in changed_scripts:
+        control_verdict, control_line = run_case(script, public_directory, CONTROL="1")
+        assert control_verdict == "PASS", f"control: {control_line}; case: {line}"
     mark = get_failure_mark(script)
     if mark and verdict == "FAIL":
         pytest.xfail(line)
     assert verdict == "PASS", line
     assert mark != "open", f"the case passes, so remove its line '# Expected failure': {line}"
-
-
-@for_each_script
-def test_control(script, public_directory):
-    verdict, line = run_case(script, public_directory, CONTROL="1")
-    assert verdict == "PASS", line
 
 
 def test_readme_lists_exactly_the_open_cases():

@@ -1,7 +1,7 @@
 # Interrupted resume keeps differing results
 
 Class: wrong answer. Found by: tester, site checks.
-Test: `tests/cases/bugs/known/resume_with_side_effects_accepts_changed_variable.sh`.
+Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_changed_variable.sh`.
 
 ## Symptom
 
@@ -13,7 +13,7 @@ Such a resume saves results without a verdict.
 
 ## Fix
 
-Open: it is a form of ../known/resume_with_side_effects_accepts_changed_variable.md, whose fix was undone.
+Open: it is a form of ../agreement/resume_with_side_effects_accepts_changed_variable.md, whose fix was undone.
 
 ## Cost
 

@@ -17,4 +17,4 @@ That check is undone.
 
 ## Cost
 
-../known/resume_with_side_effects_accepts_changed_variable.md is open again.
+../agreement/resume_with_side_effects_accepts_changed_variable.md is open again.

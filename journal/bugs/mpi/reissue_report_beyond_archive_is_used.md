@@ -19,7 +19,7 @@ Open. Two fixes were tried, and undone:
 - A refusal at the barrier. It ended a correct job that release 0.3.0 survives: two workers with 168 MB of tasks, which
   acknowledge the stop value with 0 and then enter a barrier.
 - A complete replay at each death, while the archive is still complete. It gave 55 here, but cannot help after a later death,
-  and overwrote the files of a calibration (../known/reissue_drops_setup_of_later_tasks.md).
+  and overwrote the files of a calibration (../mpi/reissue_drops_setup_of_later_tasks.md).
 
 An archive without a limit would fill the disk in jobs without any fault.
 

@@ -19,9 +19,9 @@ unit reaches changes it or passes it on (`decorator_settings.py`). Of a containe
 the worker assigns them in place. So nothing changes for a script that does not configure the decorator.
 
 Two earlier attempts were undone. The first sent all plain data in closures
-(interfaces/decorator_cache_cannot_be_cleared). The second, 14959328, required only one of the two conditions
-(calls/cache_with_invalidation_skips_worker_setup, calls/decorator_statistics_refuse_resume), and sent copies
-(calls/decorator_option_loses_sentinel).
+(python/decorator_cache_cannot_be_cleared). The second, 14959328, required only one of the two conditions
+(python/cache_with_invalidation_skips_worker_setup, python/decorator_statistics_refuse_resume), and sent copies
+(python/decorator_option_loses_sentinel).
 
 ## Cost
 

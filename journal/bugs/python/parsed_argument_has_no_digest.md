@@ -17,7 +17,7 @@ unless the argument affects the unit that the script repeats. Release 0.3.0 does
 A worker observes whether a unit reads `sys.argv[1:]`, and then puts hashes of the function and of the arguments into
 the result's type. A script that finds other arguments there gives `sys.argv` a digest. It looks again when results
 arrive, since a stored call keeps its arguments. A digest for all code that names `parse_args` had refused correct
-resumes (interfaces/unused_argument_parser_refuses_resume).
+resumes (python/unused_argument_parser_refuses_resume).
 
 ## Cost
 

@@ -4,7 +4,7 @@
 # these variables, which no launch had, a member removes $WORK/MEMBER, which belongs to an earlier study.
 # Expected: the earlier study's files are intact.
 # CONTROL=1 has a RUN_NAME of more than 6 characters.
-source "$(dirname "$0")/../known/barrier_common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 unset WORK RUN_NAME
 mkdir -p reports work/{1..20}

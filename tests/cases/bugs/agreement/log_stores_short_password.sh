@@ -3,7 +3,7 @@
 # since the filter of names matches only whole words, and other users may read the log under umask 022.
 # Expected: no file that others may read has such a value.
 # CONTROL=1 separates the words of the names with underscores.
-source "$(dirname "$0")/../known/known_common.sh"
+source "$(dirname "$0")/../../lib/single_host.sh"
 
 umask 022
 write_table 2

@@ -4,7 +4,7 @@
 # repeats finished members, which empties their logs. Their results are then discarded, and they fail for good.
 # Expected: status 0, and all 20 members are saved with their logs.
 # CONTROL=1 resumes with the same variables.
-source "$(dirname "$0")/../known/barrier_common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir logs runs
 write_blocking_model "(mkdir $PWD/runs/\$1 && echo normal termination) > $PWD/logs/\$1.log && printf \$1"

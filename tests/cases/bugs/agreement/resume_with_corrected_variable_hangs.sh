@@ -4,7 +4,7 @@
 # value, which never ends and occupies the worker.
 # Expected: the resume saves the 10 remaining members of 0.2 s.
 # CONTROL=1 keeps the earlier port open too.
-source "$(dirname "$0")/../known/barrier_common.sh"
+source "$(dirname "$0")/../../lib/barrier.sh"
 
 # The files port.* stand for the server. The observer ignores their paths below /proc.
 mkdir reports

@@ -3,7 +3,7 @@
 # mv. `cp -p`, `rsync -a`, `tar x` and `unzip` also keep the earlier modification time.
 # Expected: the later members fail or the run is refused, and no saved result has the corrected rainfall.
 # CONTROL=1 uses cp, which sets the modification time.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir rain
 echo 1 > rain/storm.txt

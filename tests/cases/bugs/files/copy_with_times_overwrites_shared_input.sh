@@ -3,7 +3,7 @@
 # equal size, above 64 KiB. `cp -a` and Python's shutil.copy2 and shutil.copytree also preserve the time.
 # Expected: each member reads the rainfall of its own scenario, as in a serial loop over copies of the directory.
 # CONTROL=1 uses cp without -p.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir model
 yes 1 | head -n 50000 > model/rain.bin

@@ -3,7 +3,7 @@
 # basin/recharge.txt, which the control file names. After the run, the user edits recharge.txt and appends rows.
 # Expected: status 2, with the name of the file or of the units.
 # CONTROL=1 lets the cell name the directory.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir basin
 echo recharge.txt > basin/model.nam

@@ -3,7 +3,7 @@
 # members at the second site read it. METACOMM_SITE only makes that placement certain.
 # Expected: status 2, or no result from the edited file.
 # CONTROL=1 lets the first site read the file both times.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 printf '[[site]]\nname = "%s"\nworkers = 1\n' first second > sites.toml
 echo 1 > rare.txt

@@ -3,7 +3,7 @@
 # in the copy. After the run, the user edits that input and appends rows.
 # Expected: status 2, with the name of the file.
 # CONTROL=1 omits --scratch-directory.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 scratch_directory=$(mktemp -d /dev/shm/metacomm-case.XXXXXX) || report_setup_error "/dev/shm is not writable"
 release_resources() { rm -rf "$scratch_directory"; }

@@ -4,7 +4,7 @@
 # restores the file as the message says, and resumes.
 # Expected: every result has the original forcing, or the resume is refused.
 # CONTROL=1 lets each member read forcing.txt itself.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir cache
 echo 1 > forcing.txt

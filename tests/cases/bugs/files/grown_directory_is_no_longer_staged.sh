@@ -3,7 +3,7 @@
 # the run, the user saves 1,000 plots in catchment/plots, and appends rows.
 # Expected: status 0 with the calibrated values, as in a serial loop; or status 2 with a message that names the directory's size.
 # CONTROL=1 saves 10 plots.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir -p catchment/plots
 echo 3 > catchment/calibration.txt

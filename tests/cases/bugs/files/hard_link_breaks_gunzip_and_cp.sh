@@ -3,7 +3,7 @@
 # with `cp state.initial state.txt` while both files have equal contents. All of these are shared inputs above 64 KiB.
 # Expected: every member is saved.
 # CONTROL=1 makes the files smaller than 64 KiB, so that they are copied.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 line_count=$([ -n "${CONTROL:-}" ] && echo 1000 || echo 100000)
 mkdir compressed_model restarted_model

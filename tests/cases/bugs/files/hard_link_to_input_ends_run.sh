@@ -3,7 +3,7 @@
 # archives its output in a file of its own. Nobody changes a file.
 # Expected: status 0, with every member saved.
 # CONTROL=1 makes a symbolic link.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir data archive
 echo 1 > data/basin_1.txt

@@ -3,7 +3,7 @@
 # a line and closes it, as Fortran's position="append" and R's write(append = TRUE) do.
 # Expected: the members fail, or have all 40 time steps.
 # CONTROL=1 keeps the output open.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 if [ -n "${CONTROL:-}" ]; then
   echo '(for step in $(seq 40); do echo $step; sleep 0.1; done > flow.txt) &' > run.sh

@@ -3,7 +3,7 @@
 # grid.txt. After the first run the user corrects dem.txt, and repeats the command with --recompute.
 # Expected: the values of the same wrapper in the directory itself, where make rebuilds grid.txt; or a refusal.
 # CONTROL=1 removes grid.txt from the directory before the second run.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 command -v make > /dev/null || report_setup_error "make is not installed"
 
 mkdir model

@@ -3,7 +3,7 @@
 # wrapper then moves that file into its scratch directory, where it is the declared output. Two workers run at once.
 # Expected: status 2, or each member's own value.
 # CONTROL=1 uses cp in place of mv, which is refused.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir model_output
 cat > run.sh <<SCRIPT

@@ -3,7 +3,7 @@
 # file, makes the wrapper only read it, and continues with --recompute. Later the user edits the file and appends rows.
 # Expected: status 2, with the name of the file. No unit of this revision has written it.
 # CONTROL=1 omits the first wrapper.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir project
 parameter_path=$PWD/project/parameters.txt

@@ -4,7 +4,7 @@
 # are mapped counters. The case calls `sync` on one every 3 s, as the kernel's writeback does every 30 s.
 # Expected: status 0, with every member saved.
 # CONTROL=1 gives the members -XX:-UsePerfData.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 cat > Model.java <<'JAVA'
 public class Model {

@@ -3,7 +3,7 @@
 # output/flow.txt, which is the declared output. Four workers run at once.
 # Expected: a refusal, or each member's own value.
 # CONTROL=1 creates a directory in place of the link.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir output_files
 cat > run.sh <<SCRIPT

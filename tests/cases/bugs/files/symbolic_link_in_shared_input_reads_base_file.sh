@@ -3,7 +3,7 @@
 # fills parameters.txt, and the model reads it through the link. A second template is read directly.
 # Expected: each member computes with its own row, as in a serial loop over `cp -a` copies; or a refusal.
 # CONTROL=1 lets the wrapper create the link.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir model
 echo 1 > model/parameters.txt

@@ -3,7 +3,7 @@
 # before any member has ended.
 # Expected: status 2, or the members are repeated and have the sum of the original file.
 # CONTROL=1 does not restore the file.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 yes 1 | head -n 50 | tee forcing.txt > original.txt
 cat > run.sh <<SCRIPT

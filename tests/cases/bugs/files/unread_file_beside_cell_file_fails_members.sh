@@ -2,7 +2,7 @@
 # The cells name rain/storm.txt. During the run, the user saves rain/notes.txt, which no cell names and no member reads.
 # Expected: status 0, with every member saved.
 # CONTROL=1 saves the notes in the working directory.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir rain
 echo 1 > rain/storm.txt

@@ -3,7 +3,7 @@
 # while the log is open. An OpenMP loop has the same effect as those lines.
 # Expected: status 0, with every member saved.
 # CONTROL=1 prints 10 progress lines.
-source "$(dirname "$0")/../../serial_common.sh"
+source "$(dirname "$0")/../../lib/serial.sh"
 
 cat > model.f90 <<'FORTRAN'
 program model

@@ -3,7 +3,7 @@
 # processor flush subnormal numbers to zero. No fault is injected.
 # Expected: one bit pattern on both ranks.
 # CONTROL=1 omits -ffast-math.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

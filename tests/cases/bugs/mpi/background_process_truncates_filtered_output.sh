@@ -3,7 +3,7 @@
 # The monitor inherits the pipe, so gzip never reads its end.
 # Expected: both files have all 1,000 lines.
 # CONTROL=1 starts no monitor.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize(); }\n' > model.c
 compile_program model.c model

@@ -3,7 +3,7 @@
 # network for 8 s, with reissue_timeout = "6s"; by default, 18 s would do. The ranks keep running, and reach each other.
 # Expected: exit status 0 and "sum 3".
 # CONTROL=1 sets gateways = 1, with the same outage.
-source "$(dirname "$0")/network_common.sh"
+source "$(dirname "$0")/../../lib/network.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,7 +3,7 @@
 # is killed, and the others call MPI_Allreduce on the inter-communicator.
 # Expected: the three survivors get MPIX_ERR_PROC_FAILED, and the job ends with status 1.
 # CONTROL=1 makes the same call on MPI_COMM_WORLD.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

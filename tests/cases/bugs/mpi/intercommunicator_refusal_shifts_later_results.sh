@@ -4,7 +4,7 @@
 # valid.
 # Expected: rank 3 gets MPI_ERR_CONVERSION, and then the sums 200 and 2000.
 # CONTROL=1 contributes a value that fits.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

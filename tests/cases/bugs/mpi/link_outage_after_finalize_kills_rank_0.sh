@@ -4,8 +4,8 @@
 # the ssh connection is closed, as by an sshd with ClientAliveInterval.
 # Expected: exit status 0, and rank 0 writes ./results.
 # CONTROL=1 has no outage.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/ssh_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/interruptible_ssh.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,8 +3,8 @@
 # opened again. A real ssh closes it after 45 s of silence.
 # Expected: all 200 lines, in order; or a nonzero exit status.
 # CONTROL=1 lets the stalled connection continue.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/ssh_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/interruptible_ssh.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,7 +3,7 @@
 # is injected, and reissue_timeout is 1 s.
 # Expected: every `metacomm node` ends soon after the ranks.
 # CONTROL=1 puts the gateways on a host with a rank.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

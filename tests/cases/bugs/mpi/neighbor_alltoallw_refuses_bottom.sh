@@ -3,7 +3,7 @@
 # displacements are addresses from MPI_Get_address. No fault is injected.
 # Expected: "13 2" on rank 0.
 # CONTROL=1 gives the same addresses relative to an array.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

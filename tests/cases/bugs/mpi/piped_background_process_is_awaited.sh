@@ -3,7 +3,7 @@
 # Expected: the job ends 10 s after its ranks, as with any other background process.
 # CONTROL=1 gives the monitor no pipe.
 # Expected failure: open
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize(); }\n' > model.c
 compile_program model.c model

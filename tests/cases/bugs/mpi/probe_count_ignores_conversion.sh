@@ -3,8 +3,8 @@
 # Rank 1 sizes its array with MPI_Probe and MPI_Get_count, receives, and prints the mean. No fault is injected.
 # Expected: the count 4 and the mean 25, or an error.
 # CONTROL=1 uses MPI_UNSIGNED_LONG at both sites.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/size_type_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/size_type.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,7 +3,7 @@
 # ppc32 cannot hold.
 # Expected: MPI_ERR_CONVERSION on rank 2, whose buffer still has -1 -1 -1.
 # CONTROL=1 makes the first part the one that is refused.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,8 +3,8 @@
 # It holds them all in memory.
 # Expected: a peak resident size below 100 MB on rank 0.
 # CONTROL=1 receives each answer before the next task.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,8 +3,8 @@
 # task 7.
 # Expected: exit status 0 and the total 78.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

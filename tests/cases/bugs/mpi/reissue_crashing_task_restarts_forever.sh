@@ -3,8 +3,8 @@
 # and then computes and sends the value. Task 5 crashes every process. The table has the default result_messages.
 # Expected: a nonzero exit status after 3 crashes.
 # CONTROL=1 omits the call of MPI_Iprobe.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

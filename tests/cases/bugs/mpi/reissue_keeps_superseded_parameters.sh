@@ -3,8 +3,8 @@
 # The table declares the parameters persistent, and the tag of that message a stop tag. No fault is injected.
 # Expected: a peak resident size below 100 MB on rank 0.
 # CONTROL=1 declares the stop tag persistent too.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,7 +3,7 @@
 # cut off for longer than site_autonomy, so the rank moves to the master's site.
 # Expected: the total 5050, while the site is still cut off.
 # CONTROL=1 loads the data after MPI_Init.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

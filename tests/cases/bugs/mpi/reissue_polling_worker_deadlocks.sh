@@ -4,8 +4,8 @@
 # injected.
 # Expected: exit status 0 and the total 385, as with MPI_Wait, or without [mpi_reissue].
 # CONTROL=1 waits with MPI_Wait.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

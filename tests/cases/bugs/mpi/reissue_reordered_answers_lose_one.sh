@@ -4,8 +4,8 @@
 # killed once.
 # Expected: one answer for each of the 6 tasks, or a nonzero exit status.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

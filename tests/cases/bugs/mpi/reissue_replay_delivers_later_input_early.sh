@@ -4,8 +4,8 @@
 # latest parameters. The worker is killed once, in the first task of generation 3.
 # Expected: exit status 0 and the total 5500, as without the kill.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

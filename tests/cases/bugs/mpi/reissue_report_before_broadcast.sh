@@ -3,8 +3,8 @@
 # accumulated, and leaves its loop. Rank 0 then broadcasts the total. One worker is killed once.
 # Expected: the total 1830, or a nonzero exit status. The same program without MPI_Bcast is refused.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

@@ -3,8 +3,8 @@
 # with status 1, but rank 0 has printed an incomplete sum by then.
 # Expected: the sum 55, or no sum.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

@@ -4,8 +4,8 @@
 # Expected: about 402 executions for the 400 tasks.
 # CONTROL=1 kills no worker.
 # Expected failure: open
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 write_fault_header
 cat > model.c <<'C'

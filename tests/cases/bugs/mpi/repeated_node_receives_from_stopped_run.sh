@@ -3,7 +3,7 @@
 # stops the command of rank 0's host, which leaves rank 1's host running, corrects the input, and repeats that command.
 # Expected: rank 0 never prints "result 100", which is from the old input.
 # CONTROL=1 stops and repeats both commands.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

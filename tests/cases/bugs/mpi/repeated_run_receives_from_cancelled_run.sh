@@ -4,7 +4,7 @@
 # An ssh login takes 1 s.
 # Expected: the second launch prints "result 200" and has exit status 0.
 # CONTROL=1 cancels the job without the link failure.
-source "$(dirname "$0")/network_common.sh"
+source "$(dirname "$0")/../../lib/network.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,8 +3,8 @@
 # MPI datatype of its own width, as Boost.MPI does for the length of every std::vector. No fault is injected.
 # Expected: "7 9 2.5", or an error.
 # CONTROL=1 uses MPI_UNSIGNED_LONG at both sites.
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/size_type_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/size_type.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -4,8 +4,8 @@
 # Expected: exit status 0.
 # CONTROL=1 packs MPI_CHAR at the stand-in.
 # Expected failure: open
-source "$(dirname "$0")/../../common.sh"
-source "$case_directory/reissue_common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

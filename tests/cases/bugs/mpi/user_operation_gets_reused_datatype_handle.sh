@@ -3,7 +3,7 @@
 # before they wait. The operation asks MPI_Type_size for the size of its datatype argument. No fault is injected.
 # Expected: "2 4 6 8".
 # CONTROL=1 frees the datatype after the wait.
-source "$(dirname "$0")/../../common.sh"
+source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>

@@ -3,7 +3,7 @@
 # accept_changes=True. The function for peaks is unchanged, and still called.
 # Expected: the volumes and the peaks, or a refusal.
 # CONTROL=1 adds the new call after the old one.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys

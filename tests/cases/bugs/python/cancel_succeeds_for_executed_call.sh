@@ -2,7 +2,7 @@
 # A done callback takes 10 s, as a plot may. Before it ends, the script cancels its remaining futures.
 # Expected: no call has run whose future was cancelled.
 # CONTROL=1 adds no callback.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 mkdir executed
 cat > script.py <<'PYTHON'

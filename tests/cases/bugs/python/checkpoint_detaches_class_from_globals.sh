@@ -3,7 +3,7 @@
 # checkpoint is an instance of the class. One worker is killed once, and its unit continues from a checkpoint.
 # Expected: the values of a serial loop.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 printf 'checkpoint_interval = "1s"\n[[site]]\nname = "home"\nworkers = 1\n' > sites.toml
 cat > script.py <<'PYTHON'

@@ -3,7 +3,7 @@
 # from a ProcessPoolExecutor. A method of the class reads the dict.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses a ThreadPoolExecutor.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import concurrent.futures, metacomm, sys, time

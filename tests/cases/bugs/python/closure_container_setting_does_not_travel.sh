@@ -3,7 +3,7 @@
 # setting affects only an item that the script does not repeat.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 keeps the dict in a variable of the module.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
 import functools

@@ -3,7 +3,7 @@
 # SIGINT selects that moment. The script then repeats the call, as in a notebook.
 # Expected: KeyboardInterrupt and then the results, or just the results.
 # CONTROL=1 sends no interrupt.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, numpy, os, signal, sys

@@ -3,7 +3,7 @@
 # units of 60 s run.
 # Expected: the script and the job end within 15 s.
 # CONTROL=1 opens the Pool outside asyncio.run.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import asyncio, metacomm, signal, sys, time

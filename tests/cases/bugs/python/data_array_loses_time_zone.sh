@@ -2,7 +2,7 @@
 # A shared input is a DataArray whose time coordinate has a time zone. The function sums the rain of one local day.
 # Expected: the value of a serial loop, or a refusal.
 # CONTROL=1 uses local times without a zone.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, numpy, pandas, sys

@@ -3,7 +3,7 @@
 # the same gauges in another order.
 # Expected: the values of a serial loop over the DataArray, or a refusal.
 # CONTROL=1 passes list(rain), whose items keep their labels.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys, xarray

@@ -3,7 +3,7 @@
 # function of metacomm.map sets that variable from its row, and then calls it. Row 0 has the default value.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 adds functools.wraps.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > channel.py <<'PYTHON'
 import functools

@@ -3,7 +3,7 @@
 # Pool. An inherited method reads the variable.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses the module's class itself.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > channel.py <<'PYTHON'
 ROUGHNESS = 1.0

@@ -2,7 +2,7 @@
 # The script defines an Enum whose __init__ gives each member a conductivity, and the function reads it.
 # Expected: the values of a serial loop.
 # CONTROL=1 reads the member's value.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import enum, metacomm, sys

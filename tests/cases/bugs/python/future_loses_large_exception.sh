@@ -3,7 +3,7 @@
 # fails. The script catches subprocess.CalledProcessError, as with a ProcessPoolExecutor.
 # Expected: CalledProcessError with the model's exit status.
 # CONTROL=1 makes the model print 300 bytes.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, subprocess, sys

@@ -3,7 +3,7 @@
 # the script again with recompute=True.
 # Expected: the results of the corrected function, or a refusal.
 # CONTROL=1 removes the output directory after Ctrl-C.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, signal, sys, time

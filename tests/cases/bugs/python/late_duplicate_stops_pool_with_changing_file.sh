@@ -3,7 +3,7 @@
 # the first call, so the home site repeats its units. The gateway continues during the second call.
 # Expected: the results of both calls.
 # CONTROL=1 pauses nothing.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > sites.toml <<'TOML'
 [[site]]

@@ -2,7 +2,7 @@
 # Functions of metacomm.map return None, a list of texts, a list of dates, and a DataFrame with a text column.
 # Expected: each unit is saved.
 # CONTROL=1 returns numbers in the same containers.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import datetime, metacomm, pandas, sys

@@ -3,7 +3,7 @@
 # a Pool, beginning with their default values.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 keeps the settings in a variable of the module.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > channel.py <<'PYTHON'
 import functools

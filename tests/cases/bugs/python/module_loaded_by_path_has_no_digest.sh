@@ -2,7 +2,7 @@
 # A script loads each scenario's settings.py with importlib.util.spec_from_file_location, and calls a Pool.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 registers each module in sys.modules.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 mkdir wet dry
 echo 'RAIN_SCALE = 2.0' > wet/settings.py

@@ -3,7 +3,7 @@
 # script sets it between calls of a Pool, beginning with its default value.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 names the attribute _roughness.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > channel.py <<'PYTHON'
 class Channel:

@@ -3,7 +3,7 @@
 # affect the first item.
 # Expected: the results of the new scale, or a refusal.
 # CONTROL=1 passes sys.argv[1:] to parse_args.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import argparse, metacomm, sys

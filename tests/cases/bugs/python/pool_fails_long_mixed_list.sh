@@ -2,7 +2,7 @@
 # A Pool's function returns a plain list of 150,000 flows, in which missing values are None.
 # Expected: an equal list.
 # CONTROL=1 returns 1,000 flows.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys

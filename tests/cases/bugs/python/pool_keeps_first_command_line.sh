@@ -2,7 +2,7 @@
 # A script drives a model's main(), which uses argparse, and sets sys.argv before each call of a Pool.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 passes sys.argv[1:] to parse_args.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
 import argparse, sys

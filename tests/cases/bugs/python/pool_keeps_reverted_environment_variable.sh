@@ -2,7 +2,7 @@
 # A script that was started with SCENARIO=base sets os.environ["SCENARIO"] to "wet", then to "base", between calls.
 # Expected: each call sees the value of its time, or a refusal.
 # CONTROL=1 runs "base" first.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, os, sys

@@ -2,7 +2,7 @@
 # A script changes an attribute of a base class between calls of a Pool. The function names only the derived class.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 sets the attribute in the derived class.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys

@@ -3,7 +3,7 @@
 # advises. A unit takes 5 s.
 # Expected: the results of the new file.
 # CONTROL=1 uses metacomm.map.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, pathlib, sys, time

@@ -3,7 +3,7 @@
 # global variable, which a method of the class reads, between calls.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses defaultdict(float).
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import collections, metacomm, sys

@@ -3,7 +3,7 @@
 # of which the first run had too.
 # Expected: the results of the new file, or a refusal.
 # CONTROL=1 also repeats the first member, which is refused.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, pathlib, sys

@@ -3,7 +3,7 @@
 # value and recompute=True. A unit takes 5 s.
 # Expected: the results of the new value.
 # CONTROL=1 uses units without a delay.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, os, sys, time

@@ -2,7 +2,7 @@
 # A calibration with Pool.map gets a fourth parameter, and is repeated with recompute=True, as the refusal advises.
 # Expected: the results of the new items, or a refusal that keeps the saved results.
 # CONTROL=1 keeps three parameters, and changes only the function.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, numpy, sys

@@ -3,7 +3,7 @@
 # advises.
 # Expected: results with both fields, or a refusal that keeps the saved results.
 # CONTROL=1 changes only the value of the first field.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys

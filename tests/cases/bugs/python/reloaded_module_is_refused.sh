@@ -3,7 +3,7 @@
 # reloads it, and calls the Pool again.
 # Expected: the result of the edited module.
 # CONTROL=1 imports the module before the first call.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import importlib, metacomm, pathlib, sys

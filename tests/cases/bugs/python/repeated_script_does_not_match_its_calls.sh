@@ -3,7 +3,7 @@
 # Each run is repeated without any change.
 # Expected: each repetition prints the same results.
 # CONTROL=1 uses a dataclass of the top level, and a sorted list.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import dataclasses, metacomm, sys

@@ -3,7 +3,7 @@
 # days with a holiday.
 # Expected: equal Series.
 # CONTROL=1 uses a zone without a name, and no frequency.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import datetime, metacomm, pandas, sys

@@ -3,7 +3,7 @@
 # defined in the script.
 # Expected: the results of a ProcessPoolExecutor.
 # CONTROL=1 lets the function name Model and compute_area, so that they travel with it.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import dataclasses, functools, metacomm, sys

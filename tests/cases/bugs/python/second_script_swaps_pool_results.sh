@@ -3,7 +3,7 @@
 # with the same output directory and other trials, and is refused.
 # Expected: the first script's futures have the results of their own arguments.
 # CONTROL=1 does not start the second script.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, pathlib, queue, sys, time

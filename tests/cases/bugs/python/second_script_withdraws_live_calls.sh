@@ -3,7 +3,7 @@
 # is started up to six times, and is refused each time.
 # Expected: the first script gets all of its results, after about 15 s.
 # CONTROL=1 does not start the second script.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys, time

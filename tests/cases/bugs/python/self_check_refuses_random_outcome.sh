@@ -3,7 +3,7 @@
 # runs are made for 70 s, at most 60 of them.
 # Expected: no run is refused.
 # CONTROL=1 returns the random number itself.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, random, sys

@@ -3,7 +3,7 @@
 # tasks of a job array would. A unit takes 5 s. Up to 40 such pairs are started.
 # Expected: each script gets the results of its own function, or is refused.
 # CONTROL=1 starts the second script 2 s later.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys, time

@@ -2,7 +2,7 @@
 # A script changes a shared array of 80 MB in place before each Pool.submit.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 uses Pool.map, which is refused.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, numpy, sys

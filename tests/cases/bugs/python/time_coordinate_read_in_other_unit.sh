@@ -3,7 +3,7 @@
 # seconds, and for the second they are not.
 # Expected: Field.coordinates has the times that the function returned, or a refusal.
 # CONTROL=1 uses whole seconds in both rows.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, pandas, sys

@@ -3,7 +3,7 @@
 # workers' executions, holds in the first three of the script's own process, and fails in the later ones.
 # Expected: the results, and no refusal.
 # CONTROL=1 has units of 0.1 s.
-source "$(dirname "$0")/../known/known_common.sh"
+source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > levee.py <<PYTHON
 import multiprocessing, time

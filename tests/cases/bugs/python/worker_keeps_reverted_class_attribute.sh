@@ -2,7 +2,7 @@
 # A script sets an inherited class attribute to True for one call of a Pool, and to False again for the next.
 # Expected: the values of a serial loop, or a refusal.
 # CONTROL=1 makes the call with False first.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, sys

@@ -3,7 +3,7 @@
 # other with sys.path.insert(0, ...). A unit takes 5 s, so the script makes no check of its own.
 # Expected: the values of the selected version, or a refusal.
 # CONTROL=1 leaves the other version out of PYTHONPATH.
-source "$(dirname "$0")/python_common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 for version in 1 2; do
   mkdir -p "packages_$version/routing-$version.dist-info"

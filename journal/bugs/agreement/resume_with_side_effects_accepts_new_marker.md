@@ -1,0 +1,25 @@
+# Resume with side effects accepts new marker
+
+Class: wrong answer. Found by: developer, master.
+Test: `tests/cases/bugs/agreement/resume_with_side_effects_accepts_new_marker.sh`.
+
+## Symptom
+
+Members with side effects test whether a file exists, which the user creates before a resume. The run had status 0, and
+14 of 20 results had found the file.
+
+## Cause
+
+A changed test or listing is checked by repeating a saved unit, which side effects forbid.
+
+## Fix
+
+Open. A resume was refused if it found an empty file that earlier units had missed, and that was created between two launches.
+That was undone: it also ended correct jobs whose own members had created the file
+(../agreement/marker_of_other_site_ends_job_after_master_crash.md). Nothing durable records who has created a tested file.
+
+To avoid it: pass such settings as arguments, or as the contents of a file.
+
+## Cost
+
+None.

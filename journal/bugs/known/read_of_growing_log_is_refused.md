@@ -1,30 +1,0 @@
-# Read of growing log is refused
-
-Class: other. Found by: developer, members.
-Test: `tests/cases/bugs/known/read_of_growing_log_is_refused.sh`.
-
-## Symptom
-
-Each member appends a line to a shared progress log, and prints the log's line count to standard error, without a lock.
-No result depends on the log.
-
-Expected: status 0, and every member is saved.
-
-Observed: status 2, for a conflict.
-
-## Cause
-
-An attempt that reads back a file after another unit has written it has a conflict.
-
-## Fix
-
-Open. A member that saves `tail -n 1 progress.log` makes the same calls on that file, in the same order, and gets
-another member's value. It must be refused. The two differ only in what the process does with the bytes, which no system
-call shows. Comparing a second execution would append each line twice, and still accept a value that is wrong both
-times.
-
-To avoid it: append and read under a lock, or do not read the log in a member.
-
-## Cost
-
-Unknown.

@@ -1,20 +1,0 @@
-# Site check starts member during pause
-
-Class: other. Found by: tester, client histories.
-Test: `tests/cases/bugs/ledger/site_check_starts_member_during_pause.sh`.
-
-## Symptom
-
-A site check's task waits behind a running member. The user pauses the job, and the worker then starts that repetition.
-
-## Cause
-
-A paused master sends no new task, but a worker keeps the one that it has.
-
-## Fix
-
-Open, and not attempted: workers do not know of a pause. It costs one execution, and changes no result.
-
-## Cost
-
-None.

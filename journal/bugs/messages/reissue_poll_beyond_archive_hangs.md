@@ -1,22 +1,0 @@
-# Reissue poll beyond archive hangs
-
-Class: crash or hang. Found by: developer, MPI.
-Test: `tests/cases/bugs/messages/reissue_poll_beyond_archive_hangs.sh`.
-
-## Symptom
-
-A restarted worker polls for a task that its replay omits, in a job with more than 64 MiB of tasks. The job hangs.
-
-## Cause
-
-As in ../scripts/reissue_polling_worker_with_acknowledged_sentinel_hangs.md, but no complete replay is possible.
-
-## Fix
-
-Open. Ending the job after 10 times `reissue_timeout` was tried, and ended a correct job whose worker polls during other work
-(reissue_poll_after_last_task_ends_job.md). Without a stop tag, both make the same calls. To avoid it: end the loop, and each
-generation, with a tag of its own.
-
-## Cost
-
-None.

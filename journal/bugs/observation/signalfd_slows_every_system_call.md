@@ -1,25 +1,0 @@
-# Signalfd slows every system call
-
-Class: other. Found by: tester, member files.
-Test: `tests/cases/bugs/observation/signalfd_slows_every_system_call.sh`.
-
-## Symptom
-
-A model opens a signalfd for SIGTERM, and makes 300,000 small writes.
-
-Expected: it takes at most 5 times as long as without the signalfd, plus 1 s.
-
-Observed: A member with a signalfd for SIGTERM and 300,000 small writes takes 14 to 25 s instead of 1 s (loaded
-machine).
-
-## Cause
-
-tracer.cc ContinueTracee: has_signal_descriptor stops each call twice, without the limit kMaxStepCount (95e8792e).
-
-## Fix
-
-The filter stops only at a `read` of 128 bytes, the size of one signal.
-
-## Cost
-
-See known/sigterm_read_from_signalfd_truncates_result.

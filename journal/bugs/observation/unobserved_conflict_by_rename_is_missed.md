@@ -1,27 +1,0 @@
-# Unobserved conflict by rename is missed
-
-Class: wrong answer. Found by: tester, member files.
-Test: `tests/cases/bugs/observation/unobserved_conflict_by_rename_is_missed.sh`.
-
-## Symptom
-
-With observe = false, members put their parameter into one shared file with sed -i, and the model reads it back.
-
-Expected: every result is that of its own row, or the job has a nonzero status.
-
-Observed: Other form of conflict_without_observer_is_missed: with sed -i, status 0 and 26 of 40 results are another
-member's. docs/files.md makes no promise without the observer, so README's known issue must stay if this is not fixed.
-
-## Cause
-
-Only the observer finds conflicts between units.
-
-## Fix
-
-Open: see known/conflict_without_observer_is_missed for the two attempts that were undone.
-
-To avoid it: write such files in the scratch directory.
-
-## Cost
-
-None.

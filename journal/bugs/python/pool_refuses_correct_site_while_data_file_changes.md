@@ -1,0 +1,24 @@
+# Pool refuses correct site while data file changes
+
+Class: other. Found by: tester, last repairs.
+Test: `tests/cases/bugs/python/pool_refuses_correct_site_while_data_file_changes.sh`.
+
+## Symptom
+
+As pool_accepts_differing_site_while_data_file_changes, but the late site is correct. The file is tested only when the
+master selects the unit. The script rewrites it before the repetition reads it, so the site "does not reproduce a saved
+result".
+
+Expected: no wrong value, and no refusal.
+
+## Cause
+
+Probably the script rewrites the file before the site's repetition reads it.
+
+## Fix
+
+Open: it is a form of ../python/pool_with_changing_file_cannot_resume_from_other_shell.md.
+
+## Cost
+
+None.

@@ -1,0 +1,21 @@
+# Python resume skips pending rewrite
+
+Class: lost data. Found by: tester, replicas and scheduling.
+Test: `tests/cases/bugs/python/python_resume_skips_pending_rewrite.sh`.
+
+## Symptom
+
+The job is cancelled while a second execution has truncated the file of a saved unit. The repeated script returns, and the
+file stays empty.
+
+## Cause
+
+A script started no master if every unit was saved.
+
+## Fix
+
+It starts one if the log has such a unit (`HasProvisionalOutcomes`).
+
+## Cost
+
+That unit runs again. A Pool's calls do not wait for it (pool_map_returns_during_second_execution).

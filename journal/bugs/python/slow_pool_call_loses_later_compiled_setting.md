@@ -1,0 +1,25 @@
+# Slow pool call loses later compiled setting
+
+Class: wrong answer. Found by: developer, review of the journal.
+Test: `tests/cases/bugs/python/slow_pool_call_loses_later_compiled_setting.sh`.
+
+## Symptom
+
+The script submits a compiled model to a Pool, sets a parameter through the model's setter, and submits it again. A unit
+takes 6 s.
+
+Expected: results for the parameter that was set, or a refusal.
+
+## Cause
+
+After a function's first call, a Pool repeats calls in the script only within 5% of its lifetime (K22).
+
+## Fix
+
+Open; no code was tried. The state of compiled code cannot be read, so only a repetition shows a change, and the setter
+can precede any call. The script would have to repeat every call, which is slower than a serial loop. To avoid it: call
+the setter in the function.
+
+## Cost
+
+None.

@@ -1,24 +1,0 @@
-# Restored program is never pinned
-
-Class: other. Found by: tester, rebuilds.
-Test: `tests/cases/bugs/rebuilds/restored_program_is_never_pinned.sh`.
-
-## Symptom
-
-A rebuild is refused, and the user restores the old build. A further rebuild then ends the run with status 2 or 3.
-Release 0.3.0 saves results of both builds.
-
-## Cause
-
-The rejected copy stays, so the restored program gets none (staging/restored_build_is_mixed_with_refused_copy).
-
-## Fix
-
-Open. No fix has been tried. Every worker and tracer keeps its own record of a copy, and would have to learn of its
-replacement.
-
-To avoid it: build elsewhere.
-
-## Cost
-
-Unknown.

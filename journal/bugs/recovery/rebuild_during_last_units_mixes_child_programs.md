@@ -1,21 +1,0 @@
-# Rebuild during last units mixes child programs
-
-Class: wrong answer. Found by: tester, recovery.
-Test: `tests/cases/bugs/recovery/rebuild_during_last_units_mixes_child_programs.sh`.
-
-## Symptom
-
-A solver and a postprocessor are reinstalled while all remaining units of `metacomm.map` are between the two. Their
-results are of neither build, with status 0.
-
-## Cause
-
-As in staging/running_unit_mixes_old_and_new_child_programs.
-
-## Fix
-
-See there.
-
-## Cost
-
-None.

@@ -1,25 +1,0 @@
-# Netcdf diagnostic fails site with integer parameters
-
-Class: other. Found by: tester, last repairs.
-Test: `tests/cases/bugs/repairs/netcdf_diagnostic_fails_site_with_integer_parameters.sh`.
-
-## Symptom
-
-As comparisons/netcdf_diagnostic_fails_correct_site, but the table has only whole numbers, such as member numbers or
-seeds. No input can be scaled, so has_any_effect is false, and the diagnostic load_imbalance fails a site whose runoff
-is identical.
-
-Expected: status 0, as before NetCDF files were decoded.
-
-## Cause
-
-Without an input that can be scaled, nothing tells a diagnostic from a result.
-
-## Fix
-
-Open; no code was tried. The alternative is to accept a site whose results differ. To avoid it: raise
-`result_tolerance`, or save the variables with `--output-array`.
-
-## Cost
-
-None.

@@ -1,21 +1,0 @@
-# Checkpoint copies cached terrain
-
-Class: other. Found by: tester, Python and MPI fixes.
-Test: `tests/cases/bugs/replays/checkpoint_copies_cached_terrain.sh`.
-
-## Symptom
-
-A global cache of 128 MB becomes part of each checkpoint that has a lambda. That exceeds `spool_size`, so the unit starts
-again after a kill.
-
-## Cause
-
-Since cff92059, checkpoints stored numeric caches of any size.
-
-## Fix
-
-That of replays/restored_cache_detaches_work_array.
-
-## Cost
-
-None.

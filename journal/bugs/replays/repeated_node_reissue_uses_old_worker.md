@@ -1,20 +1,0 @@
-# Repeated node reissue uses old worker
-
-Class: crash or hang. Found by: tester, MPI replays.
-Test: `tests/cases/bugs/replays/repeated_node_reissue_uses_old_worker.sh`.
-
-## Symptom
-
-Under [mpi_reissue], repeating `metacomm node` only on the host of rank 0 hangs without a message.
-
-## Cause
-
-The new rank 0 awaits a hello, and the old worker a task, so neither learns of the other.
-
-## Fix
-
-A manually started worker sends rank 0 a keepalive. One that is addressed to an earlier rank 0 ends the job with a message.
-
-## Cost
-
-One small message from each such worker in each `reissue_timeout`.

@@ -1,21 +1,0 @@
-# Accepted change drops pending rewrite
-
-Class: lost data. Found by: tester, replicas.
-Test: `tests/cases/bugs/replicas/accepted_change_drops_pending_rewrite.sh`.
-
-## Symptom
-
-A cancelled second execution has truncated a saved member's file. A resume with `--accept-changes` leaves it empty, and says nothing.
-
-## Cause
-
-The new revision must not write the files of an earlier result, so the master dropped the unit from the log.
-
-## Fix
-
-The file cannot be restored without the earlier code. The log keeps the unit, and `run`, `export` and `verify` name it and the
-`retry` that replaces its result and its files.
-
-## Cost
-
-None.

@@ -1,21 +1,0 @@
-# Job end kills member that truncated appended file
-
-Class: lost data. Found by: tester, restarts.
-Test: `tests/cases/bugs/restarts/job_end_kills_member_that_truncated_appended_file.sh`.
-
-## Symptom
-
-A late member at a cut-off site opens its shared file with `O_APPEND`, and empties it. The job's end kills it, so a
-saved member's file stays empty, with status 0.
-
-## Cause
-
-`FileRules::HasOutputs` left out appended files, and saw neither `O_TRUNC` with `O_APPEND` nor `ftruncate`.
-
-## Fix
-
-Both now count, so the job waits for that attempt.
-
-## Cost
-
-A traced process stops at each `ftruncate`.

@@ -1,0 +1,23 @@
+# New library version ends python units
+
+Class: other. Found by: tester, rebuilds.
+Test: `tests/cases/bugs/revisions/new_library_version_ends_python_units.sh`.
+
+## Symptom
+
+A build points `libmodel.so.1` to a new version while Python units run the model. The run ends with status 2, as in
+release 0.3.0.
+
+## Cause
+
+`ChildCode::FindCopy` uses its record of a link only while the link is missing.
+
+## Fix
+
+Open. No fix has been tried. It would have to tell this from a link that units switch themselves. No result is wrong.
+
+To avoid it: build elsewhere.
+
+## Cost
+
+Unknown.

@@ -1,0 +1,22 @@
+# Reinstall in unused directory stalls job
+
+Class: other. Found by: developer, members.
+Test: `tests/cases/bugs/revisions/reinstall_in_unused_directory_stalls_job.sh`.
+
+## Symptom
+
+As in revisions/identical_reinstall_stalls_job, for a program in a directory from which no member has used anything.
+
+## Cause
+
+No digest of the program's earlier contents was recorded.
+
+## Fix
+
+Open. It looks like revisions/rebuild_mixes_old_and_new_member_programs, which gives wrong numbers.
+
+To avoid it: build elsewhere.
+
+## Cost
+
+None.

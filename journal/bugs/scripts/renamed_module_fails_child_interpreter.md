@@ -1,23 +1,0 @@
-# Renamed module fails child interpreter
-
-Class: other. Found by: tester, scripts.
-Test: `tests/cases/bugs/scripts/renamed_module_fails_child_interpreter.sh`.
-
-## Symptom
-
-Python units start `python3 model.py`. The user renames a module that it imports. All remaining units fail with
-`ModuleNotFoundError`.
-
-## Cause
-
-The child gets the old `model.py`, but Python looks for the module in the listing of the real directory.
-
-## Fix
-
-Open. No fix has been tried: the observer substitutes files, and not listings.
-
-To avoid it: keep the old module until the run ends.
-
-## Cost
-
-Unknown.

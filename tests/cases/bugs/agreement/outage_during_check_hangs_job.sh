@@ -1,0 +1,40 @@
+#!/bin/bash
+# As outage_of_peer_fails_agreeing_site.sh: units have side effects, and every execution at the master's site fails for
+# about 10 s while the second site is checked. Then the outage ends.
+# Expected: the master's site computes the remaining units.
+# CONTROL=1 has no outage.
+source "$(dirname "$0")/../../lib/single_host.sh"
+
+mkdir away_project reports
+write_ssh_site "working_directory = \"$PWD/away_project\""
+cat > model.c <<'C'
+#include <stdio.h>
+int main(int argc, char** argv) { printf("%s.5\n", argv[1]); }
+C
+cc model.c -o model
+cc -O2 model.c -o away_project/model
+# The outage lasts from the end of the first process to that of the second, so that no observed file changes.
+sleep 100 &
+outage_start_pid=$!
+sleep 100 &
+outage_end_pid=$!
+tee model.sh > away_project/model.sh <<SH
+sleep 0.5
+if [ \$METACOMM_SITE = away ]; then
+  while kill -0 $outage_start_pid; do sleep 0.1; done
+elif ! kill -0 $outage_start_pid && kill -0 $outage_end_pid; then
+  exit 1
+fi
+"\$1" \$2 | tee $PWD/reports/\$2.txt
+SH
+! is_control || kill $outage_end_pid
+write_table 40
+start_job --config sites.toml --table table.csv -- sh model.sh ./model '{x}'
+wait_for_saved_count out 1
+kill $outage_start_pid
+if ! is_control; then
+  wait_until 20 grep -q "fails when it is repeated" stderr
+  kill $outage_end_pid
+fi
+wait_until 35 has_status out "status['saved_count'] >= 30" && report_pass "the job goes on"
+report_failure "35 s after the outage: $(query_status out "status['state'], status['saved_count']") of 40 units saved"

@@ -1,0 +1,47 @@
+#!/bin/bash
+# Units take 4 s, and load a library with dlopen, as some numerical libraries do at their first call. The remote site s1
+# is cut off for 30 s, beginning during its first units.
+# Expected: the two workers of s1 start about 14 units during the cut.
+source "$(dirname "$0")/../../lib/common.sh"
+
+echo 'int get_value(void) { return 7; }' > plugin.c
+cc -shared -fPIC plugin.c -o plugin.so || report_setup_error "plugin.c does not compile"
+cat > model.c <<'SOURCE'
+#include <dlfcn.h>
+#include <metacomm.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static const char* library_path;
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  FILE* file = fopen("starts", "a");
+  fprintf(file, "%d %s\n", (int)unit_id, getenv("METACOMM_SITE"));
+  fclose(file);
+  *(int*)result = ((int (*)(void))dlsym(dlopen(library_path, RTLD_NOW), "get_value"))();
+  sleep(4);
+  return 0;
+}
+int main(int argument_count, char** arguments) {
+  library_path = arguments[1];
+  if (atoi(arguments[2])) dlopen(library_path, RTLD_NOW);
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = 300, .result_type = MPI_INT, .compute_result = compute_result});
+}
+SOURCE
+compile_program model.c model -ldl
+write_three_sites 2 2 2
+touch starts
+metacomm run --quiet --config sites.toml --output out -- ./model "$PWD/plugin.so" "${CONTROL:-0}" 2> stderr &
+count_site_starts() { grep -c ' s1$' starts; }
+has_started() { (($(count_site_starts) >= 2)); }
+wait_until 20 has_started || report_setup_error "s1 did not start"
+sleep 3
+metacomm testbed cut out s1 > /dev/null || report_setup_error "the cut has failed"
+queued_count=$(query_status out "status['sites'][1]['queued_count']")
+((queued_count >= 14)) || report_setup_error "s1 has only $queued_count queued units"
+initial_count=$(count_site_starts)
+sleep 30
+
+start_count=$(($(count_site_starts) - initial_count))
+summary="s1 had $queued_count queued units, and started $start_count during a cut of 30 s (expected about 14)"
+((start_count >= 8)) && report_pass "$summary"
+report_failure "$summary"

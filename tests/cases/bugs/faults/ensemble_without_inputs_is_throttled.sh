@@ -1,0 +1,29 @@
+#!/bin/bash
+# Promise: make_input may be omitted if the unit id is enough.
+# Trigger: 2 million trivial units without make_input.
+# Expected: they take at most three times as long as the same units with an input of 8 bytes, plus 2 s.
+# Likely cause: LeasePlanner::ApplyInputLimits counts kUnitOverheadSize for each unit, but the path's window grows only
+# with the bytes that it carries. So the window stays at kMinInputWindowSize, and a lease at a few hundred units.
+# CONTROL=1 gives both runs an input.
+# Expected failure: open
+# Expected failure: open
+source "$(dirname "$0")/../../lib/single_host.sh"
+
+cat > model.c <<'C'
+#include <metacomm.h>
+static int make_input(uint64_t unit_id, void* input, void* context) { return *(uint64_t*)input = unit_id, 0; }
+static int compute_result(uint64_t unit_id, const void* input, void* output, void* context) { return *(uint8_t*)output = unit_id, 0; }
+int main(int argc, char** argv) {
+  mc_ensemble ensemble = {.unit_count = 2000000, .result_type = MPI_UINT8_T, .compute_result = compute_result};
+  if (argv[1][0] == 'y') ensemble.input_type = MPI_UINT64_T, ensemble.make_input = make_input;
+  return mc_run_ensemble(&ensemble);
+}
+C
+compile_program model.c model
+run_job 40 --workers 2 -- ./model yes
+[ "$exit_status" = 0 ] || report_setup_error "the run with inputs has exit status $exit_status"
+reference_ms=$elapsed_ms
+run_job 60 --workers 2 -- ./model "$(is_control && echo yes || echo no)"
+summary="the second run took $elapsed_ms ms with status $exit_status, and the one with inputs $reference_ms ms"
+[ "$exit_status" = 0 ] && ((elapsed_ms <= 3 * reference_ms + 2000)) && report_pass "$summary"
+report_failure "$summary"

@@ -1,0 +1,39 @@
+#!/bin/bash
+# A linked model has one handler for SIGTERM, SIGINT, SIGHUP and SIGUSR1, which sets a flag that ends its time loop. One
+# worker gets SIGUSR1, as from Slurm's --signal=USR1@300. SIGNAL=INT or SIGNAL=HUP selects another signal.
+# Expected: every saved result has all 20 days.
+# CONTROL=1 sends SIGTERM.
+source "$(dirname "$0")/../../lib/common.sh"
+
+cat > model.c <<'C'
+#include <metacomm.h>
+#include <signal.h>
+#include <unistd.h>
+static volatile sig_atomic_t is_stop_requested;
+static void request_stop(int signal_number) { is_stop_requested = 1; }
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  int* day = result;
+  while (*day < 20 && !is_stop_requested) usleep(20000), ++*day;
+  return 0;
+}
+int main(void) {
+  signal(SIGTERM, request_stop), signal(SIGINT, request_stop), signal(SIGHUP, request_stop), signal(SIGUSR1, request_stop);
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = 60, .result_type = MPI_INT, .compute_result = compute_result});
+}
+C
+compile_program model.c model
+timeout -k 5 60 metacomm run --quiet --workers 3 --output out -- ./model > stdout 2> stderr &
+run_pid=$!
+wait_for_saved_count out 3
+[ -z "${CONTROL:-}" ] || SIGNAL=TERM
+kill -s "${SIGNAL:-USR1}" "$(list_pids out "process['role'] == 'worker' and process['rank'] == 1")" ||
+  report_setup_error "rank 1 does not run"
+wait $run_pid
+exit_status=$?
+
+# shellcheck disable=SC2016 # An awk condition.
+truncated_count=$(count_saved_rows out '$3 != 20')
+summary="exit status $exit_status; $truncated_count of $(count_saved_rows out) saved results have fewer than 20 days"
+((truncated_count == 0)) || report_failure "$summary"
+((exit_status == 0)) || report_setup_error "$summary: $(tail -n 1 stderr)"
+report_pass "$summary"

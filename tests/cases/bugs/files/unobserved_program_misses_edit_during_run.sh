@@ -1,0 +1,36 @@
+#!/bin/bash
+# With observe = false, a C model reads its unit's line of rain.txt, which its command names. The file is edited during
+# the run.
+# Expected: every result has the first version's value, or the run has a nonzero status.
+# CONTROL=1 sets observe = true.
+# Expected failure: open
+source "$(dirname "$0")/../../lib/barrier.sh"
+
+cat > model.c <<'C'
+#include <metacomm.h>
+#include <stdio.h>
+#include <unistd.h>
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  do usleep(200000);
+  while (unit_id >= 10 && access(BARRIER_PATH, F_OK) != 0);
+  FILE* file = fopen("rain.txt", "r");
+  for (uint64_t line_index = 0; line_index <= unit_id; ++line_index) {
+    if (!file || fscanf(file, "%lf", (double*)result) != 1) return 1;
+  }
+  return fclose(file);
+}
+int main(void) {
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = 20, .result_type = MPI_DOUBLE, .compute_result = compute_result});
+}
+C
+compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
+write_local_site 1 'order = "id"' "observe = $(is_control && echo true || echo false)"
+seq 20 > rain.txt
+start_job --config sites.toml -- ./model rain.txt
+run_pid=$!
+wait_for_saved_count out 10
+seq 101 120 > rain.txt
+release_barrier
+wait $run_pid
+exit_status=$?
+report_job_outcome '$3 == $1 + 1' "come from the edited rain.txt"

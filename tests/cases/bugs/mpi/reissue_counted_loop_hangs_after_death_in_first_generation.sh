@@ -1,0 +1,43 @@
+#!/bin/bash
+# The program of mpi/reissue_counted_loop_with_new_communicators.sh: a worker takes 4 tasks in each of 3 generations, each
+# with its own MPI_Comm_dup. It is killed in task 4 instead of 7, before any gap has two communicators. It then waits on
+# the old communicator for its omitted tasks, while its next task is on the new one. The job hangs. So it does after a
+# death in task 5, and with a worker that polls also in task 6.
+# Expected: exit status 0 and the total 78.
+# CONTROL=1 kills no worker.
+source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
+
+write_fault_header
+cat > model.c <<'C'
+#include <mpi.h>
+#include <stdio.h>
+#include "fault.h"
+static int rank;
+static MPI_Comm comm;
+static int transfer_value(int value, int sender) {
+  if (rank == sender) MPI_Send(&value, 1, MPI_INT, 1 - sender, 1 + sender, comm);
+  if (rank != sender) MPI_Recv(&value, 1, MPI_INT, sender, 1 + sender, comm, MPI_STATUS_IGNORE);
+  return value;
+}
+int main(int argc, char** argv) {
+  int total = 0;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  for (int index = 1; index <= 12; ++index) {
+    if (index % 4 == 1) MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    const int task = transfer_value(index, 0);
+    if (rank == 1 && task == 4) kill_process_once();
+    total += transfer_value(task, 1);
+    if (index % 4 == 0) MPI_Comm_free(&comm);
+  }
+  if (rank == 0) printf("%d\n", total);
+  return MPI_Finalize();
+}
+C
+compile_program model.c model
+write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]'
+run_job 20 --config sites.toml -- ./model
+require_death
+((exit_status == 0)) && [ "$(cat stdout)" = 78 ] && report_pass "the total is 78"
+report_failure "exit status $exit_status (124 is a timeout after 20 s); expected the total 78"

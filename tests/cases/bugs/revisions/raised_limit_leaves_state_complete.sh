@@ -1,0 +1,38 @@
+#!/bin/bash
+# With no fault: a job with replicas has reached its limit of 100 units, and its program is post-processing after
+# mc_run_ensemble. The user runs `limit --undo`.
+# Expected: `status` shows that 200 units are needed, as it does if the command comes after the program's exit.
+# CONTROL=1 gives the command after the program's exit.
+source "$(dirname "$0")/../../lib/ssh_hosts.sh"
+
+cat > model.c <<'C'
+#include <metacomm.h>
+#include <stdio.h>
+#include <unistd.h>
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  usleep(150000);
+  *(int*)result = unit_id;
+  return 0;
+}
+int main(void) {
+  const mc_ensemble ensemble = {.unit_count = 200, .result_type = MPI_INT, .compute_result = compute_result};
+  const int status = mc_run_ensemble(&ensemble);
+  fclose(fopen("has_returned", "w"));
+  sleep(5);
+  return status;
+}
+C
+compile_program model.c model
+program=("$work_directory/model")
+write_settings
+add_ssh_site a 9000 127.0.0.{2,3}
+start_run 127.0.0.1
+wait_for_takeover_availability 127.0.0.1
+steer_job 127.0.0.1 limit 100
+wait_until 40 test -e disks/127.0.0.1/home/has_returned || report_setup_error "mc_run_ensemble has not returned within 40 s"
+[ -z "${CONTROL:-}" ] || wait_until 30 has_exited $command_pid
+steer_job 127.0.0.1 limit --undo
+wait_for_exit 60 || report_setup_error "run has not ended within 60 s"
+summary="state, saved_count and unit_count are $(query_host_status 127.0.0.1 "status['state'], status['saved_count'], status['unit_count']")"
+has_host_status 127.0.0.1 "status['unit_count'] == 200" && report_pass "$summary"
+report_failure "$summary, but the limit has been removed"

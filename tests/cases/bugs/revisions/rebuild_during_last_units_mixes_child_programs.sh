@@ -1,0 +1,45 @@
+#!/bin/bash
+# A Python unit runs a solver, and then a postprocessor. While all 4 units are between the two, the user installs a new
+# build of both, which changes the unit of their intermediate value from m to cm. No later unit starts the solver, so
+# ChildCode::FindCopy never returns its copy, IsOfLaterBuild is false, and every row is saved as x / 100.
+# Expected: the results of one build, as in 0.3.0, or RefusedError.
+# CONTROL=1 does not rebuild.
+source "$(dirname "$0")/../../lib/common.sh"
+
+cat > model.c <<'C'
+#include <stdio.h>
+#include <stdlib.h>
+int main(int argc, char** argv) { printf("%g\n", atof(argv[1]) OPERATION); }
+C
+# The rename gives each program a new inode. The observer detects an edit in place.
+build_programs() {
+  cc "-DOPERATION=*$1" model.c -o new && mv new solve && cc "-DOPERATION=/$1" model.c -o new && mv new postprocess
+}
+build_programs 1 || report_setup_error "model.c does not compile"
+# The observer ignores paths below /proc.
+cat > script.py <<'PYTHON'
+import os, subprocess, time
+import metacomm
+
+def simulate(x):
+    depth = subprocess.check_output(["./solve", str(x)], text=True)
+    open(f"/proc/self/cwd/started{x}", "a").close()
+    while not os.path.exists("/proc/self/cwd/barrier"):
+        time.sleep(0.05)
+    return float(subprocess.check_output(["./postprocess", depth]))
+
+if __name__ == "__main__":
+    results = metacomm.map(simulate, {"x": [1, 2, 3, 4]}, output="out", workers=4, progress=False)
+    print(*results["value"][:])
+PYTHON
+timeout 35 python script.py > stdout 2> stderr &
+script_pid=$!
+wait_until 25 test -e started1 -a -e started2 -a -e started3 -a -e started4 || report_setup_error "the units have not started"
+[ -n "${CONTROL:-}" ] || build_programs 100
+touch barrier
+wait "$script_pid"
+exit_status=$?
+[ "$(cat stdout)" = "1.0 2.0 3.0 4.0" ] && report_pass "all results are correct"
+[ -z "${CONTROL:-}" ] && grep -q RefusedError stderr && report_pass "the run is refused"
+((exit_status == 0)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
+report_failure "exit status 0 with results of neither build: $(cat stdout); standard error: $(cat stderr)"

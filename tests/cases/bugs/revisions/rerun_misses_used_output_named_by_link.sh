@@ -1,0 +1,17 @@
+#!/bin/bash
+# As in used_output_named_by_link_is_missing, for metacomm rerun.
+# Expected: exit status 0.
+# CONTROL=1 has no old results_v2/flow.txt.
+# Expected failure: open
+source "$(dirname "$0")/../../lib/serial.sh"
+
+mkdir -p model/results_v2
+ln -s results_v2 model/latest
+[ -n "${CONTROL:-}" ] || echo 50 > model/results_v2/flow.txt
+echo "echo \$1 > results_v2/flow.txt" > model/run.sh
+write_table 3
+run_job 30 --workers 1 --table table.csv --shared-input model:. --output-column flow=latest/flow.txt --discard-stdout \
+  -- sh -e run.sh '{x}'
+require_success "the run"
+metacomm rerun out 0 > stdout 2> stderr || report_failure "$(tail -n 1 stderr)"
+report_pass "the member runs again"

@@ -1,0 +1,26 @@
+#!/bin/bash
+# A table run with replicas finishes. The user replaces one host in `hosts`, retries every row, and runs the job again.
+# Then the user exports the original output path on the replaced host, which has had a replica.
+# Expected: the current results, or an error as in release 0.3.0.
+# CONTROL=1 keeps the hosts.
+source "$(dirname "$0")/../../lib/ssh_hosts.sh"
+
+run_table() {
+  write_settings
+  add_ssh_site a 9000 127.0.0.2 "$1"
+  start_run 127.0.0.1 "${table_options[@]}"
+  wait_for_exit 25
+  [ "$exit_status" = 0 ] || report_setup_error "run has exit status $exit_status: $(tail -n 1 127.0.0.1.log)"
+}
+write_table 20
+echo 'date +%N' >> member.sh
+run_table 127.0.0.3
+new_host=127.0.0.$((${CONTROL:-0} ? 3 : 4))
+run_table "$new_host"
+steer_job 127.0.0.1 retry --units 0-19
+run_table "$new_host"
+
+run_on_host 127.0.0.1 metacomm export "$output_directory" > origin.csv 2> /dev/null || report_setup_error "the export has failed"
+run_on_host 127.0.0.3 metacomm export "$output_directory" > replica.csv 2> stderr || report_pass "the export is refused"
+cmp -s origin.csv replica.csv && report_pass "the export is current"
+report_failure "exit status 0 and discarded results, with only: $(cat stderr)"

@@ -1,0 +1,33 @@
+# Preamble of the cases whose order of events must not depend on the machine's load. It replaces the usual preamble.
+source "$(dirname "${BASH_SOURCE[0]}")/single_host.sh"
+
+# Units test barrier_path, which exists after release_barrier. The observer ignores paths below /proc.
+barrier_path=/proc/$$/cwd/barrier
+release_barrier() { touch "$barrier_path"; }
+
+# write_blocking_model LINE writes ./model.sh X, which runs LINE. For X above 10, it first waits for release_barrier.
+write_blocking_model() {
+  printf '%s\n' "sleep 0.2; until [ \$1 -le 10 ] || [ -e $barrier_path ]; do sleep 0.1; done" "$1" > model.sh
+}
+
+# write_two_site_model LINE writes ./sites.toml, a table of 60 rows, and model.sh, which runs LINE, in the working
+# directories of both sites: . and ./away_project. A member takes 1 s longer until release_barrier.
+write_two_site_model() {
+  mkdir away_project
+  write_ssh_site "working_directory = \"$PWD/away_project\""
+  sed -i '1i order = "id"' sites.toml
+  write_table 60
+  printf '%s\n' "sleep 0.1; [ -e $barrier_path ] || sleep 1" "$1" | tee model.sh > away_project/model.sh
+}
+has_ended_or_saved_at_all_sites() {
+  ! kill -0 $job_pid 2> /dev/null || has_status out "sum(site['saved_count'] > 0 for site in status['sites']) == 2"
+}
+# run_two_site_job ARGUMENT... runs the job of write_two_site_model, and sets exit_status. It calls release_barrier once
+# both sites have saved a result, so that a site with a slow start still gets units.
+run_two_site_job() {
+  start_job --config sites.toml --table table.csv "$@"
+  wait_until 40 has_ended_or_saved_at_all_sites
+  release_barrier
+  wait_for_job
+  ((exit_status <= 2)) || require_success "the run"
+}

@@ -1,0 +1,43 @@
+# Preamble of the cases in which a second execution of a Python call has truncated the file of its saved unit.
+source "$(dirname "${BASH_SOURCE[0]}")/barrier.sh"
+
+# start_script_with_cut MAIN_CODE starts a script whose function `simulate` writes peaks/X.txt. Site s1 is cut off and finishes a
+# call, which s0 has started again. That execution waits for release_barrier. It returns once all 8 units are saved.
+# CONTROL=1 does not cut the link.
+start_script_with_cut() {
+  mkdir peaks
+  write_three_sites 1 1 0
+  sed -i '1i reissue_timeout = "4s"' sites.toml
+  cat > script.py <<SCRIPT
+import os, time
+import metacomm
+
+def simulate(x):
+    marker = f"$barrier_path.{x}"
+    with open(f"$PWD/peaks/{x}.txt", "w") as output:
+        if os.environ["METACOMM_SITE"] == "s1":
+            open(marker, "w").close()
+        elif os.path.exists(marker):
+            open("$barrier_path.repeated", "w").close()
+            while not os.path.exists("$barrier_path"):
+                time.sleep(0.1)
+        time.sleep(1)
+        output.write(str(x))
+    return x
+
+def print_empty_count():
+    print(sum(os.path.getsize(f"peaks/{x}.txt") == 0 for x in range(8)), flush=True)
+
+if __name__ == "__main__":
+$1
+SCRIPT
+  timeout -k 5 60 python3 script.py > stdout 2> stderr &
+  job_pid=$!
+  wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
+  if ! is_control; then
+    metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
+    wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no call of s1"
+    metacomm testbed heal out s1 > /dev/null
+  fi
+  wait_for_saved_count out 8
+}
