@@ -11,21 +11,12 @@ function(find_sources output)
   set(${output} ${sources} PARENT_SCOPE)
 endfunction()
 
-# Saves a fifth of the compilation time. A native build does without, because clang-tidy cannot read GCC's
-# precompiled headers, and so that it finds missing includes.
-function(precompile_standard_headers target)
-  if(CMAKE_CROSSCOMPILING)
-    foreach(header algorithm array atomic chrono cmath condition_variable deque filesystem fstream functional map memory
-                   mutex optional ranges set span sstream string thread unordered_map vector)
-      target_precompile_headers(${target} PRIVATE "$<$<COMPILE_LANGUAGE:CXX>:<${header}$<ANGLE-R>>")
-    endforeach()
-  endif()
-endfunction()
-
 find_package(Threads REQUIRED)
 find_sources(rank_sources ${rank_directories})
 add_library(metacomm STATIC ${rank_sources})
-precompile_standard_headers(metacomm)
+# A statically linked program must get these objects only if it refers to them itself.
+set_source_files_properties(bindings/ensemble_api.cc ensemble/worker/signal_interposition.cc PROPERTIES
+                            SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(metacomm PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 # Position-independent code otherwise inlines no external function, not even within one file.
 target_compile_options(metacomm PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-fno-semantic-interposition>)
@@ -51,7 +42,6 @@ find_package(OpenSSL 3 REQUIRED)
 if(METACOMM_GATEWAY_ONLY)
   find_sources(gateway_sources codec gateway testbed launcher)
   add_library(metacomm_host STATIC ${gateway_sources})
-  precompile_standard_headers(metacomm_host)
   target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
   add_executable(metacomm_cli cli/main.cc cli/portable_start.cc cli/launch/daemons.cc cli/launch/gateway.cc)
   set_target_properties(metacomm_cli PROPERTIES OUTPUT_NAME metacomm)
@@ -61,7 +51,6 @@ endif()
 
 find_sources(host_sources ${host_directories})
 add_library(metacomm_host STATIC ${host_sources})
-precompile_standard_headers(metacomm_host)
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
 add_subdirectory(status_server)

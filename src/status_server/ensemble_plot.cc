@@ -14,7 +14,7 @@ namespace {
 // The server shares the master's host.
 constexpr uint64_t kMaxSampleSize = 128 << 20;
 constexpr uint64_t kMinSampleCount = 20, kMaxSampleCount = 10'000;
-constexpr unsigned kThreadCount = 2;
+constexpr unsigned kPlotThreadCount = 2;
 constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500, kBinCount = 40;
 
 // One unit from each of `count` equal parts of `units`. A regular stride could coincide with a table's
@@ -178,7 +178,7 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
 
   StatisticsOptions options{.temporary_directory = std::filesystem::temp_directory_path(),
-                            .thread_count = kThreadCount,
+                            .thread_count = kPlotThreadCount,
                             .is_by_position = true};
   if (is_grid) options.thresholds = {request.threshold};
   if (!is_grid) options.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};

@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kFormatVersion = 1;
 
-nlohmann::json FormatAddress(const SocketAddress& address) {
+nlohmann::json EncodeAddress(const SocketAddress& address) {
   return {{"host", address.host}, {"port", address.port}};
 }
 
@@ -27,7 +27,7 @@ void WriteEmulatorConfiguration(const std::string& output_directory, const std::
     nlohmann::json routes = nlohmann::json::array();
     for (const EmulatedRoute& route : link.routes) {
       routes.push_back(
-          {{"listen", FormatAddress(route.listen_address)}, {"target", FormatAddress(route.target_address)}});
+          {{"listen", EncodeAddress(route.listen_address)}, {"target", EncodeAddress(route.target_address)}});
     }
     document["links"].push_back({{"dialing_site", link.dialing_site},
                                  {"listening_site", link.listening_site},

@@ -10,8 +10,8 @@ namespace {
 
 // Without this, a partition between two live ranks would stall them until TCP gives up, after many minutes.
 constexpr unsigned kUnacknowledgedTimeoutMilliseconds = 2000;
-constexpr size_t kReadBufferSize = 16 << 10;
-constexpr int kMaxReadsPerEvent = 16;
+constexpr size_t kStreamBufferSize = 16 << 10;
+constexpr int kMaxStreamReadsPerEvent = 16;
 constexpr size_t kMaxPieceCount = 16;
 
 }  // namespace
@@ -46,8 +46,8 @@ size_t TcpStream::Write(std::span<const ByteView> pieces) {
 }
 
 void TcpStream::HandleEvents(uint32_t events) {
-  for (int count = 0; (events & ~EPOLLOUT) != 0 && count < kMaxReadsPerEvent; ++count) {
-    uint8_t buffer[kReadBufferSize];
+  for (int count = 0; (events & ~EPOLLOUT) != 0 && count < kMaxStreamReadsPerEvent; ++count) {
+    uint8_t buffer[kStreamBufferSize];
     const std::span<uint8_t> direct = handler_->GetDirectBuffer();
     iovec vectors[] = {{direct.data(), direct.size()}, {buffer, sizeof buffer}};
     msghdr message{.msg_iov = vectors, .msg_iovlen = 2};

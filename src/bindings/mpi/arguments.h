@@ -28,6 +28,10 @@ std::vector<Element> CopyArray(const Element* elements, int count, int error_cla
   return {array.begin(), array.end()};
 }
 
+inline const MemoryTypePtr& GetLayout(MPI_Datatype datatype) {
+  return GetDatatypeTable().Get(datatype)->memory_type();
+}
+
 // Stores as many of `values` as fit `capacity`.
 template <typename Element>
 void ReportArray(const std::vector<Element>& values, int capacity, Element* output) {

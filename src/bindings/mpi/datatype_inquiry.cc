@@ -8,10 +8,6 @@ using namespace metacomm::mpi;
 
 namespace {
 
-const MemoryTypePtr& GetLayout(MPI_Datatype datatype) {
-  return GetDatatypeTable().Get(datatype)->memory_type();
-}
-
 const Datatype::Constructor& GetConstructor(MPI_Datatype handle) {
   const Datatype& datatype = *GetDatatypeTable().Get(handle);
   if (datatype.constructor.combiner == MPI_COMBINER_NAMED &&

@@ -7,10 +7,6 @@ using namespace metacomm::mpi;
 
 namespace {
 
-const MemoryTypePtr& GetLayout(MPI_Datatype datatype) {
-  return GetDatatypeTable().Get(datatype)->memory_type();
-}
-
 // The arguments of a constructor, in the order of MPI_Type_get_contents. An array is read only after the
 // constructor has checked it.
 template <typename Element>

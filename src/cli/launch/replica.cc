@@ -12,8 +12,8 @@ CommandAction DefineReplica(CLI::App& command) {
   });
 }
 
-const CommandRegistration kRegistration("replica", "Run one replica of the result log", DefineReplica,
-                                        kExitInterrupted);
+const CommandRegistration kReplicaCommand("replica", "Run one replica of the result log", DefineReplica,
+                                          kExitInterrupted);
 
 }  // namespace
 }  // namespace metacomm

@@ -69,8 +69,8 @@ CommandAction DefineTestbedCommand(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("testbed", "Control emulated links and inject faults",
-                                        DefineTestbedCommand);
+const CommandRegistration kTestbedCommand("testbed", "Control emulated links and inject faults",
+                                          DefineTestbedCommand);
 
 }  // namespace
 }  // namespace metacomm

@@ -102,9 +102,9 @@ CommandAction DefineExport(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("export",
-                                        "Write the results as CSV or NetCDF, exactly and in unit order",
-                                        DefineExport);
+const CommandRegistration kExportCommand("export",
+                                         "Write the results as CSV or NetCDF, exactly and in unit order",
+                                         DefineExport);
 
 }  // namespace
 }  // namespace metacomm

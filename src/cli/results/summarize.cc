@@ -76,9 +76,9 @@ CommandAction DefineSummarize(CLI::App& command) {
   return [options] { return RunSummarize(*options); };
 }
 
-const CommandRegistration kRegistration("summarize",
-                                        "Write statistics of each element over the members as NetCDF",
-                                        DefineSummarize);
+const CommandRegistration kSummarizeCommand("summarize",
+                                            "Write statistics of each element over the members as NetCDF",
+                                            DefineSummarize);
 
 }  // namespace
 }  // namespace metacomm

@@ -71,7 +71,7 @@ CommandAction DefineVerify(CLI::App& command) {
   return [output_directory] { return VerifyOutputDirectory(*output_directory); };
 }
 
-const CommandRegistration kRegistration(
+const CommandRegistration kVerifyCommand(
     "verify", "Check every record, and that each unit has exactly one intact saved result", DefineVerify);
 
 }  // namespace

@@ -6,9 +6,9 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kMaxProbeCount = 4096;
+constexpr size_t kMaxEchoProbeCount = 4096;
 constexpr Duration kMinComparisonInterval = 200ms;
-constexpr Duration kMinDrainDuration = 500ms;
+constexpr Duration kMinEchoDrainDuration = 500ms;
 // Above the interval between the probes of a session that carries packets.
 constexpr Duration kMinOutageDuration = 400ms;
 // An idle link must not take a queue in the reverse direction for a low capacity.
@@ -17,7 +17,7 @@ constexpr uint64_t kMinDrainSize = 32 << 10;
 }  // namespace
 
 void EchoWindow::RecordProbe(uint64_t sent_size, TimePoint now) {
-  if (probes_.size() < kMaxProbeCount) probes_.push_back({now, sent_size});
+  if (probes_.size() < kMaxEchoProbeCount) probes_.push_back({now, sent_size});
 }
 
 std::optional<double> EchoWindow::HandleEcho(TimePoint send_time, TimePoint now) {
@@ -45,7 +45,7 @@ std::optional<double> EchoWindow::HandleEcho(TimePoint send_time, TimePoint now)
 std::optional<double> EchoWindow::ComputeDrainRate(const Probe& first, const Probe& last) {
   const Duration span = last.echo_time - first.echo_time;
   const uint64_t size = last.sent_size - first.sent_size;
-  if (size < kMinDrainSize || span < kMinDrainDuration || span < 3 * (last.send_time - first.send_time))
+  if (size < kMinDrainSize || span < kMinEchoDrainDuration || span < 3 * (last.send_time - first.send_time))
     return std::nullopt;
   return static_cast<double>(size) / ToSeconds(span);
 }

@@ -12,7 +12,7 @@
 namespace metacomm {
 namespace {
 
-constexpr Duration kCheckInterval = 20ms;
+constexpr Duration kTaskCheckInterval = 20ms;
 
 std::string GetSlurmVariable(const char* name) {
   const char* text = std::getenv(name);
@@ -64,7 +64,7 @@ class AllocationTask {
   void Run() {
     SetNonBlocking(STDOUT_FILENO);
     loop_.Watch(STDIN_FILENO, EPOLLIN, [this](uint32_t) { ReadDirectives(); });
-    loop_.StartPeriodicTimer(kCheckInterval, [this] { CheckProgress(); });
+    loop_.StartPeriodicTimer(kTaskCheckInterval, [this] { CheckProgress(); });
     AdoptOrphans();
     loop_.Run();
     KillChildren();

@@ -10,7 +10,7 @@ namespace {
 
 // A limit can be changed while the job runs. Every node asks the controller, so it asks rarely: after half of
 // the remaining time, within these bounds.
-constexpr Duration kMinQueryInterval = 1min, kMaxQueryInterval = 1h;
+constexpr Duration kMinDeadlineQueryInterval = 1min, kMaxDeadlineQueryInterval = 1h;
 
 }  // namespace
 
@@ -36,10 +36,10 @@ std::optional<TimePoint> HostDeadline::GetDeadline() const {
 void HostDeadline::QuerySlurm(const std::string& job_id) {
   const TimePoint query_time = GetMonotonicTime();
   query_.StartCommand(MakeTimeLeftQuery(job_id), kSlurmCommandTimeout, [=, this](const std::string& output) {
-    Duration interval = 5 * kMinQueryInterval;
+    Duration interval = 5 * kMinDeadlineQueryInterval;
     if (const std::optional<Duration> time_left = ParseTimeLeft(output, job_id)) {
       slurm_deadline_ = *time_left == Duration::max() ? std::nullopt : std::optional(query_time + *time_left);
-      interval = std::clamp(*time_left / 2, kMinQueryInterval, kMaxQueryInterval);
+      interval = std::clamp(*time_left / 2, kMinDeadlineQueryInterval, kMaxDeadlineQueryInterval);
       on_change_();
     }
     timer_ = loop_.StartTimer(interval, [job_id, this] { QuerySlurm(job_id); });

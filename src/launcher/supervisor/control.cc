@@ -24,7 +24,7 @@ namespace {
 
 // The master gets this long to cancel the job itself, so that its program can clean up.
 constexpr Duration kMasterCancelTimeout = 3s;
-constexpr Duration kStopTimeout = 60s;
+constexpr Duration kStopCommandTimeout = 60s;
 // A command waits this long beyond the time of two elections.
 constexpr Duration kCommitTimeout = 10s;
 // After this time, a command that no other holder could overrule is left in the queue.
@@ -198,7 +198,7 @@ void QueueLaunch(const Path& output_directory, bool accepts_changes, bool recomp
 
 bool CancelJob(const Path& output_directory) {
   // A launcher may be preparing the job.
-  if (!WaitUntil(kStopTimeout, [&] {
+  if (!WaitUntil(kStopCommandTimeout, [&] {
         return IsRunning(output_directory) || !FindLockHolder(output_directory / kLauncherLock);
       })) {
     throw Error(ErrorCode::kSystem,
@@ -228,11 +228,11 @@ bool CancelJob(const Path& output_directory) {
   QueueCommand(output_directory, {SteeringCommand::Kind::kCancel});
   const bool is_mpi = ReadRunStatus(output_directory).mode == JobMode::kMpi;
   WaitUntil(is_mpi                                          ? 0s
-            : ReadHolderState(output_directory).IsStandby() ? kStopTimeout
+            : ReadHolderState(output_directory).IsStandby() ? kStopCommandTimeout
                                                             : kMasterCancelTimeout,
             has_stopped);
   bool is_interrupted = false;
-  const bool is_stopped = WaitUntil(kStopTimeout, [&] {
+  const bool is_stopped = WaitUntil(kStopCommandTimeout, [&] {
     is_interrupted = is_interrupted || InterruptSupervisor(output_directory);
     return has_stopped();
   });

@@ -7,7 +7,7 @@ namespace metacomm {
 namespace {
 
 constexpr std::string_view kFileMagic = "metacomm";
-constexpr size_t kChecksumSize = 8;
+constexpr size_t kFileChecksumSize = 8;
 constexpr std::string_view kCommandExtension = ".command";
 
 std::string EncodeFile(std::initializer_list<ByteView> body_parts) {
@@ -29,11 +29,12 @@ std::optional<FileBody> ReadFileBody(FileSystem& file_system, const std::string&
                                      size_t size_limit = SIZE_MAX) {
   auto contents = ReadFileIfExists(path, file_system);
   if (contents && contents->size() > size_limit) contents->resize(size_limit);
-  if (!contents || contents->size() < kFileMagic.size() + sizeof kLogFormatVersion + kChecksumSize ||
+  if (!contents || contents->size() < kFileMagic.size() + sizeof kLogFormatVersion + kFileChecksumSize ||
       !contents->starts_with(kFileMagic) || !HasValidChecksum(AsBytes(*contents))) {
     return std::nullopt;
   }
-  ByteReader reader(AsBytes(*contents).first(contents->size() - kChecksumSize).subspan(kFileMagic.size()));
+  ByteReader reader(
+      AsBytes(*contents).first(contents->size() - kFileChecksumSize).subspan(kFileMagic.size()));
   const auto version = reader.ReadFixed<uint32_t>();
   CheckFormatVersion(version, path);
   return FileBody{version, Bytes(reader.remaining().begin(), reader.remaining().end())};
@@ -79,7 +80,7 @@ CommitPoint LogDirectory::ReadCommitPoint() const {
   constexpr int kMaxReadCount = 100;
   // The writer does not truncate a file that damage has made longer.
   constexpr size_t kFileSize =
-      kFileMagic.size() + sizeof kLogFormatVersion + 3 * sizeof(uint64_t) + kChecksumSize;
+      kFileMagic.size() + sizeof kLogFormatVersion + 3 * sizeof(uint64_t) + kFileChecksumSize;
   for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
     const auto body = ReadFileBody(file_system_, path_ + "/commit", kFileSize);
     if (!body || body->bytes.size() != 3 * sizeof(uint64_t)) continue;

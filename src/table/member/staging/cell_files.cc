@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 // TableJob::cell_file_checksums has only the arguments that name a file in one of these first rows.
 constexpr uint64_t kSampledRowCount = 100;
-constexpr size_t kMaxEntryCount = 100'000;
+constexpr size_t kMaxCellEntryCount = 100'000;
 constexpr uint64_t kMaxReadSize = 16 << 20;
 
 // Both are 0 for a word that names no file.
@@ -30,7 +30,7 @@ PathChecksums ComputePathChecksums(const std::string& word, const TableJob& job)
   FileSelection selection;
   for (const std::string& path : ListPathCandidates(word)) {
     if (IsBelow(fs::path(path).lexically_normal()))
-      SelectTree(fs::path(job.working_directory) / path, path, kMaxEntryCount, selection,
+      SelectTree(fs::path(job.working_directory) / path, path, kMaxCellEntryCount, selection,
                  !job.keeps_input_links);
   }
   PathChecksums checksums;

@@ -15,7 +15,6 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kNotFound = std::string_view::npos;
 // Bounds the memory that a few bytes of text can claim; each value also takes a string_view.
 constexpr uint64_t kMaxRepeatedCount = kMaxResultSize / 32;
 

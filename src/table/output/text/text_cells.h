@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+inline constexpr size_t kNotFound = std::string_view::npos;
+
 // What holds for a whole file.
 struct TextLayout {
   char delimiter = kWhitespaceDelimiter;

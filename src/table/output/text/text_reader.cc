@@ -17,8 +17,6 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kNotFound = std::string_view::npos;
-
 // The mantissa from its first to its last digit that is not zero. It may have a decimal point.
 std::string_view GetSignificantPart(std::string_view number) {
   const auto is_significant = [](char byte) { return byte > '0'; };
