@@ -9,7 +9,7 @@ from harness import Job
 from released_runs import scenarios
 
 pytestmark = [
-    pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"]),
+    pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]),
     pytest.mark.parametrize("interface", ["api", "table"]),
     pytest.mark.parametrize("launcher", ["local", "ssh"]),
 ]
@@ -42,9 +42,9 @@ def read_rows(path):
 
 
 def list_started_units(workspace, release):
-    """Omits the one execution of unit 0 with which a run of 0.3.0 checks the variables of this test."""
+    """Omits the one execution of unit 0 with which a run since 0.3.0 checks the variables of this test."""
     units = [int(line.split()[0]) for line in (workspace.directory / "starts").read_text().splitlines()]
-    if release == "0.3.0" and 0 in units:
+    if release >= "0.3.0" and 0 in units:
         units.remove(0)
     return units
 

@@ -1,6 +1,7 @@
 """metacomm.Pool: repeated calls that are durable across restarts."""
 
 import collections
+import shutil
 import tarfile
 
 import pytest
@@ -189,13 +190,13 @@ def test_run_of_release_0_2_0_compares_its_named_files(workspace, python):
 
 
 @pytest.mark.parametrize("name", python_runs.SAVED_COUNTS)
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 def test_run_of_earlier_release_resumes(workspace, python, name, release):
     with tarfile.open(python_runs.get_archive_path(release)) as archive:
         archive.extractall(workspace.directory)
     python_runs.write_sources(workspace)
     job = Job(workspace, workspace.directory / name, None)
-    stored_rows = job.export_rows("--provenance") if release == "0.3.0" else []
+    stored_rows = job.export_rows("--provenance") if release >= "0.3.0" else []
     expected_lines = (
         ["[20, 22, 24, 26]"]
         if name == "table"
@@ -209,8 +210,22 @@ def test_run_of_earlier_release_resumes(workspace, python, name, release):
     executions = collections.Counter((workspace.directory / "executions").read_text().split())
     # The check of the new context repeats one saved unit. So does 0.3.0's check of each function.
     repeated_count = len(executions.keys() - {"13", "20", "21", "22", "23"})
-    assert executions["13"] > 0 and repeated_count <= (3 if release == "0.3.0" else 1)
+    assert executions["13"] > 0 and repeated_count <= (3 if release >= "0.3.0" else 1)
     assert job.export_rows("--provenance")[: len(stored_rows)] == stored_rows
+
+
+@pytest.mark.parametrize(("name", "row_count"), [("table", 4), ("pool", 12)])
+def test_finished_run_of_earlier_release_keeps_its_results(workspace, python, name, row_count):
+    with tarfile.open(python_runs.get_archive_path("0.4.0")) as archive:
+        archive.extractall(workspace.directory)
+    shutil.rmtree(workspace.directory / name)
+    (workspace.directory / "finished" / name).rename(workspace.directory / name)
+    python_runs.write_sources(workspace)
+    job = Job(workspace, workspace.directory / name, None)
+    stored_rows = job.export_rows("--provenance")
+    assert len(stored_rows) == row_count
+    workspace.run_command(python, "script.py", name, "accept")
+    assert job.export_rows("--provenance") == stored_rows
 
 
 def test_job_of_another_release_is_refused_and_goes_on(workspace, python, run_script):

@@ -1,4 +1,4 @@
-"""An interrupted Pool and metacomm.map.
+"""A Pool and a metacomm.map, interrupted and, in finished/, complete.
 
 In tests/: python3 -m released_runs.python_runs VERSION PREFIX_OF_THE_RELEASE
 """
@@ -67,6 +67,8 @@ def write_archive(workspace, release):
             process.send_signal(signal.SIGINT)
             process.wait()
             archive.add(workspace.directory / name, name)
+            workspace.run_command(sys.executable, "script.py", name, environment=extract_wheel(workspace))
+            archive.add(workspace.directory / name, f"finished/{name}")
 
 
 if __name__ == "__main__":

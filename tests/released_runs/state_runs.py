@@ -79,7 +79,8 @@ def write_archive(workspace, release):
     job = start_revised_run(workspace, "interrupted", 100, "--recompute")
     job.wait_for_status(lambda status: status["state"] == "running" and status["saved_count"] == 2)
     cancel_job(job)
-    for name in AMBIGUOUS_TABLES:
+    ambiguous_names = AMBIGUOUS_TABLES if release == "0.3.0" else []
+    for name in ambiguous_names:
         run_ambiguous_table(workspace, name)
     with tarfile.open(get_archive_path(release), "w:xz") as archive:
         for name in (
@@ -88,7 +89,7 @@ def write_archive(workspace, release):
             "interrupted",
             "always_recomputed",
             "always_accepted",
-            *AMBIGUOUS_TABLES,
+            *ambiguous_names,
         ):
             archive.add(workspace.directory / name, name)
 
