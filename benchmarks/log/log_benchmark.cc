@@ -134,12 +134,12 @@ class Benchmark {
     RunLoop(0);
   }
 
-  // Leaves the files as a killed master would, without the checkpoint of an orderly end.
+  // Leaves the files as a killed master would, without the snapshot of an orderly end.
   void AbandonLog() {
-    const std::string path = context_.data_directory + "/checkpoint";
-    const auto checkpoint = ReadFileIfExists(path);
+    const std::string path = context_.data_directory + "/snapshot";
+    const auto snapshot = ReadFileIfExists(path);
     log_.reset();
-    checkpoint ? ReplaceFile(path, *checkpoint) : GetPosixFileSystem().RemoveFile(path);
+    snapshot ? ReplaceFile(path, *snapshot) : GetPosixFileSystem().RemoveFile(path);
   }
 
  private:

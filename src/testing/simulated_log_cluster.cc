@@ -165,7 +165,7 @@ bool SimulatedLogCluster::RunStep(size_t index) {
       node.master->HandleConnect(holder);
     });
   }
-  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kCheckpoint, Executor::Queue::kRead}) {
+  for (const auto queue : {Executor::Queue::kCommit, Executor::Queue::kSnapshot, Executor::Queue::kRead}) {
     if (!node.is_disk_hung && node.executor->HasStep(queue))
       actions.emplace_back([&, queue] { node.executor->RunStep(queue); });
   }
@@ -204,11 +204,11 @@ SimulatedFileSystem CopyDurableRecords(const SimulatedFileSystem& disk) {
   copy.CopyFrom(disk, true);
   copy.LosePower(true);
   const LogDirectory directory(copy, "log");
-  Checkpoint checkpoint = directory.ReadCheckpoint().value_or(Checkpoint{});
+  LogSnapshot snapshot = directory.ReadSnapshot().value_or(LogSnapshot{});
   SegmentedStorage segments = directory.OpenSegments();
   IndexBuilder index;
-  ReplayRecords(segments, segments.GetSize(), checkpoint.state, index);
-  LogDirectory::WriteCommitPoint(*directory.OpenCommitFile(OpenMode::kWrite), checkpoint.GetCommitPoint());
+  ReplayRecords(segments, segments.GetSize(), snapshot.state, index);
+  LogDirectory::WriteCommitPoint(*directory.OpenCommitFile(OpenMode::kWrite), snapshot.GetCommitPoint());
   return copy;
 }
 

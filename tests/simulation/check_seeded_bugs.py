@@ -62,7 +62,7 @@ BUGS = [
     ),
     (
         "readers see uncommitted records",
-        "result_log/reader/log_snapshot.cc",
+        "result_log/reader/log_view.cc",
         "std::min(bounds.commit_position, segments.GetSize())",
         "segments.GetSize()",
     ),

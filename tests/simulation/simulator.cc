@@ -141,7 +141,7 @@ void RunAtScale(ScaleOptions options) {
   World world(workload.seed, MakeJob(options.worker_counts, [] { return 2; }), workload);
   world.checks_disks = false;
   world.workers_per_host = 32;
-  world.log_cluster.log_options.checkpoint_interval = 64 << 20;
+  world.log_cluster.log_options.snapshot_interval = 64 << 20;
   ShapeLinks(world, 0);
   world.StartAll();
   const TimePoint start_time = world.events.now();

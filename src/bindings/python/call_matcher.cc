@@ -9,7 +9,7 @@
 #include "base/checksum.h"
 #include "bindings/python/call_comparison.h"
 #include "bindings/python/call_protocol.h"
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "result_log/reader/position_reader.h"
 #include "wire/directory_layout.h"
 
@@ -42,7 +42,7 @@ void CallMatcher::ReadLog() {
   uint64_t end_position = directory_.ReadCommitPoint().position;
   if (state().end_position == 0)
     end_position =
-        std::max(end_position, directory_.ReadCheckpoint().value_or(Checkpoint()).state.end_position);
+        std::max(end_position, directory_.ReadSnapshot().value_or(LogSnapshot()).state.end_position);
   while (const std::optional<LogEntry> entry = scanner_.ReadEntry(end_position)) {
     const RecordType type = entry->record.header.type;
     if (type == RecordType::kAddition) ReadAddition(entry->record);

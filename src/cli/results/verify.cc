@@ -13,7 +13,7 @@ void PrintUnits(const char* label, const RangeSet& units) {
   if (!units.empty()) fmt::print("{}: {} (unit ids {})\n", label, units.size(), FormatUnitIds(units));
 }
 
-void PrintReport(const VerificationReport& report, const std::string& log_directory) {
+void PrintReport(const VerificationReport& report, const LogDirectory& directory) {
   const LogState& state = report.state;
   fmt::print("intact records: {}\n", report.record_count);
   if (state.job) fmt::print("units: {}\n", state.job->unit_count);
@@ -29,12 +29,13 @@ void PrintReport(const VerificationReport& report, const std::string& log_direct
   for (const std::string& warning : completeness.ListResultWarnings()) fmt::print("warning: {}\n", warning);
   for (const DamagedRange& range : report.damaged_ranges) fmt::print("error: {}\n", DescribeDamage(range));
   if (!state.job) fmt::print("error: the log has no ensemble record\n");
-  if (!report.is_checkpoint_consistent) {
-    fmt::print("error: {}/checkpoint does not match the log; delete it to have it rebuilt\n", log_directory);
+  if (!report.is_snapshot_consistent) {
+    fmt::print("error: {} does not match the log; delete it to have it rebuilt\n",
+               directory.GetSnapshotPath());
   }
   if (!report.is_index_intact) {
-    fmt::print("note: {0}/index is damaged, which slows readers; delete {0}/checkpoint to have it rebuilt\n",
-               log_directory);
+    fmt::print("note: {}/index is damaged, which slows readers; delete {} to have it rebuilt\n",
+               directory.path(), directory.GetSnapshotPath());
   }
   if (report.uncommitted_size > 0) {
     fmt::print("note: ignored {} bytes that are not known to be committed\n", report.uncommitted_size);
@@ -55,7 +56,7 @@ int VerifyOutputDirectory(const std::string& output_directory) {
   try {
     const VerificationReport report = VerifyLog(directory);
     WarnOfPendingRetry(output_directory, report.state);
-    PrintReport(report, directory.path());
+    PrintReport(report, directory);
     return report.IsSuccess() ? 0 : 1;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;

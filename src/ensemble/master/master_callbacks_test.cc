@@ -52,7 +52,7 @@ class AdditionTest : public LogClusterTest,
       return program_.AddInputs(kRoundSize);
     };
     cluster_.log_options.read_size = cluster_.replication_options.window_size = size_t{4} << 20;
-    cluster_.log_options.checkpoint_interval = size_t{1} << 20;
+    cluster_.log_options.snapshot_interval = size_t{1} << 20;
     cluster_.replication_options.replica_count = 2;
     for (const size_t node : {0, 1}) cluster_.StartReplica(node);
   }

@@ -158,7 +158,7 @@ std::optional<JobState> MasterCore::CheckEnd() {
   // Without a result to save, nothing else waits for the records of this master's revision and job.
   if (!final_position_) {
     final_position_ = log_->state().end_position;
-    log_->PrepareCheckpoint();
+    log_->PrepareSnapshot();
   }
   if (committed_position_ < *final_position_ || !log_->IsWrittenBack()) return std::nullopt;
   if (!log_->state().steering.pending_retries.empty())

@@ -13,7 +13,7 @@
 #include "launcher/plan/launch_plan.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_query.h"
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "result_log/reader/result_reader.h"
 #include "wire/directory_layout.h"
 

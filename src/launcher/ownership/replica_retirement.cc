@@ -7,7 +7,7 @@
 #include "launcher/config/placement.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/plan/launch_plan.h"
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -34,10 +34,10 @@ std::map<HolderIndex, std::string> ListDroppedHosts(const Config& stored, const 
 
 // Returns the latest generation of a retry or a new revision, or 0. Each launch begins one too.
 uint64_t FindDiscardingGeneration(const Path& output_directory) {
-  const LogSnapshot snapshot(GetLogDirectory(output_directory));
+  const LogView view(GetLogDirectory(output_directory));
   uint64_t id = 0;
   uint32_t revision = 1;
-  for (const Generation& generation : snapshot.state().generations.generations()) {
+  for (const Generation& generation : view.state().generations.generations()) {
     const GenerationRecord& record = generation.record;
     if (std::exchange(revision, record.revision) != record.revision || record.request_id != 0 ||
         !record.site_counts.empty())

@@ -13,7 +13,7 @@
 #include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -9,7 +9,7 @@
 #include "base/checksum.h"
 #include "base/files/process_lock.h"
 #include "base/text.h"
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "status/takeover_status.h"
 #include "wire/directory_layout.h"
 #include "wire/job_description.h"

@@ -22,9 +22,9 @@ StoredResult DescribeResult(const ResultBatch& batch) {
 
 void PositionReader::ThrowIndexError(uint64_t unit_id) const {
   throw Error(ErrorCode::kCorruption,
-              fmt::format("the index in {} does not match the log for unit {}; delete the file `checkpoint` "
-                          "there to have it rebuilt",
-                          directory_.path(), unit_id));
+              fmt::format("the index in {} does not match the log for unit {}; delete the file {} "
+                          "to have it rebuilt",
+                          directory_.path(), unit_id, directory_.GetSnapshotPath()));
 }
 
 Record PositionReader::ReadRecord(uint64_t position, RecordType type) {

@@ -9,7 +9,7 @@ namespace metacomm {
 // Everything but the bytes.
 StoredResult DescribeResult(const ResultBatch& batch);
 
-// Reads saved records whose positions are known, without a snapshot or an index. Damage throws kCorruption.
+// Reads saved records whose positions are known, without a view or an index. Damage throws kCorruption.
 class PositionReader {
  public:
   // Reads no further than `end_position`, or than the log now reaches.

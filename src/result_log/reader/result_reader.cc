@@ -7,7 +7,7 @@
 #include <unordered_map>
 #include <utility>
 
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "result_log/reader/position_reader.h"
 #include "wire/directory_layout.h"
 
@@ -103,14 +103,14 @@ class Prefetcher {
 
 class ResultReader::Implementation {
  public:
-  explicit Implementation(std::shared_ptr<const LogSnapshot> snapshot)
-      : snapshot_(std::move(snapshot)), reader_(snapshot_->directory(), snapshot_->state().end_position) {}
+  explicit Implementation(std::shared_ptr<const LogView> view)
+      : view_(std::move(view)), reader_(view_->directory(), view_->state().end_position) {}
 
-  const std::shared_ptr<const LogSnapshot>& snapshot() const { return snapshot_; }
+  const std::shared_ptr<const LogView>& view() const { return view_; }
 
   void ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
-    const LogIndex& index = snapshot_->GetIndex();
-    const RangeSet saved_units = units.Intersect(snapshot_->state().saved_units);
+    const LogIndex& index = view_->GetIndex();
+    const RangeSet saved_units = units.Intersect(view_->state().saved_units);
     Prefetcher prefetcher(reader_.segments());
     for (const auto& [begin, end] : saved_units.ranges()) {
       auto [entry, next_entry] = index.FindResult(begin);
@@ -162,7 +162,7 @@ class ResultReader::Implementation {
     return batch;
   }
 
-  std::shared_ptr<const LogSnapshot> snapshot_;
+  std::shared_ptr<const LogView> view_;
   PositionReader reader_;
   std::unordered_map<uint64_t, std::shared_ptr<IndexedBatch>> cache_;  // By position.
   std::deque<std::pair<uint64_t, size_t>> cache_order_;                // Positions and sizes, oldest first.
@@ -173,20 +173,20 @@ ResultReader::ResultReader(const std::string& output_directory, UnitScope scope)
     : ResultReader(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory, scope) {}
 
 ResultReader::ResultReader(FileSystem& file_system, const std::string& log_directory, UnitScope scope)
-    : implementation_(std::make_unique<Implementation>(std::make_shared<LogSnapshot>(
+    : implementation_(std::make_unique<Implementation>(std::make_shared<LogView>(
           LogDirectory(file_system, log_directory), scope == UnitScope::kBelowLimit))) {}
 
 ResultReader::ResultReader(const ResultReader& other)
-    : implementation_(std::make_unique<Implementation>(other.implementation_->snapshot())) {}
+    : implementation_(std::make_unique<Implementation>(other.implementation_->view())) {}
 
 ResultReader::~ResultReader() = default;
 
 void ResultReader::Refresh() {
-  implementation_ = std::make_unique<Implementation>(std::make_shared<LogSnapshot>(
-      implementation_->snapshot()->directory(), implementation_->snapshot()->applies_limit()));
+  implementation_ = std::make_unique<Implementation>(std::make_shared<LogView>(
+      implementation_->view()->directory(), implementation_->view()->applies_limit()));
 }
 
-const LogState& ResultReader::state() const { return implementation_->snapshot()->state(); }
+const LogState& ResultReader::state() const { return implementation_->view()->state(); }
 
 StoredResult ResultReader::ReadResult(uint64_t unit_id) {
   if (!state().saved_units.Contains(unit_id)) {
@@ -201,7 +201,7 @@ UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
   if (!state().failed_units.Contains(unit_id)) {
     throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no recorded failure", unit_id));
   }
-  return implementation_->ReadFailure(unit_id, implementation_->snapshot()->GetIndex().FindFailure(unit_id));
+  return implementation_->ReadFailure(unit_id, implementation_->view()->GetIndex().FindFailure(unit_id));
 }
 
 void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {

@@ -20,7 +20,7 @@ struct StoredResult {
 // Whether a reader shows the units that `metacomm limit` hides.
 enum class UnitScope : uint8_t { kBelowLimit, kAll };
 
-// A snapshot of the saved records of a log, which a master may be writing. Use an object on one thread at a
+// A view of the saved records of a log, which a master may be writing. Use an object on one thread at a
 // time. Everything read is checked against its checksum; damage throws kCorruption.
 class ResultReader {
  public:
@@ -31,12 +31,12 @@ class ResultReader {
   explicit ResultReader(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
   ResultReader(FileSystem& file_system, const std::string& log_directory,
                UnitScope scope = UnitScope::kBelowLimit);
-  // Cheap: the copy shares the snapshot and its index, and may be used on another thread.
+  // Cheap: the copy shares the view and its index, and may be used on another thread.
   ResultReader(const ResultReader& other);
   ResultReader& operator=(const ResultReader&) = delete;
   ~ResultReader();
 
-  // Extends the snapshot to what is saved now.
+  // Extends the view to what is saved now.
   void Refresh();
 
   // The job record, the types, and the saved and failed units.

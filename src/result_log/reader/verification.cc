@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 #include "result_log/state/completeness.h"
 #include "result_log/storage/log_replay.h"
 
@@ -12,12 +12,12 @@ namespace metacomm {
 namespace {
 
 // Sets the units of `ranges`, which ascend, from the index. Returns false if the index is damaged.
-bool FindDamagedUnits(const LogDirectory& directory, const Checkpoint& checkpoint,
+bool FindDamagedUnits(const LogDirectory& directory, const LogSnapshot& snapshot,
                       std::vector<DamagedRange>& ranges) {
-  if (ranges.empty()) return directory.ReadIndex(checkpoint.index, nullptr);
+  if (ranges.empty()) return directory.ReadIndex(snapshot.index, nullptr);
   LogIndex index;
-  if (!directory.ReadIndex(checkpoint.index, &index)) return false;
-  index.SortEntries(checkpoint.state.generations);
+  if (!directory.ReadIndex(snapshot.index, &index)) return false;
+  index.SortEntries(snapshot.state.generations);
   const auto find_range = [&](uint64_t position) -> DamagedRange* {
     const auto range = std::partition_point(ranges.begin(), ranges.end(),
                                             [&](const DamagedRange& other) { return other.end <= position; });
@@ -28,11 +28,11 @@ bool FindDamagedUnits(const LogDirectory& directory, const Checkpoint& checkpoin
     if (range == nullptr) continue;
     const auto next = index.FindResult(entry.unit_id).second;
     const RangeSet units(entry.unit_id, next == index.results().end() ? INT64_MAX : next->unit_id);
-    range->units.Insert(units.Intersect(checkpoint.state.saved_units));
+    range->units.Insert(units.Intersect(snapshot.state.saved_units));
   }
   for (const LogIndex::Entry& entry : index.failures()) {
     DamagedRange* range = find_range(entry.position);
-    if (range != nullptr && checkpoint.state.failed_units.Contains(entry.unit_id)) {
+    if (range != nullptr && snapshot.state.failed_units.Contains(entry.unit_id)) {
       range->units.Insert(entry.unit_id);
     }
   }
@@ -99,15 +99,14 @@ class RecordChecker {
 
 bool VerificationReport::IsSuccess() const {
   return state.job && damaged_ranges.empty() && AssessCompleteness(state).HasAllResults() &&
-         duplicate_units.empty() && invalid_units.empty() && doubtful_units.empty() &&
-         is_checkpoint_consistent;
+         duplicate_units.empty() && invalid_units.empty() && doubtful_units.empty() && is_snapshot_consistent;
 }
 
 VerificationReport VerifyLog(const LogDirectory& directory) {
   const LogBounds bounds = ReadLogBounds(directory);
   SegmentedStorage segments = directory.OpenSegments();
   const uint64_t end_position = std::min(bounds.commit_position, segments.GetSize());
-  const uint64_t checkpoint_position = bounds.checkpoint.state.end_position;
+  const uint64_t snapshot_position = bounds.snapshot.state.end_position;
   VerificationReport report;
   RecordChecker checker(report);
   RecordScanner scanner(segments, 0, end_position);
@@ -124,13 +123,13 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
       report.damaged_ranges.push_back(
           {record->position, scanner.position(), segments.DescribePosition(record->position)});
     }
-    if (record->position < checkpoint_position && scanner.position() >= checkpoint_position &&
+    if (record->position < snapshot_position && scanner.position() >= snapshot_position &&
         report.damaged_ranges.empty()) {
-      LogState expected_state = bounds.checkpoint.state;
+      LogState expected_state = bounds.snapshot.state;
       // Version 1 did not count these.
       expected_state.gap_count = report.state.gap_count;
       expected_state.site_saved_counts = report.state.site_saved_counts;
-      report.is_checkpoint_consistent = Serialize(report.state) == Serialize(expected_state);
+      report.is_snapshot_consistent = Serialize(report.state) == Serialize(expected_state);
     }
   }
   report.uncommitted_size = segments.GetSize() - end_position;
@@ -141,7 +140,7 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
     }
     ranges.back().end = bounds.commit_position;
   }
-  report.is_index_intact = FindDamagedUnits(directory, bounds.checkpoint, report.damaged_ranges);
+  report.is_index_intact = FindDamagedUnits(directory, bounds.snapshot, report.damaged_ranges);
   report.state.HideUnitsFrom(ReadUnitLimit(directory, report.state));
   checker.CheckUnits();
   return report;
@@ -168,13 +167,13 @@ std::string DescribeDamage(const DamagedRange& range) {
 
 std::string DescribeDamageAt(const LogDirectory& directory, uint64_t position) {
   SegmentedStorage segments = directory.OpenSegments();
-  const Checkpoint checkpoint = directory.ReadCheckpoint().value_or(Checkpoint{});
+  const LogSnapshot snapshot = directory.ReadSnapshot().value_or(LogSnapshot{});
   const uint64_t commit_position =
-      std::max(directory.ReadCommitPoint().position, checkpoint.state.end_position);
+      std::max(directory.ReadCommitPoint().position, snapshot.state.end_position);
   RecordScanner scanner(segments, position, std::max(segments.GetSize(), commit_position));
   std::vector<DamagedRange> ranges = {SkipDamagedRange(segments, scanner)};
   if (ranges[0].end == position) return "saved records are missing after " + ranges[0].location;
-  FindDamagedUnits(directory, checkpoint, ranges);
+  FindDamagedUnits(directory, snapshot, ranges);
   return DescribeDamage(ranges[0]) +
          (ranges[0].units.empty() ? " (`metacomm verify` lists the unit ids)" : "");
 }

@@ -22,7 +22,7 @@ struct VerificationReport {
   RangeSet invalid_units;         // Not below the job's unit count, or of a type that the log lacks.
   RangeSet doubtful_units;        // A record that was lost may have discarded their outcomes.
   bool is_index_intact = true;    // If not, readers scan the log instead.
-  bool is_checkpoint_consistent = true;
+  bool is_snapshot_consistent = true;
 
   // Each unit has exactly one intact saved result.
   bool IsSuccess() const;

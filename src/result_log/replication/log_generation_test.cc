@@ -109,7 +109,7 @@ TEST_F(LogGenerationTest, ReadersAgreeWithModelAfterRandomRetries) {
     ExpectExecutions(executions);
   }
   const VerificationReport report = Verify();
-  EXPECT_TRUE(report.duplicate_units.empty() && report.is_checkpoint_consistent);
+  EXPECT_TRUE(report.duplicate_units.empty() && report.is_snapshot_consistent);
 }
 
 }  // namespace

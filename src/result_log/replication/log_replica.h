@@ -23,7 +23,7 @@ class LogReplica {
   void HandleTimer();
   // Call it about every 100 ms.
   void PollCommands() { poller_.StartPoll(); }
-  // Blocks to write a final checkpoint.
+  // Blocks to write a final snapshot.
   void Close() { store_.Close(); }
 
   const LogStore& store() const { return store_; }

@@ -329,7 +329,7 @@ TEST_F(LogReplicatorTest, RecoveryReplicatesTailBeforeAcknowledgingDuplicate) {
 }
 
 TEST_F(LogReplicatorTest, RepairsDamageOnEveryDisk) {
-  ASSERT_TRUE(SaveUnits(100, 103));  // After the checkpoint.
+  ASSERT_TRUE(SaveUnits(100, 103));  // After the snapshot.
   for (const size_t node : {size_t{0}, size_t{1}, kMaster}) cluster_.StopProcess(node);
   for (const uint64_t unit_id : {10, 50, 101}) DamageUnit(unit_id);
   for (const uint64_t unit_id : {50, 70}) DamageUnit(unit_id, 0);

@@ -37,7 +37,7 @@ class Simulation {
       : random_(seed), cluster_(seed), replica_count_(Draw(4) == 0 ? Draw(2) : 2 + Draw(2)) {
     cluster_.replication_options.replica_count = replica_count_;
     cluster_.log_options.segment_size = 200 << Draw(8);
-    cluster_.log_options.checkpoint_interval = 4096 << Draw(6);
+    cluster_.log_options.snapshot_interval = 4096 << Draw(6);
     cluster_.replication_options.holder_timeout = 800ms;
     fault_interval_ = 20 << Draw(4);
   }
@@ -278,7 +278,7 @@ class Simulation {
       case 6:
         return node.disk.SetCapacity(node.disk.GetUsedSize() + Draw(500));
       case 7:
-        if (!is_disk_lost_) snapshots_[index].CopyFrom(node.disk, true);
+        if (!is_disk_lost_) backups_[index].CopyFrom(node.disk, true);
         return;
       case 8:
         node.is_isolated = true;
@@ -299,7 +299,7 @@ class Simulation {
     const size_t old_master = master_index_, new_master = (old_master + 1) % 3,
                  witness = (old_master + 2) % 3;
     Trace("roll back the only witness", witness);
-    snapshots_[witness].CopyFrom(cluster_.GetNode(witness).disk, true);
+    backups_[witness].CopyFrom(cluster_.GetNode(witness).disk, true);
     cluster_.GetNode(old_master).is_isolated = true;
     StartMaster(new_master);
     cluster_.RunUntilIdle();
@@ -308,7 +308,7 @@ class Simulation {
     cluster_.RunUntilIdle();
     cluster_.GetNode(new_master).is_isolated = true;
     cluster_.StopProcess(witness);
-    cluster_.GetNode(witness).disk.CopyFrom(snapshots_[witness], true);
+    cluster_.GetNode(witness).disk.CopyFrom(backups_[witness], true);
     is_disk_lost_ = true;
     cluster_.ResetConnection(old_master, new_master);
     cluster_.GetNode(old_master).is_isolated = false;
@@ -332,7 +332,7 @@ class Simulation {
     unverified_disks_.insert(index);
     disk.ClearFailures();
     if (Draw(3) == 0) return disk.CopyFrom(SimulatedFileSystem(), false);
-    if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(snapshots_[index], true);
+    if (Draw(2) == 0 || names.empty()) return disk.CopyFrom(backups_[index], true);
     for (uint64_t count = 1 + Draw(3); count > 0; --count) {
       const std::string path = "log/" + names[Draw(names.size())];
       const auto file = disk.OpenFile(path, OpenMode::kRead);
@@ -390,7 +390,7 @@ class Simulation {
     const VerificationReport report = VerifyLog(LogDirectory(disk, "log"));
     ASSERT_TRUE(report.damaged_ranges.empty()) << DescribeDamage(report.damaged_ranges[0]);
     ASSERT_TRUE(report.duplicate_units.empty());
-    ASSERT_TRUE(report.is_checkpoint_consistent);
+    ASSERT_TRUE(report.is_snapshot_consistent);
     ASSERT_EQ(Serialize(report.state), Serialize(master.state()));
     const Outcomes outcomes = ReadOutcomes(disk);
     for (const auto& [unit_id, outcome] : acknowledged_) {
@@ -413,7 +413,7 @@ class Simulation {
   size_t master_index_ = Cluster::kMasterNode;  // After the latest Heal.
   uint64_t fault_interval_ = 0;
   std::array<Client, Cluster::kNodeCount> clients_;
-  std::array<SimulatedFileSystem, Cluster::kNodeCount> snapshots_;
+  std::array<SimulatedFileSystem, Cluster::kNodeCount> backups_;
   std::set<size_t> unverified_disks_;  // Since LoseDisk. No master repairs a spare that it does not need.
   Outcomes acknowledged_;
   CommitPoint latest_point_;

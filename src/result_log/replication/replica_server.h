@@ -17,7 +17,7 @@ class ReplicaServer {
   ~ReplicaServer();
 
   uint16_t GetPort() const { return listener_->GetPort(); }
-  // Blocks to write a final checkpoint.
+  // Blocks to write a final snapshot.
   void Close();
 
  private:

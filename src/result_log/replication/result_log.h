@@ -33,7 +33,7 @@ class ResultLog {
   // unknown format version, and kCorruption if saved records are damaged and no replica has them. With
   // `accept_loss`, it instead drops such records, so that their units have no outcome, and does not wait for
   // a holder that is silent. Throws kInvalidArgument, and keeps the log, if LogLineage::ConflictsWith holds
-  // for the latest log and `launch_table`. The destructor writes a checkpoint. Destroy the log while `loop`
+  // for the latest log and `launch_table`. The destructor writes a snapshot. Destroy the log while `loop`
   // exists and is not running.
   static std::unique_ptr<ResultLog> Open(EventLoop& loop, const ProcessContext& context,
                                          LogCallbacks callbacks, bool accept_loss = false,
@@ -66,14 +66,14 @@ class ResultLog {
   // end.epoch. Returns true once the followers have been told. Throws kFenced if another master has run
   // since.
   bool CommitEnd(RunEnd end, bool awaits_origin);
-  // Blocks to write a final checkpoint.
+  // Blocks to write a final snapshot.
   void Close();
 
   // The Append methods and state() may be used once this is true.
   bool IsReady() const { return replicator_.IsReady(); }
   // The index then has every result so far, also if a later record is still uncommitted when the log is
   // closed.
-  void PrepareCheckpoint() { store_.PrepareCheckpoint(); }
+  void PrepareSnapshot() { store_.PrepareSnapshot(); }
   HolderIndex holder_index() const { return store_.options().holder_index; }
   std::set<HolderIndex> GetAwaitedHolders() const { return replicator_.GetAwaitedHolders(); }
   bool NeedsRecovery() const { return replicator_.NeedsRecovery(); }
@@ -125,7 +125,7 @@ class ResultLog {
   uint64_t epoch() const { return replicator_.epoch(); }
   // The bytes that the log holds in memory. The caller bounds them by not appending.
   size_t GetUncommittedSize() const { return state().end_position - commit_point().position; }
-  // Open reads only what follows the checkpoint. Earlier records are checked in the background, and damage
+  // Open reads only what follows the snapshot. Earlier records are checked in the background, and damage
   // is repaired from a replica or reported to on_error. Returns true once that has finished. Wait for it
   // before replaying earlier results with a ResultReader and before reporting success.
   bool IsVerified() const { return replicator_.IsVerified(); }

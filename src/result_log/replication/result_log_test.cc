@@ -63,7 +63,7 @@ TEST_F(ResultLogTest, ReaderDoesNotSeeUnsavedRecords) {
   EXPECT_EQ(reader.ReadResult(2).host, "host");
 }
 
-TEST_F(ResultLogTest, CheckpointWaitsForItsCommit) {
+TEST_F(ResultLogTest, SnapshotWaitsForItsCommit) {
   ManualExecutor& executor = *cluster_.GetNode(kMaster).executor;
   for (uint64_t unit_id = 0; unit_id < 100; ++unit_id) {
     AppendTestBatch(GetLog(), MakeTestBatch(RangeSet::Of(unit_id), 1, kResultSize));
@@ -73,13 +73,13 @@ TEST_F(ResultLogTest, CheckpointWaitsForItsCommit) {
   executor.RunStep(Executor::Queue::kCommit);
   executor.RunStep(Executor::Queue::kCommit);
   GetLog().Flush();
-  executor.Drain(Executor::Queue::kCheckpoint);
+  executor.Drain(Executor::Queue::kSnapshot);
   ExpectUnits({0, 1});
 }
 
-TEST_F(ResultLogTest, PreparedCheckpointIsWrittenAlthoughALaterRecordIsUncommitted) {
+TEST_F(ResultLogTest, PreparedSnapshotIsWrittenAlthoughALaterRecordIsUncommitted) {
   ASSERT_TRUE(SaveUnits(0, 3));
-  GetLog().PrepareCheckpoint();
+  GetLog().PrepareSnapshot();
   AppendTestBatch(GetLog(), MakeTestBatch({3, 4}, 1, kResultSize));
   CloseMaster();
   EXPECT_TRUE(GetDisk().OpenFile("log/index", OpenMode::kRead));
@@ -189,7 +189,7 @@ TEST_F(ResultLogTest, RestartDoesNotReadPayload) {
   const uint64_t initial_read_size = GetDisk().read_size();
   cluster_.StartMaster(kMaster);
   EXPECT_EQ(GetLog().state().saved_units.size(), 2000U);
-  EXPECT_LT(GetDisk().read_size() - initial_read_size, 2 * cluster_.log_options.checkpoint_interval);
+  EXPECT_LT(GetDisk().read_size() - initial_read_size, 2 * cluster_.log_options.snapshot_interval);
   EXPECT_FALSE(GetLog().IsVerified());
   cluster_.RunUntilIdle();
   EXPECT_TRUE(GetLog().IsVerified());
@@ -258,11 +258,36 @@ TEST_F(ResultLogTest, RefusesUnknownFormatVersion) {
   uint64_t position = GetLog().state().end_position;
   uint64_t chained_hash = GetLog().state().chained_hash;
   Bytes body = EncodeEpochRecord(cluster_.log_options.run_id, 9);
-  body[3] = 4;
+  body[3] = 5;
   WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType::kEpoch, body, position,
               chained_hash);
   StartMaster();
-  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 4"));
+  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("has format version 5"));
+}
+
+TEST_F(ResultLogTest, RefusesUnknownRecordType) {
+  uint64_t position = GetLog().state().end_position;
+  uint64_t chained_hash = GetLog().state().chained_hash;
+  WriteRecord(*GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite), RecordType{200}, {}, position,
+              chained_hash);
+  cluster_.replication_options.accept_loss = true;
+  StartMaster();
+  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("a record of type 200"));
+  EXPECT_EQ(GetDisk().OpenFile(kFirstSegment, OpenMode::kRead)->GetSize(), position);
+}
+
+TEST_F(ResultLogTest, RefusesUnknownSnapshotSection) {
+  CloseMaster();
+  const LogDirectory directory(GetDisk(), "log");
+  const LogSnapshot snapshot = directory.ReadSnapshot().value();
+  Bytes state = Serialize(snapshot.state);
+  ASSERT_EQ(state.back(), 0);  // The count of sections.
+  state.pop_back();
+  state.insert(state.end(), {1, 120, 0});
+  directory.WriteSnapshot(snapshot.index, {}, state);
+  EXPECT_THROW(ResultReader(GetDisk(), "log"), Error);
+  StartMaster();
+  EXPECT_THAT(GetError(ErrorCode::kInvalidArgument), HasSubstr("a section with tag 120"));
 }
 
 }  // namespace

@@ -2,7 +2,35 @@
 
 #include <algorithm>
 
+#include "result_log/state/snapshot_sections.h"
+
 namespace metacomm {
+namespace {
+
+auto TiePositionalFields(auto& state) {
+  return std::tie(state.run_id, state.end_position, state.chained_hash, state.epochs, state.job, state.types,
+                  state.saved_units, state.failed_units, state.saved_size, state.attempts,
+                  state.partial_results, state.generations, state.holder_set, state.gap_count,
+                  state.fingerprints, state.inputs, state.site_saved_counts, state.observation_position,
+                  state.dependent_units, state.withdrawn_units, state.contexts, state.steering,
+                  state.addition_position, state.site_saved_microseconds, state.launch_epoch);
+}
+
+}  // namespace
+
+void LogState::Write(ByteWriter& writer) const {
+  std::apply([&](const auto&... field) { (WriteValue(writer, field), ...); }, TiePositionalFields(*this));
+  WriteValue(writer, EncodeSections(*this));
+}
+
+LogState LogState::Decode(ByteReader& reader, const SharedBytes& source) {
+  LogState state;
+  std::apply([&](auto&... field) { (ReadValue(reader, source, field), ...); }, TiePositionalFields(state));
+  SnapshotSections sections;
+  ReadValue(reader, source, sections);
+  DecodeSections(std::move(sections), state);
+  return state;
+}
 
 uint64_t JobRecord::CountRoundsBelow(uint64_t unit_id) const {
   return std::ranges::upper_bound(round_ends, unit_id) - round_ends.begin();

@@ -10,6 +10,7 @@
 #include "result_log/state/generation_history.h"
 #include "result_log/state/holder_set.h"
 #include "result_log/state/input_ledger.h"
+#include "result_log/state/record_type.h"
 #include "result_log/state/steering.h"
 #include "wire/result_batch.h"
 
@@ -117,7 +118,7 @@ struct LogState {
   // By unit id, for units without an outcome.
   std::map<uint64_t, AttemptCounts> attempts;
   std::map<uint64_t, std::vector<PartialResult>> partial_results;
-  // The fields below are not in a checkpoint of version 1, where they read as zero or empty.
+  // The fields below are not in a snapshot of version 1, where they read as zero or empty.
   GenerationHistory generations;
   HolderSet holder_set;
   uint64_t gap_count = 0;
@@ -126,7 +127,7 @@ struct LogState {
   // Saved results by the site that computed them. Without GenerationRecord::site_counts, discarded ones are
   // deducted from all sites in proportion.
   std::map<SiteIndex, uint64_t> site_saved_counts;
-  // The fields below are not in a checkpoint of version 2. A new field must be the last one.
+  // The fields below are not in a snapshot of version 2.
   uint64_t observation_position = 0;  // Of the latest ObservationRecord, or 0.
   // Each of these units, and every later one, may depend on the outcomes of the units before it.
   RangeSet dependent_units;
@@ -137,11 +138,18 @@ struct LogState {
   // The durations of the saved results. Discarded ones are deducted at their site's mean.
   std::map<SiteIndex, uint64_t> site_saved_microseconds;
   uint64_t launch_epoch = 0;                   // In which the latest launch began.
-  bool did_previous_launch_recompute = false;  // Not stored in a checkpoint.
-  METACOMM_FIELDS(run_id, end_position, chained_hash, epochs, job, types, saved_units, failed_units,
-                  saved_size, attempts, partial_results, generations, holder_set, gap_count, fingerprints,
-                  inputs, site_saved_counts, observation_position, dependent_units, withdrawn_units, contexts,
-                  steering, addition_position, site_saved_microseconds, launch_epoch)
+  bool did_previous_launch_recompute = false;  // Not stored in a snapshot.
+
+  // The fields above, and their types, are stored by position and must not change. Each field below is a
+  // tagged section of the snapshot. Only records of version 4 may change one, since an earlier snapshot lacks
+  // it.
+
+  // Calls `visit(tag, state.field)` for each of those fields.
+  static void VisitSections([[maybe_unused]] auto& state, [[maybe_unused]] const auto& visit) {}
+
+  void Write(ByteWriter& writer) const;
+  // `reader` reads from `source`. Throws as DecodeSections does.
+  static LogState Decode(ByteReader& reader, const SharedBytes& source);
 
   bool HasOutcome(uint64_t unit_id) const {
     return saved_units.Contains(unit_id) || failed_units.Contains(unit_id);

@@ -12,7 +12,7 @@ namespace metacomm {
 class Executor {
  public:
   // The tasks of one queue run in order, one at a time.
-  enum class Queue { kCommit, kCheckpoint, kRead };
+  enum class Queue { kCommit, kSnapshot, kRead };
   static constexpr size_t kQueueCount = 3;
 
   // Receives the exception of the task, if it threw one.

@@ -14,13 +14,13 @@ constexpr uint64_t kUnitCount = 100;
 
 class LogDamageTest : public LogClusterTest {
  protected:
-  // Leaves no process running. With `has_checkpoint`, the checkpoint covers the whole log.
-  void WriteLog(bool has_checkpoint) {
-    cluster_.log_options.checkpoint_interval = UINT64_MAX;
+  // Leaves no process running. With `has_snapshot`, the snapshot covers the whole log.
+  void WriteLog(bool has_snapshot) {
+    cluster_.log_options.snapshot_interval = UINT64_MAX;
     StartMaster();
     ASSERT_TRUE(SaveUnits(0, kUnitCount));
     end_position_ = GetLog().state().end_position;
-    has_checkpoint ? CloseMaster() : cluster_.StopProcess(kMaster);
+    has_snapshot ? CloseMaster() : cluster_.StopProcess(kMaster);
   }
 
   void TruncateLog(uint64_t size) { GetDisk().OpenFile(kFirstSegment, OpenMode::kWrite)->Truncate(size); }
@@ -111,9 +111,9 @@ TEST_F(LogDamageTest, NamesOffsetAndUnitsOfZeroedBlock) {
 }
 
 TEST_F(LogDamageTest, ReportsDamageInSeveralPlaces) {
-  for (const bool has_checkpoint : {false, true}) {
+  for (const bool has_snapshot : {false, true}) {
     EraseDisk(kMaster);
-    WriteLog(has_checkpoint);
+    WriteLog(has_snapshot);
     RangeSet lost_units;
     for (const uint64_t unit_id : {0, 50, 99}) {
       DamageUnit(unit_id);
@@ -164,7 +164,7 @@ TEST_F(LogDamageTest, ReportsMissingSegment) {
 }
 
 TEST_F(LogDamageTest, ToleratesLossOfDerivedFiles) {
-  for (const char* path : {"log/checkpoint", "log/index", "log/commit", "log/promise"}) {
+  for (const char* path : {"log/snapshot", "log/index", "log/commit", "log/promise"}) {
     for (const bool is_removed : {false, true}) {
       SCOPED_TRACE(path);
       EraseDisk(kMaster);

@@ -9,6 +9,8 @@ namespace {
 constexpr std::string_view kFileMagic = "metacomm";
 constexpr size_t kFileChecksumSize = 8;
 constexpr std::string_view kCommandExtension = ".command";
+constexpr const char* kSnapshotFile = "/snapshot";
+constexpr const char* kVersion3SnapshotFile = "/checkpoint";  // Its name in versions 1 to 3.
 
 std::string EncodeFile(std::initializer_list<ByteView> body_parts) {
   ByteWriter writer;
@@ -41,14 +43,28 @@ std::optional<FileBody> ReadFileBody(FileSystem& file_system, const std::string&
 }
 
 template <typename T>
+T DecodeFileBody(const SharedBytes& body) {
+  return Deserialize<T>(body);
+}
+
+template <>
+LogSnapshot DecodeFileBody(const SharedBytes& body) {
+  ByteReader reader(body);
+  IndexExtent index;
+  ReadValue(reader, body, index);
+  return {index, LogState::Decode(reader, body)};
+}
+
+template <typename T>
 std::optional<T> ReadFileValue(FileSystem& file_system, const std::string& path) {
   auto body = ReadFileBody(file_system, path);
   if (!body) return std::nullopt;
   // A later version only appends fields, and zero bytes decode as zeros and empty containers.
   if (body->version < kLogFormatVersion) body->bytes.resize(body->bytes.size() + Serialize(T{}).size());
   try {
-    return Deserialize<T>(std::move(body->bytes));
-  } catch (const Error&) {
+    return DecodeFileBody<T>(std::move(body->bytes));
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kInvalidArgument) throw;
     return std::nullopt;
   }
 }
@@ -59,7 +75,7 @@ std::string GetCommandPath(const std::string& log_directory, uint64_t id) {
 
 }  // namespace
 
-CommitPoint Checkpoint::GetCommitPoint() const {
+CommitPoint LogSnapshot::GetCommitPoint() const {
   return {state.epochs.empty() ? 0 : state.epochs.back().epoch, state.end_position, state.chained_hash};
 }
 
@@ -96,24 +112,33 @@ void LogDirectory::WriteCommitPoint(File& file, const CommitPoint& point) {
   file.Write(0, AsBytes(EncodeFile({writer.bytes()})));
 }
 
-std::optional<Checkpoint> LogDirectory::ReadCheckpoint() const {
-  return ReadFileValue<Checkpoint>(file_system_, path_ + "/checkpoint");
+std::string LogDirectory::GetSnapshotPath() const {
+  const bool has_version3_file =
+      file_system_.OpenFile(path_ + kVersion3SnapshotFile, OpenMode::kRead) != nullptr;
+  return path_ + (has_version3_file ? kVersion3SnapshotFile : kSnapshotFile);
 }
 
-IndexExtent LogDirectory::WriteCheckpoint(IndexExtent index, const std::vector<Bytes>& blocks,
-                                          ByteView serialized_state) const {
+std::optional<LogSnapshot> LogDirectory::ReadSnapshot() const {
+  return ReadFileValue<LogSnapshot>(file_system_, GetSnapshotPath());
+}
+
+IndexExtent LogDirectory::WriteSnapshot(IndexExtent index, const std::vector<Bytes>& blocks,
+                                        ByteView serialized_state) const {
   const auto file = file_system_.OpenFile(path_ + "/index", OpenMode::kWrite);
   for (const Bytes& block : blocks) {
     WriteRecord(*file, RecordType::kIndexBlock, block, index.size, index.chained_hash);
   }
   if (file->GetSize() > index.size) file->Truncate(index.size);
   file->Sync();
-  ReplaceFile(path_ + "/checkpoint", EncodeFile({Serialize(index), serialized_state}), {}, file_system_);
+  ReplaceFile(path_ + kSnapshotFile, EncodeFile({Serialize(index), serialized_state}), {}, file_system_);
+  // A file that returns after a power loss is an earlier snapshot of the same log.
+  file_system_.RemoveFile(path_ + kVersion3SnapshotFile);
   return index;
 }
 
-void LogDirectory::RemoveCheckpoint() const {
-  file_system_.RemoveFile(path_ + "/checkpoint");
+void LogDirectory::RemoveSnapshot() const {
+  file_system_.RemoveFile(path_ + kVersion3SnapshotFile);
+  file_system_.RemoveFile(path_ + kSnapshotFile);
   file_system_.SyncDirectory(path_);
 }
 

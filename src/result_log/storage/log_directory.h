@@ -25,7 +25,7 @@ struct IndexExtent {
   METACOMM_FIELDS(size, chained_hash)
 };
 
-struct Checkpoint {
+struct LogSnapshot {
   IndexExtent index;
   LogState state;
   METACOMM_FIELDS(index, state)
@@ -34,7 +34,7 @@ struct Checkpoint {
 };
 
 // Stateless, so it is as thread-safe as its FileSystem. The Read methods treat a damaged file like a missing
-// one, and throw kInvalidArgument for an unknown format version.
+// one, and throw kInvalidArgument for an unknown format version or snapshot section.
 class LogDirectory {
  public:
   LogDirectory(FileSystem& file_system, std::string path)
@@ -53,11 +53,12 @@ class LogDirectory {
   // Overwrites the file in place, without a sync.
   static void WriteCommitPoint(File& file, const CommitPoint& point);
 
-  std::optional<Checkpoint> ReadCheckpoint() const;
-  // Appends `blocks` to the index after `index`, then replaces the checkpoint. Returns the new extent.
-  IndexExtent WriteCheckpoint(IndexExtent index, const std::vector<Bytes>& blocks,
-                              ByteView serialized_state) const;
-  void RemoveCheckpoint() const;
+  std::string GetSnapshotPath() const;
+  std::optional<LogSnapshot> ReadSnapshot() const;
+  // Appends `blocks` to the index after `index`, then replaces the snapshot. Returns the new extent.
+  IndexExtent WriteSnapshot(IndexExtent index, const std::vector<Bytes>& blocks,
+                            ByteView serialized_state) const;
+  void RemoveSnapshot() const;
   // Reads the index up to `extent`, and adds its entries to `index` unless that is null. Returns false if the
   // file is damaged.
   bool ReadIndex(const IndexExtent& extent, LogIndex* index) const;

@@ -20,7 +20,7 @@ class LogFormatTest : public LogClusterTest {
 
 TEST_F(LogFormatTest, ReadsVersion1Log) {
   const VerificationReport report = Verify();
-  EXPECT_TRUE(report.damaged_ranges.empty() && report.is_index_intact && report.is_checkpoint_consistent);
+  EXPECT_TRUE(report.damaged_ranges.empty() && report.is_index_intact && report.is_snapshot_consistent);
   ResultReader reader(GetDisk(), "log");
   const LogState& state = reader.state();
   EXPECT_EQ(state.job.value().attributes, "attributes");
@@ -49,6 +49,15 @@ TEST_F(LogFormatTest, ResumesVersion1Log) {
   EXPECT_TRUE(Verify().IsSuccess());
   EXPECT_TRUE(AsText(ResultReader(GetDisk(), "log").ReadResult(9).bytes) ==
               AsText(MakeTestResult(9, 1, kLargeSize)));
+}
+
+TEST_F(LogFormatTest, ReplacesSnapshotFileOfVersion1) {
+  const LogDirectory directory(GetDisk(), "log");
+  const uint64_t position = directory.ReadSnapshot().value().state.end_position;
+  StartMaster();
+  CloseMaster();
+  EXPECT_GT(directory.ReadSnapshot().value().state.end_position, position);
+  EXPECT_EQ(directory.GetSnapshotPath(), "log/snapshot");
 }
 
 TEST_F(LogFormatTest, ReadsVersion1Spool) {

@@ -26,7 +26,7 @@ struct LogHistory {
 
 // What one disk holds.
 struct LogSummary {
-  LogHistory history;    // Up to the first damage after the checkpoint.
+  LogHistory history;    // Up to the first damage after the snapshot.
   CommitPoint commit;    // The latest point that this disk knows to be saved.
   HolderSet holder_set;  // At the end of `history`.
   uint64_t token = 0;

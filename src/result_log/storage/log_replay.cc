@@ -263,7 +263,10 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       ++state.gap_count;
       return;
     default:
-      throw Error(ErrorCode::kProtocol, "unknown record type");
+      throw Error(ErrorCode::kInvalidArgument,
+                  fmt::format("the result log has a record of type {} at position {} that this release of "
+                              "metacomm cannot read; use the release that wrote it",
+                              static_cast<uint32_t>(record.header.type), record.position));
   }
 }
 

@@ -32,7 +32,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   CheckRunId(promise_.run_id, options_.run_id, "the result log in " + options_.directory);
   commit_point_ = directory_.ReadCommitPoint();
   LoadState();
-  unchecked_end_position_ = checkpoint_position_;
+  unchecked_end_position_ = snapshot_position_;
   const HolderMemory& memory = options_.memory;
   const bool has_lost_nothing = memory.token != 0 && promise_.epoch >= memory.promised_epoch &&
                                 GetHistory().Contains({memory.synced_epoch, memory.synced_position});
@@ -51,25 +51,25 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
 
 void LogStore::LoadState() {
   segments_.emplace(directory_.OpenSegments(options_.segment_size));
-  Checkpoint checkpoint = directory_.ReadCheckpoint().value_or(Checkpoint{});
-  if (checkpoint.state.end_position > 0) {
-    CheckRunId(checkpoint.state.run_id, options_.run_id, "the result log in " + options_.directory);
-    commit_point_ = std::max(commit_point_, checkpoint.GetCommitPoint());
-    if (checkpoint.state.end_position > segments_->GetSize()) {
-      // The commit point must outlive the checkpoint, or the missing records would be forgotten.
+  LogSnapshot snapshot = directory_.ReadSnapshot().value_or(LogSnapshot{});
+  if (snapshot.state.end_position > 0) {
+    CheckRunId(snapshot.state.run_id, options_.run_id, "the result log in " + options_.directory);
+    commit_point_ = std::max(commit_point_, snapshot.GetCommitPoint());
+    if (snapshot.state.end_position > segments_->GetSize()) {
+      // The commit point must outlive the snapshot, or the missing records would be forgotten.
       const auto file = directory_.OpenCommitFile(OpenMode::kWrite);
       LogDirectory::WriteCommitPoint(*file, commit_point_);
       file->Sync();
-      checkpoint = {};
-      directory_.RemoveCheckpoint();
+      snapshot = {};
+      directory_.RemoveSnapshot();
     }
   }
-  state_ = std::move(checkpoint.state);
-  index_extent_ = checkpoint.index;
-  checkpoint_position_ = state_.end_position;
+  state_ = std::move(snapshot.state);
+  index_extent_ = snapshot.index;
+  snapshot_position_ = state_.end_position;
   known_segments_ = segments_->segments();
   index_builder_ = {};
-  pending_checkpoint_.reset();
+  pending_snapshot_.reset();
   chunks_.clear();
   ReplayTail();
 }
@@ -79,7 +79,7 @@ void LogStore::ReplayTail() {
   if (!state_.epochs.empty()) {
     CheckRunId(state_.run_id, options_.run_id, "the result log in " + options_.directory);
   }
-  size_since_checkpoint_ = state_.end_position - checkpoint_position_;
+  size_since_snapshot_ = state_.end_position - snapshot_position_;
   flushed_position_ = synced_position_ = state_.end_position;
 }
 
@@ -149,21 +149,21 @@ void LogStore::StorePromise(const Promise& promise) {
 void LogStore::Drain() {
   Flush();
   executor_.Drain(Executor::Queue::kCommit);
-  executor_.Drain(Executor::Queue::kCheckpoint);
+  executor_.Drain(Executor::Queue::kSnapshot);
   if (has_failed_) throw Error(ErrorCode::kSystem, "a write to " + options_.directory + " has failed");
   if (is_writing_suspended_) throw Error(ErrorCode::kDiskFull, "no space is left for " + options_.directory);
 }
 
-void LogStore::RemoveCheckpoint() {
-  pending_checkpoint_.reset();
-  directory_.RemoveCheckpoint();
+void LogStore::RemoveSnapshot() {
+  pending_snapshot_.reset();
+  directory_.RemoveSnapshot();
 }
 
 void LogStore::Truncate(uint64_t position) {
   Drain();
   METACOMM_CHECK(position <= state_.end_position);
   SaveMemory(position);
-  if (position < checkpoint_position_) RemoveCheckpoint();
+  if (position < snapshot_position_) RemoveSnapshot();
   if (position < commit_point_.position) {
     commit_point_ = {GetHistory().GetEpochAt(position), position};
     LogDirectory::WriteCommitPoint(*commit_file_, commit_point_);
@@ -193,7 +193,7 @@ void LogStore::Repair(uint64_t position, const SharedBytes& records) {
   }
   for (auto record = first_record; record && !is_at_end && !is_state_stale_;) {
     is_state_stale_ = record->header.type == RecordType::kGap;
-    if (is_state_stale_) RemoveCheckpoint();
+    if (is_state_stale_) RemoveSnapshot();
     const size_t offset = record->GetEndPosition() - position;
     record = ParseRecord(records.Slice(offset, records.size() - offset), record->GetEndPosition(), kAnyHash);
   }
@@ -223,7 +223,7 @@ void LogStore::WriteGap(uint64_t position, uint64_t end_position) {
   const bool is_at_end = position == state_.end_position;
   if (!is_at_end) {
     is_state_stale_ = true;
-    RemoveCheckpoint();
+    RemoveSnapshot();
   }
   constexpr uint64_t kGapSize = uint64_t{1} << 20;
   OverwriteRange(position, end_position, [&] {
@@ -255,11 +255,11 @@ void LogStore::RebuildState() {
 
 void LogStore::Close() {
   Drain();
-  StartCheckpoint();
+  StartSnapshot();
   Drain();
-  if (commit_point_.position == state_.end_position && checkpoint_position_ < state_.end_position) {
-    PrepareCheckpoint();
-    StartCheckpoint();
+  if (commit_point_.position == state_.end_position && snapshot_position_ < state_.end_position) {
+    PrepareSnapshot();
+    StartSnapshot();
   }
   SyncCommitPoint();
   Drain();
@@ -270,7 +270,7 @@ void LogStore::Append(RecordType type, const SharedBytes& body, const ResultBatc
   const uint64_t position = state_.end_position;
   const Record record{position, RecordHeader::Create(type, body, position, state_.chained_hash), body};
   ApplyRecord(record, batch, state_, index_builder_);
-  size_since_checkpoint_ += std::max<uint64_t>(body.size(), kRecordReplayCost);
+  size_since_snapshot_ += std::max<uint64_t>(body.size(), kRecordReplayCost);
   const auto header = record.header.Encode();
   unflushed_bytes_.insert(unflushed_bytes_.end(), header.begin(), header.end());
   if (body.size() > kMaxCopiedBodySize) return AddChunk(body);
@@ -283,7 +283,7 @@ void LogStore::AppendRecords(const SharedBytes& records) {
   while (const auto record = ParseRecord(records.Slice(offset, records.size() - offset), state_.end_position,
                                          state_.chained_hash)) {
     ApplyRecord(*record, nullptr, state_, index_builder_);
-    size_since_checkpoint_ += std::max<uint64_t>(record->body.size(), kRecordReplayCost);
+    size_since_snapshot_ += std::max<uint64_t>(record->body.size(), kRecordReplayCost);
     offset += kRecordHeaderSize + record->body.size();
   }
   if (offset > 0) AddChunk(records.Slice(0, offset));
@@ -301,9 +301,9 @@ void LogStore::AddChunk(SharedBytes body) {
 
 void LogStore::Flush() {
   if (!unflushed_bytes_.empty()) AddChunk({});
-  // A large state is written less often, so that checkpoints stay a small share of the writes.
-  if (size_since_checkpoint_ >= std::max(options_.checkpoint_interval, uint64_t{16} * checkpoint_size_)) {
-    PrepareCheckpoint();
+  // A large state is written less often, so that snapshots stay a small share of the writes.
+  if (size_since_snapshot_ >= std::max(options_.snapshot_interval, uint64_t{16} * snapshot_size_)) {
+    PrepareSnapshot();
   }
   StartWrite();
 }
@@ -344,7 +344,7 @@ bool LogStore::Commit(uint64_t position) {
   if (!WriteCommitFile(point)) return false;
   chunks_.erase(chunks_.begin(), end);
   commit_point_ = point;
-  StartCheckpoint();
+  StartSnapshot();
   return true;
 }
 
@@ -370,7 +370,7 @@ void LogStore::StartFileCheck() {
   if (has_failed_ || std::exchange(is_checking_files_, true)) return;
   const auto segments = std::make_shared<std::optional<std::set<uint64_t>>>();
   executor_.Submit(
-      Executor::Queue::kCheckpoint,
+      Executor::Queue::kSnapshot,
       [this, segments, position = synced_position_] {
         SegmentedStorage storage = directory_.OpenSegments();
         if (storage.GetSize() >= position && directory_.OpenCommitFile(OpenMode::kRead))
@@ -412,7 +412,7 @@ void LogStore::SyncCommitPoint() {
     return;
   is_syncing_commit_file_ = true;
   executor_.Submit(
-      Executor::Queue::kCheckpoint, [this] { commit_file_->Sync(); },
+      Executor::Queue::kSnapshot, [this] { commit_file_->Sync(); },
       [this, point = commit_point_](const std::optional<Error>& error) {
         is_syncing_commit_file_ = false;
         is_commit_file_dirty_ |= error.has_value();
@@ -422,33 +422,33 @@ void LogStore::SyncCommitPoint() {
       });
 }
 
-void LogStore::PrepareCheckpoint() {
-  if (pending_checkpoint_ || is_state_stale_) return;
-  pending_checkpoint_ = std::make_shared<PendingCheckpoint>(
-      PendingCheckpoint{state_.end_position, Serialize(state_), index_builder_.TakeBlocks(), index_extent_});
-  checkpoint_size_ = pending_checkpoint_->serialized_state.size();
-  size_since_checkpoint_ = 0;
+void LogStore::PrepareSnapshot() {
+  if (pending_snapshot_ || is_state_stale_) return;
+  pending_snapshot_ = std::make_shared<PendingSnapshot>(
+      PendingSnapshot{state_.end_position, Serialize(state_), index_builder_.TakeBlocks(), index_extent_});
+  snapshot_size_ = pending_snapshot_->serialized_state.size();
+  size_since_snapshot_ = 0;
 }
 
-// A checkpoint is written only once its position is committed, so readers may trust it.
-void LogStore::StartCheckpoint() {
-  if (!pending_checkpoint_ || is_checkpointing_ || is_writing_suspended_ ||
-      pending_checkpoint_->position > commit_point_.position) {
+// A snapshot is written only once its position is committed, so readers may trust it.
+void LogStore::StartSnapshot() {
+  if (!pending_snapshot_ || is_writing_snapshot_ || is_writing_suspended_ ||
+      pending_snapshot_->position > commit_point_.position) {
     return;
   }
-  is_checkpointing_ = true;
+  is_writing_snapshot_ = true;
   executor_.Submit(
-      Executor::Queue::kCheckpoint,
-      [this, checkpoint = pending_checkpoint_] {
-        checkpoint->index = directory_.WriteCheckpoint(checkpoint->index, checkpoint->index_blocks,
-                                                       checkpoint->serialized_state);
+      Executor::Queue::kSnapshot,
+      [this, snapshot = pending_snapshot_] {
+        snapshot->index =
+            directory_.WriteSnapshot(snapshot->index, snapshot->index_blocks, snapshot->serialized_state);
       },
       [this](const std::optional<Error>& error) {
-        is_checkpointing_ = false;
+        is_writing_snapshot_ = false;
         if (CheckFailure(error)) return;
-        index_extent_ = pending_checkpoint_->index;
-        checkpoint_position_ = pending_checkpoint_->position;
-        pending_checkpoint_.reset();
+        index_extent_ = pending_snapshot_->index;
+        snapshot_position_ = pending_snapshot_->position;
+        pending_snapshot_.reset();
       });
 }
 

@@ -14,8 +14,8 @@ struct LogOptions {
   std::string directory;
   uint64_t run_id = 0;
   uint64_t segment_size = SegmentedStorage::kDefaultSegmentSize;
-  // A checkpoint follows this many bytes, counting each record as at least 2 KiB. It bounds the restart time.
-  uint64_t checkpoint_interval = uint64_t{128} << 20;
+  // A snapshot follows this many bytes, counting each record as at least 2 KiB. It bounds the restart time.
+  uint64_t snapshot_interval = uint64_t{128} << 20;
   size_t read_size = size_t{4} << 20;  // Bytes per step of a catch-up, a repair or a background check.
   // The size of a file that is removed when the disk is full, so that the status can still be written.
   size_t reserve_size = size_t{1} << 20;
@@ -36,7 +36,7 @@ struct LogChunk {
   SharedBytes body;
 };
 
-// One disk's copy of the log, for the master or a replica: recovery, group commit and checkpoints. Methods
+// One disk's copy of the log, for the master or a replica: recovery, group commit and snapshots. Methods
 // that are marked as blocking are for recovery and repair. After an error, it must not be used to write.
 class LogStore {
  public:
@@ -45,7 +45,7 @@ class LogStore {
     std::function<void(const Error&)> on_error;  // A background write or sync has failed for good.
   };
 
-  // Locks the directory, loads the checkpoint, replays the records after it up to the first damage, and makes
+  // Locks the directory, loads the snapshot, replays the records after it up to the first damage, and makes
   // them durable. `role` names the process in messages.
   LogStore(FileSystem& file_system, Executor& executor, LogOptions options, const std::string& role,
            Callbacks callbacks);
@@ -88,10 +88,10 @@ class LogStore {
   // As DropDamage, for a range that another disk has shown to be damaged.
   void WriteGap(uint64_t position, uint64_t end_position);
   void RebuildState();
-  // Writes a final checkpoint if everything is committed.
+  // Writes a final snapshot if everything is committed.
   void Close();
-  // Takes a checkpoint of the current state, which is written once that is committed.
-  void PrepareCheckpoint();
+  // Takes a snapshot of the current state, which is written once that is committed.
+  void PrepareSnapshot();
 
   // `batch` is the parsed body of a kBatch record.
   void Append(RecordType type, const SharedBytes& body, const ResultBatch* batch = nullptr);
@@ -108,7 +108,7 @@ class LogStore {
   void HandleTimer();
 
  private:
-  struct PendingCheckpoint {
+  struct PendingSnapshot {
     uint64_t position = 0;
     Bytes serialized_state;
     std::vector<Bytes> index_blocks;
@@ -123,14 +123,14 @@ class LogStore {
   void OverwriteRange(uint64_t begin, uint64_t end, const std::function<void()>& write);
   void StorePromise(const Promise& promise);
   void SaveMemory(uint64_t synced_position) const;
-  void RemoveCheckpoint();
+  void RemoveSnapshot();
   void AddChunk(SharedBytes body);
   void StartWrite();
   void StartReservation();
   void StartFileCheck();
   // Returns false after an error, which it reports.
   bool WriteCommitFile(const CommitPoint& point);
-  void StartCheckpoint();
+  void StartSnapshot();
   // Reports `error`, if set. Returns true if it is set or the store has failed.
   bool CheckFailure(const std::optional<Error>& error);
 
@@ -156,17 +156,17 @@ class LogStore {
   uint64_t unchecked_end_position_ = 0;
 
   IndexExtent index_extent_;
-  uint64_t checkpoint_position_ = 0;
-  uint64_t size_since_checkpoint_ = 0;
-  size_t checkpoint_size_ = 0;
-  std::shared_ptr<PendingCheckpoint> pending_checkpoint_;
+  uint64_t snapshot_position_ = 0;
+  uint64_t size_since_snapshot_ = 0;
+  size_t snapshot_size_ = 0;
+  std::shared_ptr<PendingSnapshot> pending_snapshot_;
 
   std::set<uint64_t> known_segments_;  // As of the latest check of the files.
   bool is_checking_files_ = false;
   bool has_missed_files_ = false;  // In that check.
 
   bool is_writing_ = false;
-  bool is_checkpointing_ = false;
+  bool is_writing_snapshot_ = false;
   bool is_commit_file_dirty_ = false;
   bool is_syncing_commit_file_ = false;
   bool is_state_stale_ = false;        // DropDamage has removed records that state_ includes.

@@ -5,40 +5,16 @@
 #include <optional>
 
 #include "base/files/file_system.h"
+#include "result_log/state/record_type.h"
 
 namespace metacomm {
 
 // The version that is written. Every earlier one is read.
-constexpr uint32_t kLogFormatVersion = 3;
+constexpr uint32_t kLogFormatVersion = 4;
 constexpr size_t kRecordHeaderSize = 32;
 constexpr size_t kMaxRecordBodySize = size_t{256} << 20;
 // As an expected hash, it accepts any predecessor. It is the chained hash of an empty log and after a gap.
 constexpr uint64_t kAnyHash = 0;
-
-enum class RecordType : uint32_t {
-  kEpoch = 1,
-  kJob = 2,
-  kType = 3,
-  kBatch = 4,
-  kAttempts = 5,
-  kFailure = 6,
-  kRetry = 7,  // Written only by version 1.
-  kGap = 8,
-  kIndexBlock = 9,
-  kSpoolHeader = 10,
-  kSpoolEntry = 11,
-  kHolderSet = 12,
-  kGeneration = 13,
-  kFingerprint = 14,
-  kInputs = 15,
-  kRound = 16,  // Written only by version 2.
-  kSteering = 17,
-  kHeartbeat = 18,
-  kObservation = 21,
-  kContext = 23,
-  kAddition = 26,
-  kWithdrawal = 27,
-};
 
 struct RecordHeader {
   RecordType type = RecordType::kGap;

@@ -1,4 +1,4 @@
-#include "result_log/reader/log_snapshot.h"
+#include "result_log/reader/log_view.h"
 
 #include <algorithm>
 
@@ -8,9 +8,8 @@
 namespace metacomm {
 
 LogBounds ReadLogBounds(const LogDirectory& directory) {
-  LogBounds bounds{directory.ReadCheckpoint().value_or(Checkpoint{})};
-  bounds.commit_position =
-      std::max(directory.ReadCommitPoint().position, bounds.checkpoint.state.end_position);
+  LogBounds bounds{directory.ReadSnapshot().value_or(LogSnapshot{})};
+  bounds.commit_position = std::max(directory.ReadCommitPoint().position, bounds.snapshot.state.end_position);
   if (bounds.commit_position == 0 && directory.OpenSegments().GetSize() == 0)
     throw Error(ErrorCode::kNotFound, directory.path() + " has no result log");
   return bounds;
@@ -30,17 +29,17 @@ uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state) {
 
 LogLineage ReadLogLineage(const LogDirectory& directory) {
   try {
-    return GetLogLineage(LogSnapshot(directory, false).state());
+    return GetLogLineage(LogView(directory, false).state());
   } catch (const Error&) {
     return {};
   }
 }
 
-LogSnapshot::LogSnapshot(LogDirectory directory, bool applies_limit)
+LogView::LogView(LogDirectory directory, bool applies_limit)
     : directory_(std::move(directory)), applies_limit_(applies_limit) {
   LogBounds bounds = ReadLogBounds(directory_);
-  state_ = std::move(bounds.checkpoint.state);
-  index_extent_ = bounds.checkpoint.index;
+  state_ = std::move(bounds.snapshot.state);
+  index_extent_ = bounds.snapshot.index;
   SegmentedStorage segments = directory_.OpenSegments();
   IndexBuilder builder;
   ReplayRecords(segments, std::min(bounds.commit_position, segments.GetSize()), state_, builder);
@@ -49,7 +48,7 @@ LogSnapshot::LogSnapshot(LogDirectory directory, bool applies_limit)
   if (applies_limit) state_.HideUnitsFrom(ReadUnitLimit(directory_, state_));
 }
 
-const LogIndex& LogSnapshot::GetIndex() const {
+const LogIndex& LogView::GetIndex() const {
   const std::lock_guard lock(index_mutex_);
   if (index_) return *index_;
   LogIndex index;
@@ -68,7 +67,7 @@ const LogIndex& LogSnapshot::GetIndex() const {
   return index_.emplace(std::move(index));
 }
 
-void LogSnapshot::ThrowDamageError(uint64_t position) const {
+void LogView::ThrowDamageError(uint64_t position) const {
   throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, position));
 }
 

@@ -9,7 +9,7 @@
 namespace metacomm {
 
 struct LogBounds {
-  Checkpoint checkpoint;
+  LogSnapshot snapshot;
   // Every record before it must be intact. Later ones may yet be replaced, so no reader sees them.
   uint64_t commit_position = 0;
 };
@@ -24,10 +24,10 @@ uint64_t ReadUnitLimit(const LogDirectory& directory, const LogState& state);
 LogLineage ReadLogLineage(const LogDirectory& directory);
 
 // Immutable and thread-safe. With `applies_limit`, it lacks the units above a limit.
-class LogSnapshot {
+class LogView {
  public:
-  // Throws kCorruption if saved records after the checkpoint are damaged or missing.
-  explicit LogSnapshot(LogDirectory directory, bool applies_limit = true);
+  // Throws kCorruption if saved records after the snapshot are damaged or missing.
+  explicit LogView(LogDirectory directory, bool applies_limit = true);
 
   const LogDirectory& directory() const { return directory_; }
   bool applies_limit() const { return applies_limit_; }
@@ -41,7 +41,7 @@ class LogSnapshot {
   bool applies_limit_;
   LogState state_;
   IndexExtent index_extent_;
-  std::vector<Bytes> tail_blocks_;  // The index entries after the checkpoint.
+  std::vector<Bytes> tail_blocks_;  // The index entries after the snapshot.
   mutable std::mutex index_mutex_;
   mutable std::optional<LogIndex> index_;
 };
