@@ -38,6 +38,8 @@ constexpr double kMaxScalingEffect = 0.1;
 constexpr double kMaxNoiseMagnitude = 1e-6, kMaxRelativeNoiseMagnitude = 1e-9;
 // If the scaling shows nothing, a field may be noise below these, as in single precision, or by its name.
 constexpr double kMaxResidualMagnitude = 1e-3, kMaxRelativeResidualMagnitude = 1e-4;
+// A no-data value is no noise, and makes no other field look like noise.
+constexpr double kExtremeMagnitude = 1;
 constexpr std::string_view kResidualParts = "balance continuity residual iter iters iterations steps";
 
 std::map<std::string, double> MeasureMagnitudes(const ValueSample& left, const ValueSample& right) {
@@ -46,7 +48,8 @@ std::map<std::string, double> MeasureMagnitudes(const ValueSample& left, const V
     for (const auto& [path, field] : *sample) {
       double& magnitude = magnitudes[path];
       if (field.words) magnitude = std::max(magnitude, 1.0);
-      for (const auto& [index, value] : field.values) magnitude = std::max(magnitude, std::abs(value));
+      for (const auto& [index, value] : field.values)
+        magnitude = std::max(magnitude, IsExtreme(value) ? kExtremeMagnitude : std::abs(value));
     }
   }
   return magnitudes;

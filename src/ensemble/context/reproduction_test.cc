@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cfloat>
 #include <cmath>
 #include <numeric>
 
@@ -22,7 +23,13 @@ ValueSample SampleFields(const Fields& values, CType c_type = CType::kDouble, co
     fields.push_back({name, Type::MakeArray(scalar, {elements.size()})});
     for (const double& element : elements) {
       packed.resize(packed.size() + scalar->size());
-      EXPECT_TRUE(ConvertScalar(kNativeDouble, reinterpret_cast<const uint8_t*>(&element), scalar->format(),
+      const Encoding encoding = scalar->format().encoding;
+      const bool is_integer = encoding == Encoding::kSigned || encoding == Encoding::kUnsigned;
+      const uint64_t bits = !is_integer   ? std::bit_cast<uint64_t>(element)
+                            : element < 0 ? static_cast<uint64_t>(static_cast<int64_t>(element))
+                                          : static_cast<uint64_t>(element);
+      EXPECT_TRUE(ConvertScalar(is_integer ? ScalarFormat{encoding, 8, kNativeByteOrder} : kNativeDouble,
+                                reinterpret_cast<const uint8_t*>(&bits), scalar->format(),
                                 &packed[packed.size() - scalar->size()]));
     }
   }
@@ -79,6 +86,65 @@ TEST(ValueSampleTest, FewMissingValuesAreLeftOutAndManyAreADifference) {
   EXPECT_EQ(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0);
   depths.assign(100, NAN);
   EXPECT_EQ(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 1);
+}
+
+template <typename T>
+std::vector<double> ListLimits() {
+  const std::vector<double> limits = {std::numeric_limits<T>::max(), std::numeric_limits<T>::lowest()};
+  return {limits.begin(), limits.begin() + (std::is_signed_v<T> ? 2 : 1)};
+}
+
+TEST(ValueSampleTest, LimitOfEachTypeAsNoDataValueHidesNoDifference) {
+  const std::vector<std::pair<CType, std::vector<double>>> limits = {
+      {CType::kShort, ListLimits<int16_t>()}, {CType::kUnsignedShort, ListLimits<uint16_t>()},
+      {CType::kInt, ListLimits<int32_t>()},   {CType::kUnsignedInt, ListLimits<uint32_t>()},
+      {CType::kLongLong, {-0x1p63}},          {CType::kUnsignedLongLong, {0x1p64 - 2048}},
+      {CType::kFloat, ListLimits<float>()},   {CType::kDouble, ListLimits<float>()},
+      {CType::kDouble, ListLimits<double>()}, {CType::kLongDouble, ListLimits<double>()}};
+  for (const auto& [c_type, no_data_values] : limits) {
+    for (const double no_data_value : no_data_values) {
+      for (const size_t cell_count : {size_t{100}, 4 * kMaxSampledElementCount}) {
+        SCOPED_TRACE(testing::Message() << no_data_value << " in " << cell_count << " cells");
+        const auto sample_depths = [&, c_type = c_type](double depth) {
+          std::vector<double> depths(cell_count, no_data_value);
+          std::fill_n(depths.begin(), cell_count / 2, depth);
+          return SampleFields({{"depth", depths}}, c_type);
+        };
+        EXPECT_EQ(MeasureDifferences(sample_depths(10), sample_depths(10)).at("depth"), 0);
+        EXPECT_NEAR(MeasureDifferences(sample_depths(10), sample_depths(11)).at("depth"), 0.1, 1e-9);
+      }
+    }
+  }
+}
+
+TEST(ValueSampleTest, DifferenceOfAnyTwoNumbersIsFiniteAndZeroOnlyIfTheyAreEqual) {
+  std::vector<double> values = {0};
+  for (const double magnitude : {DBL_TRUE_MIN, DBL_MIN, 0.5, 0x1p63, double{FLT_MAX}, DBL_MAX / 2, DBL_MAX})
+    values.insert(values.end(), {magnitude, -magnitude});
+  const auto sample_value = [](double value) { return SampleFields({{"depth", std::vector(9, value)}}); };
+  for (const double reference : values) {
+    for (const double value : values) {
+      const double difference = MeasureDifferences(sample_value(reference), sample_value(value)).at("depth");
+      EXPECT_TRUE(std::isfinite(difference)) << reference << " and " << value;
+      EXPECT_TRUE(reference == value ? difference == 0 : difference >= 0.5) << reference << " and " << value;
+    }
+  }
+  EXPECT_DOUBLE_EQ(MeasureDifferences(sample_value(DBL_MAX), sample_value(-DBL_MAX)).at("depth"), 2);
+}
+
+TEST(ValueSampleTest, NoDataValuesHideNoDifferenceOutsideTheSampledElements) {
+  std::vector<double> depths(16 * kMaxSampledElementCount, -DBL_MAX);
+  for (size_t index = 0; index < depths.size(); index += 2) depths[index] = 0.5;
+  const ValueSample reference = SampleFields({{"depth", depths}});
+  ASSERT_FALSE(reference.at("depth").values.contains(6));
+  depths[6] = 50.5;
+  EXPECT_GT(MeasureDifferences(reference, SampleFields({{"depth", depths}})).at("depth"), 0.1);
+}
+
+TEST(ReproductionTest, NoDataValueMakesNoSmallFieldLookLikeNoise) {
+  const Fields reference = {{"depth", {-DBL_MAX, 0.5}}, {"seepage", {2e-4}}};
+  const Fields other = {{"depth", {-DBL_MAX, 0.5}}, {"seepage", {3e-4}}};
+  EXPECT_NEAR(Reproduce(reference, other, other, std::nullopt).difference, 0.5, 1e-9);
 }
 
 TEST(ValueSampleTest, LargeFieldIsSampledInEveryColumn) {

@@ -19,6 +19,8 @@ namespace {
 
 // Rounding alone makes a few cells at the edge of a flood dry in one build and wet in another.
 constexpr double kIgnoredUnpairedShare = 0.1;
+// Its multiples, as in a percentage, are finite too.
+constexpr double kMaxDifference = 1e300;
 constexpr size_t kSketchBucketCount = 4096;
 constexpr size_t kMaxListedFieldCount = 5;
 // A longer text without numbers is a log.
@@ -74,6 +76,7 @@ bool IsSampled(uint64_t index, uint32_t halving_count) {
 }
 
 void AddToSketch(std::vector<SketchBucket>& sketch, uint64_t index, double value) {
+  if (IsExtreme(value)) return;
   // The finalizer of SplitMix64.
   uint64_t hash = (index ^ index >> 30) * 0xbf58476d1ce4e5b9;
   hash = (hash ^ hash >> 27) * 0x94d049bb133111eb;
@@ -142,19 +145,36 @@ class FieldSampler {
   uint64_t element_count_ = 0, number_count_ = 0;
 };
 
+// The L2 norm of any finite numbers, as `scale` times the root of `square_sum`. Neither overflows.
+struct ScaledNorm {
+  double scale = 0, square_sum = 0;
+
+  // Adds `count` elements.
+  void AddElement(double value, double count = 1) {
+    const double magnitude = std::abs(value);
+    if (magnitude == 0) return;
+    if (magnitude > scale) square_sum *= std::pow(std::exchange(scale, magnitude) / magnitude, 2);
+    square_sum += count * std::pow(magnitude / scale, 2);
+  }
+};
+
 class RelativeDifference {
  public:
+  // Both are finite.
   void AddPair(double reference, double value) {
-    reference_norm_ = std::hypot(reference_norm_, reference);
-    difference_norm_ = std::hypot(difference_norm_, value - reference);
+    reference_norm_.AddElement(reference);
+    if (std::isfinite(value - reference)) return difference_norm_.AddElement(value - reference);
+    difference_norm_.AddElement(value / 2 - reference / 2, 4);
   }
+  // The result is finite.
   double Compute() const {
-    if (reference_norm_ > 0) return difference_norm_ / reference_norm_;
-    return difference_norm_ > 0 ? 1 : 0;
+    if (reference_norm_.scale == 0) return difference_norm_.scale > 0 ? 1 : 0;
+    return std::min(kMaxDifference, difference_norm_.scale / reference_norm_.scale *
+                                        std::sqrt(difference_norm_.square_sum / reference_norm_.square_sum));
   }
 
  private:
-  double reference_norm_ = 0, difference_norm_ = 0;
+  ScaledNorm reference_norm_, difference_norm_;
 };
 
 bool HaveDifferentWords(const std::optional<std::vector<std::string>>& reference,
@@ -176,9 +196,7 @@ double MeasureSketchDifference(const ElementSample& reference, const ElementSamp
     const SketchBucket &left = reference.sketch[index], &right = sample.sketch[index];
     const double left_sum = left.integer_sum + left.fraction_sum,
                  right_sum = right.integer_sum + right.fraction_sum;
-    if (left.integer_count + left.fraction_count != right.integer_count + right.fraction_count ||
-        !std::isfinite(left_sum - right_sum))
-      continue;
+    if (left.integer_count + left.fraction_count != right.integer_count + right.fraction_count) continue;
     all_numbers.AddPair(left_sum, right_sum);
     if (left.integer_sum == right.integer_sum) fractions.AddPair(left.fraction_sum, right.fraction_sum);
   }
@@ -198,6 +216,7 @@ double MeasureElementDifference(const ElementSample& reference, const ElementSam
       continue;
     }
     ++pair_count;
+    if (value == other->second && IsExtreme(value)) continue;
     all_numbers.AddPair(value, other->second);
     if (!IsInteger(value) || !IsInteger(other->second)) fractions.AddPair(value, other->second);
   }
@@ -252,6 +271,11 @@ void AddDecodedArrays(const Type& type, ByteView packed, const ResultFileDecoder
 }  // namespace
 
 bool IsInteger(double value) { return value == std::trunc(value); }
+
+bool IsExtreme(double value) {
+  constexpr std::array kIntegerLimits = {0x1p15 - 1, 0x1p15, 0x1p16 - 1, 0x1p31 - 1, 0x1p31, 0x1p32 - 1};
+  return std::abs(value) >= 0x1p63 || std::ranges::count(kIntegerLimits, std::abs(value)) > 0;
+}
 
 const FieldSample& GetField(const ValueSample& sample, const std::string& path) {
   static const FieldSample kAbsent;

@@ -51,6 +51,9 @@ using ValueSample = std::map<std::string, FieldSample>;
 ValueSample SampleValues(const Type& type, ByteView packed, const ResultFileDecoder& decode_file = {});
 bool HasNonzeroNumber(const ValueSample& sample);
 bool IsInteger(double value);
+// Whether it is a limit of an integer type of 16 to 64 bits, or beyond all of them, as no-data values are.
+// Two equal ones say nothing about the precision of the elements beside them.
+bool IsExtreme(double value);
 // Returns an empty field if `sample` lacks `path`.
 const FieldSample& GetField(const ValueSample& sample, const std::string& path);
 // Empties the words that share a part with `name`, which is that of a host or a site.

@@ -3,10 +3,7 @@
 # Trigger: a deterministic model marks dry cells with -DBL_MAX. The second site has another rainfall in a variable, so
 # all of its depths differ, and it has fewer dry cells.
 # Expected: every saved result has the rainfall of the master's site, or the job has a nonzero exit status.
-# Likely cause: RelativeDifference::Compute (value_sample.cc) returns inf / inf, which is NaN, and std::max keeps its
-# first argument. ContextChecker then tests `outcome.difference > 0`, which is false.
 # CONTROL=1 marks dry cells with -9999.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

@@ -3,10 +3,7 @@
 # Trigger: every element of a field is random. Some are near DBL_MAX, so that the L2 norm overflows, and some are NaN.
 # Units test whether a file exists, and the user creates that file during the run, which causes a check.
 # Expected: exit status 0.
-# Likely cause: RelativeDifference::Compute (value_sample.cc) returns inf / inf, which is NaN. UpdateMaxima
-# (reproduction.cc) drops that NaN, so the field's variation is 0, and it fails after one repetition.
 # CONTROL=1 scales the large elements to at most 1e300.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
