@@ -39,7 +39,8 @@ def finish_members(job):
 def test_next_attempt_finds_the_latest_complete_version(workspace, pattern, second_write, expected_text):
     proceed_path = workspace.directory / "proceed"
     script = f"printf first > state; until test -e {proceed_path}; do sleep 0.05; done; {second_write}"
-    job = start_members(workspace, script, pattern=pattern)
+    options = ["--checkpoint-commit", pattern] if "*" in pattern else []
+    job = start_members(workspace, script, *options, pattern=pattern)
     wait_for_checkpoint(workspace, b"first")
     proceed_path.touch()
     wait_for_trace(workspace, 1)
@@ -57,9 +58,11 @@ def wait_for_later_polls(job):
 
 def test_files_of_two_checkpoints_are_not_mixed(workspace):
     proceed_path = workspace.directory / "proceed"
-    script = f"printf old | tee state.1 > state.2; until test -e {proceed_path}; do sleep 0.05; done; "
-    script += "touch -d -1hour state.2; printf new > state.1; mark half; sleep 1; kill -KILL $$"
-    job = start_members(workspace, script, pattern="state.*")
+    script = (
+        f"printf old > state.1; printf old > state.2; until test -e {proceed_path}; do sleep 0.05; done; "
+    )
+    script += "printf new > state.1; mark half; sleep 1; kill -KILL $$"
+    job = start_members(workspace, script, "--checkpoint-commit", "state.2", pattern="state.*")
     wait_for_checkpoint(workspace, b"oldold")
     proceed_path.touch()
     assert finish_members(job) == ["oldold"]
@@ -149,6 +152,7 @@ def test_status_says_that_checkpoints_exceed_their_space(workspace):
     [
         ["--checkpoint", "/tmp/state"],
         ["--checkpoint", "../state"],
+        ["--checkpoint-commit", "../state", "--checkpoint", "state"],
         ["--checkpoint-signal", "KILL", "--checkpoint", "state"],
     ],
 )

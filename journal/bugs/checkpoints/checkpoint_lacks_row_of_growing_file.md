@@ -19,6 +19,8 @@ checkpoint_history.cc, IsOutdated: exempts a file that has always grown (2740108
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open: no rule on the writes can be right. The model of `initial_restart_file_stops_checkpoints` makes the same ones: a
 restart file, a row after a long pause, a restart file after a short one. It can be continued only after the restart
 file, and this model only after the row. Following the order of the first writes was tried, and left that model without

@@ -14,6 +14,8 @@ second file. The member continues from the mixed state, with status 0.
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open. A correct model that writes its restart file at each step, and its output at every second one, writes in the same
 order. Only a further threshold of time could tell the two apart.
 

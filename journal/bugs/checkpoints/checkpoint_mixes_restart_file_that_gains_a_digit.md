@@ -14,6 +14,8 @@ mixed pair, and loses a day's melt, with status 0.
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open, as checkpoints/checkpoint_lacks_row_of_growing_file, which describes the attempt.
 
 To avoid it: write one file, or use `--checkpoint-signal`.

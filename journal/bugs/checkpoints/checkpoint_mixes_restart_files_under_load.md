@@ -14,6 +14,8 @@ Not established. `CheckpointHistory` infers the pairs from the times and counts 
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open, and not attempted.
 
 To avoid it: write one file, or use `--checkpoint-signal`.

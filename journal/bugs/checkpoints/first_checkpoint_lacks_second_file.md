@@ -20,6 +20,8 @@ conflicts with stages_get_no_checkpoint).
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open: no rule on the writes can be right. Until its second stage ends, the wrapper of `stages_get_no_checkpoint` looks
 the same: it has written the first named file once, and no other. It needs that checkpoint, and this model must not get
 it. Waiting for a match of each pattern was tried, and undone.

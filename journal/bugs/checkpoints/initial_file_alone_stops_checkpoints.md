@@ -14,6 +14,8 @@ attempt gets no further checkpoint, and the status has a warning.
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open: no rule on the writes can be right. This model and that of `checkpoint_mixes_files_after_long_pause` write
 `day.rst`, then `volume.rst` after 2.5 s, `day.rst` after 0.6 s, and so on. This one can be continued only after
 `day.rst`, and the other only after `volume.rst`. Each rule was run on both:

@@ -13,6 +13,8 @@ The set of the initial restart file and the first row is stored before any perio
 
 ## Fix
 
+Closed by `--checkpoint-commit` ([checkpoint-commit.md](../../checkpoint-commit.md)). Until then:
+
 Open, and worse than release 0.3.0. Withdrawing the stored set once the next restart file follows passed this script. It was part
 of the attempt in `checkpoints/checkpoint_lacks_row_of_growing_file`, and was undone with it.
 

@@ -32,7 +32,7 @@ struct TableArguments {
   std::string delimiter, decimal_mark, timeout;
   std::array<std::vector<std::string>, 3> outputs;  // By OutputKind.
   std::vector<std::string> output_abis, checkpoint_patterns;
-  std::string checkpoint_signal;
+  std::string checkpoint_commit, checkpoint_signal;
   bool may_append = false;
 };
 
@@ -192,8 +192,8 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     for (const std::string& text : arguments.outputs[kind])
       definition.outputs.push_back({static_cast<OutputKind>(kind), text});
   }
-  const CheckpointOptions checkpoint =
-      ParseCheckpointOptions(arguments.checkpoint_patterns, arguments.checkpoint_signal);
+  const CheckpointOptions checkpoint = ParseCheckpointOptions(
+      arguments.checkpoint_patterns, arguments.checkpoint_commit, arguments.checkpoint_signal);
   definition.command = options.program;
   for (const SiteConfig& site : options.config.sites) {
     if (!site.program.empty()) definition.site_programs[site.name] = site.program;
@@ -284,6 +284,9 @@ std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
   CLI::Option* checkpoint =
       add_option("--checkpoint", arguments->checkpoint_patterns, "PATH",
                  "The model's restart file, or a glob; the next attempt finds its latest version");
+  add_option("--checkpoint-commit", arguments->checkpoint_commit, "PATH",
+             "Of several restart files, the one that the model writes last, or a glob")
+      ->needs(checkpoint);
   add_option("--checkpoint-signal", arguments->checkpoint_signal, "NAME",
              "Sent to a member before its host ends, such as USR1")
       ->needs(checkpoint);

@@ -294,6 +294,11 @@ void Observer::RecordAbandonedFiles() {
   if (is_active()) page_->records_abandoned_files = true;
 }
 
+CommitStatus Observer::ExchangeCommitStatus(const CommitRequest& request) {
+  if (!is_active()) return {};
+  return Deserialize<CommitStatus>(SendRequest(Serialize(ObserverRequest{.commit = request})));
+}
+
 void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {
   for (ObservedFile& file : files) {
     const size_t size = working_directory_.size();

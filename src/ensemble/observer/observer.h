@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+struct CommitRequest;
+struct CommitStatus;
 struct ObserverPage;
 
 // The directory of the tables of HostFiles for the rank with `data_directory`.
@@ -65,6 +67,8 @@ class Observer {
                                const std::vector<std::string>& program_paths = {});
   // For the programs that start from now on; see AttemptSnapshot.
   void RecordAbandonedFiles();
+  // See CommitGate. A rule lasts until the next report.
+  CommitStatus ExchangeCommitStatus(const CommitRequest& request);
 
   // These are as of now, since BeginAttempt.
   bool HasFixedOutputPath() const;

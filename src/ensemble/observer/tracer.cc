@@ -20,6 +20,7 @@
 #include <fstream>
 #include <future>
 #include <random>
+#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -132,7 +133,13 @@ class Tracer {
         page_(page),
         files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
         rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32),
-        child_code_(options_.pin_directory, files_, rules_) {
+        child_code_(options_.pin_directory, files_, rules_),
+        commit_gate_({[this] {
+                        const auto thread_ids = std::views::keys(tracees_);
+                        return std::vector(thread_ids.begin(), thread_ids.end());
+                      },
+                      std::bind_front(&Tracer::FindHostPath, this),
+                      [this](pid_t thread_id) { ContinueTracee(thread_id, tracees_[thread_id], 0); }}) {
     if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
     rules_.SetOpenFileCallback([this] {
       std::set<std::string> paths;
@@ -230,12 +237,12 @@ class Tracer {
     }
   }
 
-  static void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) {
+  void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
     const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
                              tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
                              tracee.signal_information_address || tracee.signal_buffer_address ||
                              tracee.created_path || tracee.old_output_path ||
-                             !tracee.old_output_descriptors.empty();
+                             !tracee.old_output_descriptors.empty() || commit_gate_.NeedsSteps(thread_id);
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -268,8 +275,12 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs] =
+    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit] =
         Deserialize<ObserverRequest>(std::move(request));
+    if (commit) {
+      page_.has_report = true;
+      return Serialize(commit_gate_.AnswerRequest(*commit));
+    }
     if (copy_paths) {
       copy_paths_ = std::move(*copy_paths);
       page_.has_report = true;
@@ -329,6 +340,7 @@ class Tracer {
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
+    commit_gate_.EndAttempt();
     step_count_ = 0;
     has_wait_timed_out_ = false;
     copy_paths_.clear();
@@ -367,6 +379,7 @@ class Tracer {
       HandleExec(thread_id, tracee);
     } else if (event == PTRACE_EVENT_EXIT) {
       RecordAbandonedFiles(thread_id);
+      commit_gate_.RemoveThread(thread_id);
     } else if (event != 0 && event != kGroupStopEvent) {
       AddChild(thread_id, tracee);
       RecordClosedFiles(thread_id);
@@ -385,6 +398,7 @@ class Tracer {
       page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
     page_.has_outputs = rules_.HasOutputs();
+    if (commit_gate_.IsHeld(thread_id)) return;
     if (binding == Binding::kNone || signal_number != 0)
       return ContinueTracee(thread_id, tracee, signal_number);
     ContinueBoundTracee(thread_id, tracee, binding);
@@ -430,6 +444,7 @@ class Tracer {
       HandleProcessCall(thread_id, tracee, stop, *call);
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
     }
+    commit_gate_.BeginCall(thread_id, stop, *call);
     const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
     if (UsesChildCode(thread_id)) {
       HandleChildPathCall(thread_id, tracee, stop, *call, path);
@@ -650,6 +665,7 @@ class Tracer {
 
   void HandleStep(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kEntry);
+    commit_gate_.HandleStep(thread_id, stop);
     if (stop.phase == Phase::kEntry) {
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
@@ -754,7 +770,9 @@ class Tracer {
     // A daemon starts the processes of these.
     const std::string name = std::filesystem::path(path).filename();
     tracee.is_step_launcher = name == "srun";
-    if (name == "srun" || name == "docker") rules_.RecordUnobserved("units call " + name);
+    if (name != "srun" && name != "docker") return;
+    rules_.RecordUnobserved("units call " + name);
+    commit_gate_.RecordUnobserved();
   }
 
   void StopObserving(pid_t thread_id, std::string_view cause) {
@@ -819,6 +837,8 @@ class Tracer {
 
   void HandleExit(pid_t thread_id, int status) {
     const auto tracee = tracees_.extract(thread_id);
+    commit_gate_.RemoveThread(thread_id);
+    if (thread_id == options_.thread_id) commit_gate_.EndAttempt();
     RecordClosedFiles(thread_id);
     exited_ids_.push_back(thread_id);
     if (exited_ids_.size() > kMaxRememberedExitCount) exited_ids_.pop_front();
@@ -836,6 +856,7 @@ class Tracer {
   // The processes that remain may go on without what the ended one was to compute.
   void RecordTermination(int signal_number, bool was_killed) {
     if (!page_.is_in_attempt || termination_time_ > 0s) return;
+    commit_gate_.RecordTermination();
     timespec time{};
     // Files have the coarse time. What a process has written before its own exit must precede this one.
     clock_gettime(was_killed ? CLOCK_REALTIME_COARSE : CLOCK_REALTIME, &time);
@@ -849,6 +870,7 @@ class Tracer {
   HostFiles files_;
   FileRules rules_;
   ChildCode child_code_;
+  CommitGate commit_gate_;
   CopyOnWrite copy_on_write_;
   PrivateFiles private_files_;
   ProcessorBinding binding_;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "ensemble/observer/commit_gate.h"
 #include "ensemble/observer/file_rules.h"
 
 namespace metacomm {
@@ -75,7 +76,8 @@ struct ObserverRequest {
   std::optional<SharedInodes> shared_inodes;
   std::optional<std::map<std::string, std::string>> copy_paths;
   std::optional<std::vector<std::string>> old_outputs;
-  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs)
+  std::optional<CommitRequest> commit;  // Its reply is a CommitStatus.
+  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

@@ -37,6 +37,10 @@ struct ArchiveTrailer {
   METACOMM_FIELDS(links, directories, removed_paths)
 };
 
+// Follows the trailer of an archive with a directory or several files. Releases up to 0.4.0 did not write it,
+// and chose such a set by the files' times, so it may mix two states.
+constexpr uint8_t kCommitMark = 1;
+
 ArchiveLink ReadLink(const std::filesystem::path& directory, const std::string& path) {
   const std::filesystem::path target = std::filesystem::read_symlink(directory / path);
   const auto inner_path = target.is_absolute() ? FindPathBelow(target, directory) : std::nullopt;
@@ -90,7 +94,9 @@ std::optional<SharedBytes> PackCheckpointFiles(
     entries.push_back({path, version.size, version.modification_time, (status.st_mode & S_IXUSR) != 0});
     content_size += status.st_size;
   }
-  const Bytes header = Serialize(entries), trailer_bytes = Serialize(trailer);
+  const Bytes header = Serialize(entries);
+  Bytes trailer_bytes = Serialize(trailer);
+  if (entries.size() > 1 || !trailer.directories.empty()) trailer_bytes.push_back(kCommitMark);
   const std::shared_ptr<uint8_t[]> buffer =
       AllocateBuffer(header.size() + content_size + trailer_bytes.size());
   uint8_t* end = std::ranges::copy(header, buffer.get()).out;
@@ -110,7 +116,7 @@ std::optional<SharedBytes> PackCheckpointFiles(
   return SharedBytes(buffer, {buffer.get(), std::ranges::copy(trailer_bytes, end).out});
 }
 
-void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
+bool UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
   ByteReader reader(archive);
   std::vector<ArchiveEntry> entries;
   ReadValue(reader, archive, entries);
@@ -119,6 +125,7 @@ void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::pa
   for (const ArchiveEntry& entry : entries) contents.push_back(reader.ReadRaw(entry.size));
   ArchiveTrailer trailer;
   if (!reader.remaining().empty()) ReadValue(reader, archive, trailer);
+  if ((entries.size() > 1 || !trailer.directories.empty()) && reader.remaining().empty()) return false;
   for (const std::string& path : trailer.removed_paths) std::filesystem::remove_all(directory / path);
   for (const std::string& path : trailer.directories) std::filesystem::create_directories(directory / path);
   const auto clear_path = [&](const std::string& relative_path) {
@@ -135,6 +142,7 @@ void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::pa
   for (const ArchiveLink& link : trailer.links)
     std::filesystem::create_symlink(link.is_below_scratch ? (directory / link.target).native() : link.target,
                                     clear_path(link.path));
+  return true;
 }
 
 uint64_t ComputeArchiveChecksum(const SharedBytes& archive) {

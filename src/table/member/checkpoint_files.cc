@@ -21,8 +21,10 @@ void AddEntry(const fs::path& directory, const fs::path& path, int link_count, C
     fs::path target = directory / prefix.parent_path() / fs::read_symlink(directory / prefix);
     while (++name != path.end()) target /= *name;
     if (const auto inner_path = FindPathBelow(target, directory);
-        inner_path && link_count < kMaxFollowedLinkCount)
+        inner_path && link_count < kMaxFollowedLinkCount) {
+      entries.link_targets.insert((*inner_path / "").parent_path());
       AddEntry(directory, *inner_path, link_count + 1, entries);
+    }
     return;
   }
   if (S_ISREG(status.st_mode)) entries.files[prefix] = GetFileVersion(status);

@@ -15,6 +15,7 @@ using FileVersions = std::map<std::string, FileVersion>;  // By path, relative t
 struct CheckpointEntries {
   FileVersions files;  // Regular files and symbolic links.
   std::set<std::string> directories;
+  std::set<std::string> link_targets;  // They need not exist.
 };
 
 // Returns what `patterns` match, the links that lead to it, and what its links name inside `directory`.

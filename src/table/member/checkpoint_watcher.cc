@@ -5,8 +5,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <ranges>
-#include <thread>
 
 #include "base/system/process_status.h"
 #include "ensemble/observer/observer.h"
@@ -21,10 +19,11 @@ constexpr int kPollsPerInterval = 40;
 constexpr Duration kMinPollInterval = 20ms, kMaxPollInterval = 1s;
 // For a model to answer --checkpoint-signal, beyond the reserve of CheckpointSchedule.
 constexpr Duration kMinWriteTime = 500ms;
-// Several files are one checkpoint only if none has changed for a time within these bounds.
-constexpr Duration kMinQuietTime = 20ms, kMaxQuietTime = 5s;
-// `status` has a warning once each file has been replaced this often without a checkpoint.
-constexpr size_t kRefusalsPerWarning = 2;
+// A model waits for up to this long before the copy of its files begins.
+constexpr Duration kMaxHoldPollInterval = 100ms;
+// A model that has waited in vain does not wait again for this part of the interval.
+constexpr int kHoldRetryDivisor = 4;
+constexpr Duration kWarningInterval = 30s;
 
 // Returns a test of whether a file is open for writing now, or was when its writer was killed or failed.
 std::function<bool(const FileVersion&)> FindIncompleteFiles() {
@@ -61,34 +60,14 @@ bool IsWrittenAfterTermination(const std::vector<FileVersion>& versions) {
          });
 }
 
-bool ContainsAll(const FileVersions& files, const FileVersions& subset) {
-  return std::ranges::all_of(subset, [&](const auto& file) {
-    const auto match = files.find(file.first);
-    return match != files.end() && match->second == file.second;
+// What a link names is part of a checkpoint, although no pattern may match it.
+bool HasChangedLinkTarget(const CheckpointEntries& entries, const CommitStatus& status) {
+  return std::ranges::any_of(entries.link_targets, [&](const std::string& target) {
+    return std::ranges::any_of(status.other_paths, std::bind_front(ArePathsNested, target));
   });
 }
 
 }  // namespace
-
-Duration MeasureTimeSpread(const FileVersions& files, const FileVersions& saved_files) {
-  struct Series {
-    Duration oldest_time = Duration::max(), newest_time = Duration::min();
-    bool has_new_file = false;
-  };
-  std::map<std::string, Series> all_series;
-  for (const auto& [path, version] : files) {
-    Series& series = all_series[GetSeriesName(path)];
-    series = {std::min(series.oldest_time, version.modification_time),
-              std::max(series.newest_time, version.modification_time),
-              series.has_new_file || !saved_files.contains(path)};
-  }
-  Series total;
-  for (const auto& [name, series] : all_series) {
-    total = {std::min(total.oldest_time, series.has_new_file ? series.newest_time : series.oldest_time),
-             std::max(total.newest_time, series.newest_time)};
-  }
-  return total.newest_time - total.oldest_time;
-}
 
 CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const CheckpointOptions& options,
                                      const ScratchDirectory& scratch, const std::string& model_identity,
@@ -101,23 +80,31 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
       staged_entries_(ListEntries()) {
   session_.SetStateChecksum(ComputeArchiveChecksum);
   Observer::GetInstance().RecordAbandonedFiles();
-  session_.SetFormat(fmt::format("{} {}", model_identity, options_.patterns));
-  is_restored_ = !options_.patterns.empty() && session_.LoadCheckpoint([&](const SharedBytes& archive) {
-    UnpackCheckpointFiles(archive, scratch_path_);
-  });
+  const std::string& commit_pattern = options_.commit_pattern;
+  session_.SetFormat(fmt::format("{} {}{}", model_identity, options_.patterns, commit_pattern));
+  RestoreCheckpoint();
   saved_files_ = ListEntries().files;
-  // The directory has just been filled, and a file server's clock may differ from this host's.
-  struct stat status{};
-  stat(scratch_path_.c_str(), &status);
-  history_ = CheckpointHistory(saved_files_, status.st_ctim.tv_sec * 1s + status.st_ctim.tv_nsec * 1ns);
+  if (commit_pattern.empty()) return;
+  is_holding_enabled_ = session_.IsCheckpointDue();
+  Observer::GetInstance().ExchangeCommitStatus(
+      {CommitRule{{scratch_path_ / "", std::filesystem::weakly_canonical(scratch_path_) / ""},
+                  options_.patterns,
+                  commit_pattern,
+                  options_.signal_number != 0},
+       is_holding_enabled_});
+}
+
+void CheckpointWatcher::RestoreCheckpoint() {
+  const bool was_found = session_.LoadCheckpoint(
+      [&](const SharedBytes& archive) { is_restored_ = UnpackCheckpointFiles(archive, scratch_path_); });
+  if (was_found && !is_restored_) session_.RestartAttempt();
 }
 
 // The next attempt is staged as this one was.
-ArchivePaths CheckpointWatcher::SelectArchivePaths(const CheckpointEntries& entries,
-                                                   const FileVersions& files) const {
+ArchivePaths CheckpointWatcher::SelectArchivePaths(const CheckpointEntries& entries) const {
   ArchivePaths paths{.directories = entries.directories};
   const std::filesystem::path resolved_path = std::filesystem::weakly_canonical(scratch_path_);
-  for (const auto& [path, version] : files) {
+  for (const auto& [path, version] : entries.files) {
     // A staged link may lead to this host's cache, and a staged file that matches an output is known by its
     // time.
     const auto staged = staged_entries_.files.find(path);
@@ -142,7 +129,8 @@ ArchivePaths CheckpointWatcher::SelectArchivePaths(const CheckpointEntries& entr
 
 Duration CheckpointWatcher::GetPollInterval() const {
   if (has_signaled_ || session_.IsHostEnding(2 * kMaxPollInterval + kMinWriteTime)) return kMinPollInterval;
-  return std::clamp(session_.interval() / kPollsPerInterval, kMinPollInterval, kMaxPollInterval);
+  return std::clamp(session_.interval() / kPollsPerInterval, kMinPollInterval,
+                    is_holding_enabled_ ? kMaxHoldPollInterval : kMaxPollInterval);
 }
 
 void CheckpointWatcher::PollMember() {
@@ -151,15 +139,22 @@ void CheckpointWatcher::PollMember() {
   if (options_.signal_number != 0 && !has_signaled_ && session_.IsHostEnding(kMinWriteTime)) SendSignal();
   // Without the observer, a file whose writer the batch system has killed looks complete.
   if (!Observer::GetInstance().is_active() && WasTerminatedFromOutside()) return;
-  SaveChangedFiles(MemberState::kRunning);
+  if (!options_.commit_pattern.empty()) return PollCommit();
+  if ((session_.IsCheckpointDue() || has_signaled_) && IsSingleFile()) SaveFiles(false, nullptr);
 }
 
 void CheckpointWatcher::SaveFinalCheckpoint(const CommandOutcome& outcome) {
+  const int signal_number = options_.signal_number;
   // A model may answer the signal with the status 128 plus its number, and the signal may end its wrapper.
   const bool has_exited = (outcome.kind == CommandOutcome::Kind::kExited && outcome.code < 128) ||
-                          (has_signaled_ && GetEndingSignal(outcome) == options_.signal_number);
-  if (has_exited || Observer::GetInstance().is_active())
-    SaveChangedFiles(has_exited ? MemberState::kExited : MemberState::kKilled);
+                          (has_signaled_ && GetEndingSignal(outcome) == signal_number);
+  const bool has_answered_signal =
+      has_exited && (has_signaled_ || (signal_number != 0 && outcome.outside_signal == signal_number));
+  if (const CommitStatus status = QueryCommit(false); status.is_observed) {
+    if (status.serial != 0) SaveCommit(status, true);
+  } else if (has_answered_signal || (IsSingleFile() && (has_exited || Observer::GetInstance().is_active()))) {
+    SaveFiles(true, nullptr);
+  }
 }
 
 // The signal would end a process without a handler, such as the shell that waits for the model.
@@ -169,99 +164,103 @@ void CheckpointWatcher::SendSignal() {
   if (has_signaled_) session_.RetireWorker();
 }
 
-// A model may write the files of one checkpoint in turn, or begin each checkpoint in a file of a new name.
-bool CheckpointWatcher::RemoveIncompleteFiles(FileVersions& files, bool is_final) {
-  const auto is_incomplete = FindIncompleteFiles();
-  const bool is_saved_file_incomplete = std::ranges::any_of(files, [&](const auto& file) {
-    return is_incomplete(file.second) && saved_files_.contains(file.first);
-  });
-  const size_t removed_count =
-      std::erase_if(files, [&](const auto& file) { return is_incomplete(file.second); });
-  if (removed_count == 0) {
-    incomplete_since_.reset();
-    return true;
+bool CheckpointWatcher::NamesDirectory() const {
+  std::error_code error;
+  return std::filesystem::is_directory(scratch_path_ / options_.patterns.front(), error);
+}
+
+std::optional<std::string> CheckpointWatcher::FindRefusal() const {
+  if (!options_.commit_pattern.empty() || options_.signal_number != 0 || !NamesDirectory())
+    return std::nullopt;
+  return DescribeMissingCommit(options_, "is a directory");
+}
+
+CommitStatus CheckpointWatcher::QueryCommit(bool should_hold) {
+  if (options_.commit_pattern.empty()) return {};
+  is_holding_enabled_ = should_hold;
+  return Observer::GetInstance().ExchangeCommitStatus(
+      {.should_hold = should_hold, .handled_serial = saved_serial_});
+}
+
+void CheckpointWatcher::ReportCommitWarning(std::string_view cause) {
+  if (GetMonotonicTime() < next_warning_time_) return;
+  next_warning_time_ = GetMonotonicTime() + kWarningInterval;
+  session_.ReportWarning(
+      fmt::format("--checkpoint-commit {} commits no checkpoint of some members, because {}",
+                  options_.commit_pattern, cause));
+}
+
+void CheckpointWatcher::CheckCommitUse() {
+  const CommitStatus status = QueryCommit(false);
+  if (!status.is_observed || status.has_committed || is_restored_ || !status.open_path.empty()) return;
+  try {
+    if (ListEntries().files != saved_files_) ReportCommitWarning("they have not written that file");
+  } catch (const std::runtime_error&) {
+    return;  // The member has left a directory that cannot be listed.
   }
-  incomplete_since_ = incomplete_since_.value_or(GetMonotonicTime());
-  // At the end, the previous checkpoint is safer than what may be a part of the next.
-  if (is_final) return saved_files_.empty() && !files.empty();
-  return !is_saved_file_incomplete && !files.empty() &&
-         GetMonotonicTime() - *incomplete_since_ >= session_.interval();
 }
 
-// The times of a mixed set differ by the model's period, for which the files never stay unchanged. Those of a
-// complete set differ by the time of writing it.
-bool CheckpointWatcher::MayBeMixed(const FileVersions& files, MemberState state) {
-  const bool has_lost_files = files.size() < saved_files_.size();
-  const bool has_replaced_files = std::ranges::any_of(files, [&](const auto& file) {
-    return saved_files_.contains(file.first) && saved_files_.at(file.first) != file.second;
-  });
-  if (!has_lost_files && (!has_replaced_files || files.size() == 1)) return false;
-  if (state != MemberState::kRunning) return state == MemberState::kKilled;
-  const TimePoint now = GetMonotonicTime();
-  if (std::exchange(polled_files_, files) != files) change_time_ = now;
-  mixed_since_ = mixed_since_.value_or(now);
-  const Duration spread = has_lost_files ? kMaxQuietTime : MeasureTimeSpread(files, saved_files_);
-  // A model may also write its files in rotation, or append to one all the time.
-  return now - change_time_ < std::min(spread, kMaxQuietTime) &&
-         now - *mixed_since_ < std::max(session_.interval(), 2 * kMaxQuietTime);
-}
-
-void CheckpointWatcher::RecordVersions(FileVersions files) {
-  if (files == recorded_files_) return;
-  const auto is_incomplete = FindIncompleteFiles();
-  // A file may have been completed and closed since it was listed.
-  const FileVersions current_files = ListEntries().files;
-  std::erase_if(files, [&](const auto& file) {
-    return is_incomplete(file.second) || !ContainsAll(current_files, {file});
-  });
-  history_.RecordFiles(recorded_files_ = std::move(files));
-}
-
-bool CheckpointWatcher::HasOutdatedFile(const FileVersions& files) {
-  if (files.size() > 1 && !ContainsAll(recorded_files_, files)) return true;
-  const std::optional<std::string> path = history_.FindOutdatedFile(files);
-  if (path && std::exchange(refused_files_, files) != files &&
-      ++refusal_count_ >= kRefusalsPerWarning * files.size()) {
-    session_.ReportWarning(
-        fmt::format("some members have no recent checkpoint, because they do not write {} together with "
-                    "their other --checkpoint files",
-                    *path));
+void CheckpointWatcher::PollCommit() {
+  if (!session_.IsCheckpointDue() && !has_signaled_) {
+    if (is_holding_enabled_) QueryCommit(false);
+    return;
   }
-  return path.has_value();
+  const CommitStatus status = QueryCommit(GetMonotonicTime() >= next_hold_time_);
+  if (!status.is_observed) {
+    if (IsSingleFile()) {
+      SaveFiles(false, nullptr);
+    } else if (options_.signal_number == 0) {
+      ReportCommitWarning("they are not observed; add --checkpoint-signal, or write one file");
+    }
+  } else if (!status.open_path.empty()) {
+    ReportCommitWarning(fmt::format("they keep {} open for writing", status.open_path));
+  }
+  if (status.serial == 0 && !status.is_holding) return;
+  if (status.serial != 0 && SaveCommit(status, false)) {
+    saved_serial_ = status.serial;
+    QueryCommit(has_signaled_);
+  } else {
+    next_hold_time_ = GetMonotonicTime() + session_.interval() / kHoldRetryDivisor;
+    QueryCommit(false);
+  }
 }
 
-void CheckpointWatcher::SaveChangedFiles(MemberState state) {
-  const bool is_due = state != MemberState::kRunning || session_.IsCheckpointDue() || has_signaled_;
+bool CheckpointWatcher::SaveCommit(const CommitStatus& status, bool is_final) {
+  return SaveFiles(is_final, [&](const CheckpointEntries& entries) {
+    const CommitStatus current_status = QueryCommit(is_holding_enabled_);
+    return current_status.serial == status.serial && !HasChangedLinkTarget(entries, current_status);
+  });
+}
+
+bool CheckpointWatcher::SaveFiles(bool is_final,
+                                  const std::function<bool(const CheckpointEntries&)>& is_unchanged) {
   try {
     const CheckpointEntries entries = ListEntries();
-    const FileVersions& all_files = entries.files;
-    RecordVersions(all_files);
-    if (!is_due) return;
-    FileVersions files = all_files;
-    const auto is_saved = [&] { return ContainsAll(saved_files_, files); };
-    if (is_saved() || !RemoveIncompleteFiles(files, state != MemberState::kRunning) || is_saved() ||
-        (state != MemberState::kExited && HasOutdatedFile(files)) || MayBeMixed(files, state))
-      return;
-    const ArchivePaths paths = SelectArchivePaths(entries, files);
+    // The single path may just have become a directory.
+    if (entries.files.empty() || (!is_final && !is_unchanged && !entries.directories.empty())) return false;
+    // Without a commit file, a write shows only in the versions.
+    if (!is_unchanged && entries.files == saved_files_) return true;
+    const auto has_incomplete_file = [&] {
+      return std::ranges::any_of(entries.files, FindIncompleteFiles(), &FileVersions::value_type::second);
+    };
+    if (has_incomplete_file()) return false;
+    const ArchivePaths paths = SelectArchivePaths(entries);
     uint64_t size = 0;
-    for (const std::string& path : paths.files) size += files.at(path).size;
-    if (!session_.AdmitSize(size) || (state == MemberState::kRunning && !session_.RequestUploadSlot()))
-      return;
+    for (const std::string& path : paths.files) size += entries.files.at(path).size;
+    if (!session_.AdmitSize(size) || (!is_final && !session_.RequestUploadSlot())) return false;
     const auto is_complete = [&](const std::vector<FileVersion>& versions) {
-      if (all_files.size() > 1 || saved_files_.size() > 1) std::this_thread::sleep_for(kMinQuietTime);
+      // A single file that the model has replaced by a rename is still complete.
       return std::ranges::none_of(versions, FindIncompleteFiles()) &&
-             (all_files.size() == 1 || ContainsAll(ListEntries().files, files)) &&
+             (entries.files.size() == 1 || ListEntries().files == entries.files) &&
              (options_.signal_number != 0 || !IsWrittenAfterTermination(versions));
     };
     std::optional<SharedBytes> archive = PackCheckpointFiles(scratch_path_, paths, is_complete);
-    if (!archive || !is_attempt_intact_()) return;
+    if (!archive || (is_unchanged && !is_unchanged(entries)) || !is_attempt_intact_()) return false;
     session_.SaveCheckpoint(std::move(*archive), false);
-    has_saved_ = true;
-    saved_files_ = std::move(files);
-    mixed_since_.reset();
-    incomplete_since_.reset();
+    saved_files_ = entries.files;
+    return has_saved_ = true;
   } catch (const std::runtime_error&) {
-    return;  // The member has removed a file meanwhile.
+    return false;  // The member has removed a file meanwhile.
   }
 }
 

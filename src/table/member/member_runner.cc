@@ -95,6 +95,7 @@ bool MemberRunner::ShouldAbortCommand() {
   storage_monitor_.SampleFreeSpace();
   if (storage_monitor_.ProbeStorage(kStorageProbeInterval)) return true;
   const bool is_terminated = WasTerminatedFromOutside();
+  if (checkpoints_ && checkpoints_->FindRefusal()) return true;
   if (checkpoints_) checkpoints_->PollMember();
   // A member that writes its checkpoint has until the batch system kills it.
   return is_terminated && !(checkpoints_ && checkpoints_->has_signaled());
@@ -218,6 +219,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     if (checkpoints_->has_saved()) CheckpointSession::Find()->RestartAttempt();
   } else if (checkpoints_ && (result.kind == Kind::kInterruption || WasTerminatedFromOutside())) {
     checkpoints_->SaveFinalCheckpoint(outcome_);
+  } else if (checkpoints_ && result.kind == Kind::kSuccess) {
+    checkpoints_->CheckCommitUse();
   }
   // The worker has read the outputs, and is not traced.
   if (const auto paths =
@@ -225,6 +228,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
       !paths.empty())
     Observer::GetInstance().TakeSnapshot(paths);
   report_ = Observer::GetInstance().TakeReport();
+  if (checkpoints_) report_.conflict = checkpoints_->FindRefusal().value_or(report_.conflict);
   if (WasTerminatedFromOutside()) return ExecutionOutcome{Kind::kInterruption, "the worker got SIGTERM"};
   if (result.kind != Kind::kSuccess) storage_monitor_.ProbeScratchDirectory();
   storage_monitor_.ProbeStorage(0s);

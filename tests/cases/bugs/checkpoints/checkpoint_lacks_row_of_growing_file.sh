@@ -3,7 +3,6 @@
 # Its worker is killed between the two writes of day 3.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 kills the worker between those of day 2.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
@@ -26,7 +25,7 @@ awk '{ volume += \$1 } END { printf volume }' flow.txt
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit flow.txt -- sh model.sh '{x}'
 wait_until 30 test -s progress.log || report_setup_error "the member has not reached its barrier within 30 s"
 kill_worker_after_checkpoint "day $last_day"
 release_barrier

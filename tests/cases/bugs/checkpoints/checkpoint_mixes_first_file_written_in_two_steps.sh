@@ -3,7 +3,6 @@
 # killed between the two files.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 appends no trailer.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
 cat > model.sh <<SCRIPT
@@ -24,7 +23,7 @@ printf \$volume
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit volume.rst -- sh model.sh '{x}'
 wait_until 30 test -s progress.log || report_setup_error "the member has not reached day 3 within 30 s"
 kill_worker_after_checkpoint "day 3"
 release_barrier

@@ -3,5 +3,4 @@
 # still sometimes loses the melt of one day.
 # Expected: the saved volume is 30, that of an undisturbed run.
 # CONTROL=1 kills no worker.
-# Expected failure: race
 DAILY_MELT=6 exec bash "$(dirname "$0")/unchanged_restart_file_confirms_mixed_checkpoint.sh"

@@ -26,7 +26,7 @@ chmod +x model.sh
 printf 'member\n0\n' > members.csv
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch trace
-timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint restart \
+timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --checkpoint restart --checkpoint-commit restart/latest \
   --output-column state=state.txt -- ./model.sh '{member}' "$PWD" 2> stderr &
 run_pid=$!
 wait_until 30 grep -q waiting trace || report_setup_error "the member did not reach step 3"

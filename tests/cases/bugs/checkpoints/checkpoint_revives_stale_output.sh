@@ -23,7 +23,7 @@ printf 'member\n0\n' > members.csv
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch trace
 timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input model:. \
-  --checkpoint flows --output-file 'flows/day_*.txt' -- ./model.sh '{member}' "$PWD" 2> stderr &
+  --checkpoint flows --checkpoint-commit 'flows/day_*.txt' --output-file 'flows/day_*.txt' -- ./model.sh '{member}' "$PWD" 2> stderr &
 run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*' 2> /dev/null)" ]; }
 wait_until 30 has_checkpoint || report_setup_error "no checkpoint was stored: $(tail -1 stderr)"

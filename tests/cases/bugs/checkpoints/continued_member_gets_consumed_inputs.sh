@@ -14,6 +14,7 @@ for path in state/event_*; do
   echo $(($(cat state/total 2> /dev/null || echo 0) + $(cat "$path"))) > total.tmp
   mv total.tmp state/total
   rm "$path"
+  touch consumed
   if [ "$path" = state/event_3 ]; then
     echo waiting >> "$2/trace"
     while [ ! -e "$2/release" ]; do sleep 0.1; done
@@ -26,11 +27,10 @@ printf 'member\n0\n' > members.csv
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
 touch trace
 timeout 90 metacomm run --quiet --config sites.toml --output out --table members.csv --shared-input state \
-  --checkpoint state --output-column total=total.txt -- ./model.sh '{member}' "$PWD" 2> stderr &
+  --checkpoint state --checkpoint-commit consumed --output-column total=total.txt -- ./model.sh '{member}' "$PWD" 2> stderr &
 run_pid=$!
 has_checkpoint() { [ -n "$(find out/gateways -path '*/checkpoints/*')" ]; }
 wait_until 30 grep -q waiting trace || report_setup_error "the member did not reach its third event"
-# A set that has lost files is stored after 5 s without a change.
 sleep 8
 has_checkpoint || report_setup_error "no checkpoint was stored"
 if ((!${CONTROL:-0})); then

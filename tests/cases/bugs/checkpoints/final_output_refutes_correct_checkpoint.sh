@@ -22,7 +22,7 @@ cat $peak_path
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint work -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint work --checkpoint-commit 'work/stage_*.rst' -- sh model.sh '{x}'
 wait_until 30 grep -qsx 2 progress.log || report_setup_error "the forecast has not begun within 30 s"
 kill_worker_after_checkpoint "stage 1"
 release_barrier

@@ -3,7 +3,6 @@
 # worker is killed in between, in the first cycle.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 kills the worker at the same point of the second cycle.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../../lib/barrier.sh"
 
@@ -23,7 +22,7 @@ printf \$volume
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit volume.rst -- sh model.sh '{x}'
 wait_until 30 test -s progress.log || report_setup_error "the member has not written day.rst within 30 s"
 sleep 9
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"

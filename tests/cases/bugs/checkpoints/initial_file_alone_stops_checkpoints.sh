@@ -3,7 +3,6 @@
 # is killed after day 4. The writes are those of checkpoint_mixes_files_after_long_pause.
 # Expected: the member continues after day 2 or later.
 # CONTROL=1 writes nothing on day 0.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
 cat > model.sh <<SCRIPT
@@ -27,7 +26,7 @@ printf \$volume
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint volume.rst --checkpoint-commit day.rst -- sh model.sh '{x}'
 wait_until 30 grep -qsx 4 progress.log || report_setup_error "the member has not reached its barrier within 30 s"
 kill_worker_after_checkpoint "day 4"
 release_barrier

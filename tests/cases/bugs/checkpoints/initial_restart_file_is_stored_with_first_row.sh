@@ -4,7 +4,6 @@
 # back. So a kill at any time of day 2 repeats the row of day 1, with status 0.
 # Expected: the saved volume is that of an undisturbed run.
 # CONTROL=1 writes no restart file on day 0.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../../lib/two_restart_files.sh"
 
@@ -24,7 +23,7 @@ awk '{ volume += \$1 } END { printf volume }' flow.txt
 SCRIPT
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
 wait_until 30 grep -qsx 2 progress.log || report_setup_error "the member has not reached day 2 within 30 s"
 wait_until 8 has_checkpoint_with "day 1"
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"

@@ -33,7 +33,7 @@ interrupt_attempt() {
 }
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
 interrupt_attempt 1
 interrupt_attempt 2
 release_barrier

@@ -30,7 +30,7 @@ interrupt_after() {
 }
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv --checkpoint day.rst --checkpoint flow.txt --checkpoint-commit day.rst -- sh model.sh '{x}'
 interrupt_after 4 "flow 4"
 interrupt_after 6 "day 6"
 release_barrier

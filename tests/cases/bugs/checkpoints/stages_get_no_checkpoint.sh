@@ -19,7 +19,7 @@ options=(--checkpoint spinup.rst --checkpoint history.rst --checkpoint forecast.
 ! is_control || options=(--checkpoint '*.rst')
 write_table 1
 write_local_site 1 'checkpoint_interval = "300ms"'
-start_job --config sites.toml --table table.csv "${options[@]}" -- sh model.sh '{x}'
+start_job --config sites.toml --table table.csv "${options[@]}" --checkpoint-commit '*.rst' -- sh model.sh '{x}'
 wait_until 30 grep -qs forecast progress.log || report_setup_error "the last stage has not begun within 30 s"
 sleep 6
 kill -KILL "$(list_pids out "process['role'] == 'worker'")" || report_setup_error "the worker does not run"
