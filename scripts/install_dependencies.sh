@@ -56,6 +56,7 @@ test_packages=(
   netcdf-bin
   openssh-client
   openssh-server
+  python3-dev
   python3-matplotlib
   python3-netcdf4
   python3-pip

@@ -15,6 +15,7 @@ from ._function.modules import FileCache
 from ._function.packing import FunctionPacker, PackedFunction
 from ._function.pickler import DefinitionPickler
 from ._function.process_state import JobState
+from ._import_check import Baseline, ImportCheck
 
 MAX_ENTRY_COUNT = 16
 
@@ -54,6 +55,7 @@ class CacheEntry(NamedTuple):
     cached_functions: list[Any]
     state_digest: bytes | None
     objects: list[Any]
+    import_check: ImportCheck
 
     def is_current(self, pickler: StatePickler) -> bool:
         values, objects = list_indirect_state(self.packer)
@@ -67,6 +69,7 @@ class FunctionCache:
         self.has_legacy_digests = has_legacy_digests
         self.file_cache: FileCache = {}
         self.entries: dict[bytes | None, CacheEntry] = {}
+        self.baselines: dict[Any, Baseline] = {}
         self.process_state: Any = None
         # See command_line.py: the log's records, and those of the functions without a digest of sys.argv.
         self.logged_records: dict[str, list[str]] = {}
@@ -110,6 +113,7 @@ class FunctionCache:
                 self.entries[key] = entry
             if len(self.entries) > MAX_ENTRY_COUNT:
                 del self.entries[next(iter(self.entries))]
+        entry.import_check.check_state()
         return entry.packed_function, entry.cached_functions
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
@@ -133,4 +137,5 @@ class FunctionCache:
         values, objects = list_indirect_state(packer)
         pickler = StatePickler()
         state_digest = pickler.compute_digest((function, definitions)) and pickler.compute_digest(values)
-        return CacheEntry(packed_function, packer, cached_functions, state_digest, objects)
+        import_check = ImportCheck(packer, packed_function.data, self.job_state, self.baselines)
+        return CacheEntry(packed_function, packer, cached_functions, state_digest, objects, import_check)

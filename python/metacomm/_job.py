@@ -23,18 +23,13 @@ HASH_SEED_VARIABLE = {"PYTHONHASHSEED": "0"}
 RANK_PROGRAM = "sys.exit(__import__('metacomm._rank')._rank.run_rank())"
 
 
-def make_rank_command(working_directory: str) -> list[str]:
+def make_python_command(working_directory: str, program: str = RANK_PROGRAM) -> list[str]:
     """Python would import modules from the working directory, where the script does not look for them."""
     if Path(__file__).resolve().parents[1] == Path(working_directory):
-        return [sys.executable, "-c", f"import sys; {RANK_PROGRAM}"]
+        return [sys.executable, "-c", f"import sys; {program}"]
     # From version 3.13, the interpreter imports a module before it runs the program.
     options = ["-P"] if sys.version_info >= (3, 13) else []
-    return [
-        sys.executable,
-        *options,
-        "-c",
-        f"import sys; sys.path[:] = filter(None, sys.path); {RANK_PROGRAM}",
-    ]
+    return [sys.executable, *options, "-c", f"import sys; sys.path[:] = filter(None, sys.path); {program}"]
 
 
 def find_unbound_processors() -> set[int] | None:
@@ -79,7 +74,7 @@ class LaunchedJob:
         """Copies the call files from the replicas, if those have a run that the output directory has lost."""
         options = ["--config", config_path, "--output", str(self.output_directory)]
         completed = subprocess.run(
-            [COMMAND_PATH, "restore-calls", *options, "--", *make_rank_command(self.working_directory)],
+            [COMMAND_PATH, "restore-calls", *options, "--", *make_python_command(self.working_directory)],
             cwd=self.working_directory,
             stdin=subprocess.DEVNULL,
             capture_output=True,
@@ -101,7 +96,7 @@ class LaunchedJob:
         processors = find_unbound_processors()
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
-            [*command, "--", *make_rank_command(self.working_directory)],
+            [*command, "--", *make_python_command(self.working_directory)],
             cwd=self.working_directory,
             env=make_job_environment(self.environment),
             stdin=subprocess.DEVNULL,

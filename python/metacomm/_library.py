@@ -41,6 +41,7 @@ ComputeFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t)
 # The symbols stay local, so another MPI library can be loaded beside this one.
 library = ctypes.CDLL(str(PREFIX / "lib" / "libmetacomm.so"))
 library.mc_get_last_error.restype = ctypes.c_char_p
+library.mc_python_count_library_loads.restype = ctypes.c_uint64
 library.mc_python_set_result.argtypes = [ctypes.c_size_t, ctypes.c_char_p, ctypes.c_size_t]
 
 

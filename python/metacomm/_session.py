@@ -5,7 +5,7 @@ import os
 import shutil
 import sys
 import tempfile
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, TypedDict, TypeVar
 
@@ -13,6 +13,7 @@ from . import _worker
 from ._adapters import remove_index_names
 from ._columns import Column
 from ._function import command_line
+from ._function.declarations import parse_declarations
 from ._function.packing import PackedFunction
 from ._function.process_state import JobState
 from ._function_cache import FunctionCache
@@ -54,6 +55,8 @@ class Options(TypedDict, total=False):
     config: str | os.PathLike[str] | None
     workers: int | None
     shared: Mapping[str, Any] | None
+    send: Iterable[str] | None
+    per_process: Iterable[str] | None
     result_type: Any
     units: Mapping[str, str] | None
     precision: Mapping[str, float] | None
@@ -102,6 +105,7 @@ class Session:
             "units": dict(options.get("units") or {}),
             "precision": {name: float(step) for name, step in precision.items()},
         }
+        self.declarations = parse_declarations(options.get("send"), options.get("per_process"))
         self.shared = options.get("shared")
         self.shared_schema, self.shared_inputs = pack_shared_inputs(self.shared)
         self.is_enclosed = "METACOMM_RANK" in os.environ
@@ -155,7 +159,11 @@ class Session:
             self.restore_legacy_calls()
         shared_strings = list_strings(dict(self.shared or {}))
         job_state = JobState(
-            self.job.working_directory, self.job.environment, self.script_arguments, shared_strings
+            self.job.working_directory,
+            self.job.environment,
+            self.script_arguments,
+            shared_strings,
+            self.declarations,
         )
         self.has_legacy_digests: bool = self.client.send_request("has_legacy_digests")[0]
         self.functions = FunctionCache(job_state, self.has_legacy_digests)

@@ -75,6 +75,8 @@ class Pool(concurrent.futures.Executor):
         config: The TOML file with the sites.
         workers: The number of local workers, without `config`. Default: one for each processor.
         shared: Keyword arguments for every unit, which are sent once to each site. Arrays are read-only.
+        send: Names of a decorator's settings, such as "model.simulate.options", which travel with each call.
+        per_process: Names of caches, counters and compiled libraries, of which each process has its own.
         result_type: A dtype, `str`, `bytes`, a pair `(dtype, shape)`, or a dict of them. The shape `None` is
             one dimension of variable length. Default: each result has its own type.
         units: The physical units of result fields, for exports.

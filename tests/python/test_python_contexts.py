@@ -12,6 +12,7 @@ MODEL = """
 
     ctypes.CDLL("./routing.so").set_roughness(int(sys.argv[1]))
     options = dict.fromkeys(sys.argv[2:], True) | {"output": "output", "workers": 1, "progress": False}
+    options["per_process"] = os.environ.get("PER_PROCESS", "").split()
 """
 CALLS = {
     "map": 'print(metacomm.map(simulate, {"flow": [1.0, 2.0]}, **options)["value"][:].tolist())',
@@ -29,8 +30,8 @@ def run_model(workspace, run_script):
         "cc", "-shared", "-fPIC", workspace.write_file("routing.c", source), "-o", "routing.so"
     )
 
-    def run(call, roughness, scale, *keywords, expected_status=0):
-        script, environment = f"{MODEL}    {CALLS[call]}\n", {"SCALE": str(scale)}
+    def run(call, roughness, scale, *keywords, expected_status=0, per_process=""):
+        script, environment = f"{MODEL}    {CALLS[call]}\n", {"SCALE": str(scale), "PER_PROCESS": per_process}
         return run_script(
             script, roughness, *keywords, environment=environment, expected_status=expected_status
         )
@@ -41,6 +42,8 @@ def run_model(workspace, run_script):
 @pytest.mark.parametrize("call", CALLS)
 def test_setting_that_does_not_reach_the_workers_is_refused(run_model, call):
     errors = run_model(call, 7, 1, expected_status=1).stderr
+    assert "RefusedError: the static data of routing.so differs" in errors
+    errors = run_model(call, 7, 1, expected_status=1, per_process="routing.so").stderr
     assert "RefusedError: the script's own process does not reproduce" in errors and "by 600%" in errors
 
 
@@ -118,15 +121,21 @@ def test_interrupt_during_the_check_of_the_script_is_raised(run_script):
     """)
 
 
-def test_setting_that_changes_between_calls_is_refused(run_model, run_script):
+@pytest.mark.parametrize(
+    ("per_process", "expected_message"),
+    [("", "static data of routing.so"), ("routing.so", "does not reproduce")],
+)
+def test_setting_that_changes_between_calls_is_refused(run_model, run_script, per_process, expected_message):
     script = f"""{MODEL}
     with metacomm.Pool(**options) as pool:
         for roughness in (1, 7):
             ctypes.CDLL("./routing.so").set_roughness(roughness)
             print(pool.submit(simulate, 1.0).result())
     """
-    completed = run_script(script, 1, environment={"SCALE": "1"}, expected_status=1)
-    assert completed.stdout == "1.0\n" and "does not reproduce" in completed.stderr
+    completed = run_script(
+        script, 1, environment={"SCALE": "1", "PER_PROCESS": per_process}, expected_status=1
+    )
+    assert completed.stdout == "1.0\n" and expected_message in completed.stderr
 
 
 def test_memoized_setting_is_checked_whenever_it_changes(run_script):

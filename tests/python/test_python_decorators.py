@@ -1,4 +1,4 @@
-"""A decorator's settings reach the workers, and its other state stays in each process."""
+"""A decorator's state equals that of a fresh import, or is declared: `send` or `per_process`."""
 
 import pytest
 
@@ -77,10 +77,14 @@ def test_settings_of_decorators_reach_the_workers(workspace, run_script):
         import basin, math
         from basin import simulate as model
 
+        unset = model.settings["minimum"]
+
         def compare_results():
             assert pool.map(model, [0, 3, 70]) == [model(x) for x in (0, 3, 70)]
 
-        with metacomm.Pool(workers=1) as pool:
+        send = [f"basin.simulate.{name}" for name in ("settings", "bias", "rounding", "bounds", "offsets")]
+        send += ["basin.compute_depth.reduction", "basin.compute_depth.weights"]
+        with metacomm.Pool(workers=1, send=send) as pool:
             compare_results()
             model.settings["factor"], model.bias = 3, 1
             compare_results()
@@ -88,6 +92,7 @@ def test_settings_of_decorators_reach_the_workers(workspace, run_script):
             model.set_rounding(math.floor)
             compare_results()
             del model.settings["share"]
+            model.settings["minimum"] = unset
             model.bounds.maximum = 150
             model.add_offset(7)
             compare_results()
@@ -95,6 +100,34 @@ def test_settings_of_decorators_reach_the_workers(workspace, run_script):
             for basin.compute_depth.weights in [2], numpy.array([3]), {0: 4}, None:
                 compare_results()
     """)
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_name"),
+    [
+        ("simulate.settings['factor'] = 3", "simulate.options"),
+        ("del simulate.settings['minimum']", "simulate.options"),
+        ("simulate.settings = {}", "simulate.settings"),
+        ("simulate.bias = 1", "simulate.bias"),
+        ("simulate.set_rounding(int)", "simulate.rounding"),
+        ("simulate.bounds.maximum = 150", "simulate.bounds"),
+        ("simulate.add_offset(7)", "simulate.offsets"),
+        ("compute_depth.set_reduction(lambda depths: 0)", "compute_depth.reduction"),
+        ("compute_depth.weights = numpy.array([3])", "compute_depth.weights"),
+    ],
+)
+def test_undeclared_setting_is_refused_by_its_name(workspace, run_script, statement, expected_name):
+    workspace.write_file("basin.py", MODULE)
+    script = f"""
+        from basin import compute_depth, simulate
+
+        with metacomm.Pool(workers=1) as pool:
+            print(pool.map(simulate, [3]))
+            {statement}
+            pool.submit(simulate, 3)
+    """
+    completed = run_script(script, expected_status=1)
+    assert completed.stdout == "[6]\n" and f'send=["basin.{expected_name}"]' in completed.stderr
 
 
 def test_other_state_of_a_configured_decorator_stays_in_its_process(workspace, run_script):
@@ -107,11 +140,17 @@ def test_other_state_of_a_configured_decorator_stays_in_its_process(workspace, r
         report.process_id = basin.get_process_id.call_count = basin.get_process_id.statistics["seconds"] = 0
         basin.get_process_id.state["is_enabled"] = True
         assert basin.get_process_id() == os.getpid()
-        results = metacomm.map(lambda x: basin.get_process_id(), {"x": [0]}, output="out", config="job.toml")
+        options = dict(output="out", config="job.toml")
+        if sys.argv[1:]:
+            options["send"] = ["basin.get_process_id.state.is_enabled"]
+            options["per_process"] = ["basin.get_process_id"]
+        results = metacomm.map(lambda x: basin.get_process_id(), {"x": [0]}, **options)
         assert results["value"][0] != os.getpid()
         print(results["value"][0])
     """
-    assert run_script(script).stdout == run_script(script).stdout
+    names = [f"basin.get_process_id.{name}" for name in ("call_count", "process_id", "state", "statistics")]
+    assert f"RefusedError: {', '.join(names)} differ" in run_script(script, expected_status=1).stderr
+    assert run_script(script, "declare").stdout == run_script(script, "declare").stdout
 
 
 LAZY_MODULE = """
@@ -203,8 +242,14 @@ def test_assigned_value_travels_beside_the_state_of_a_trial_call(workspace, run_
         {statement}
         expected = [simulate(x) for x in (0, 7)]
         assert expected != [1, 8]
-        results = metacomm.map(simulate, dict(x=[0, 7]), output="out", workers=1)
+        send = ["simulate.options.limit", "simulate.options.bounds", "simulate.factor"]
+        send += ["compute_depth.weights", "compute_depth.offset", "compute_depth.factor"]
+        names = dict(send=send, per_process=["simulate.options", "compute_depth"]) if sys.argv[1:] else {{}}
+        options = {{key: [f"basin.{{name}}" for name in names[key]] for key in names}}
+        results = metacomm.map(simulate, dict(x=[0, 7]), output="out", workers=1, **options)
         assert results["value"][:].tolist() == expected
     """
+    assert "basin.simulate.options differ" in run_script(script, expected_status=1).stderr
+    assert not (workspace.directory / "out/log").exists()
     for _ in range(2):
-        run_script(script)
+        run_script(script, "declare")

@@ -179,7 +179,7 @@ SCRIPT = """
     generator, pending_calls = random.Random(int(os.environ["SEED"])), []
     # A script that only calls map is also refused if a call does not match its saved one.
     uses_only_map = int(os.environ["SEED"]) % 2
-    with metacomm.Pool(output="output", workers=2, progress=False) as pool:
+    with metacomm.Pool(output="output", workers=2, progress=False, send=["basin.get_product.factor"]) as pool:
         for step in range(150):
             value = generator.randrange(1, 4)
             for change in generator.sample(CHANGES, generator.randrange(4)):

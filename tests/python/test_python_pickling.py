@@ -142,9 +142,12 @@ def simulate(x):
         import basin
 
         basin.simulate(1)
-        print(metacomm.map(basin.simulate, {"x": [0, 2]}, output="output", workers=1)["value"][:])
+        options = dict(output="output", workers=1, per_process=sys.argv[1:])
+        print(metacomm.map(basin.simulate, {"x": [0, 2]}, **options)["value"][:])
     """
-    assert [run_script(script).stdout for _ in range(2)] == ["[0 2]\n"] * 2
+    names = ["basin.simulate.is_initialized", "basin.simulate.start_time"]
+    assert f"RefusedError: {', '.join(names)} differ" in run_script(script, expected_status=1).stderr
+    assert [run_script(script, *names).stdout for _ in range(2)] == ["[0 2]\n"] * 2
 
 
 @pytest.mark.parametrize("set_type", ["set", "frozenset"])

@@ -1,12 +1,9 @@
 """The state of the user's loaded modules, which may differ from what importing their source gives."""
 
-import contextlib
-import dis
 import enum
 import functools
 import importlib.machinery
 import inspect
-import numbers
 import re
 import sys
 import types
@@ -14,40 +11,13 @@ import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
-from .decorator_settings import DecoratorUse, find_state_assignments, is_setting, list_script_sources
-from .decorator_state import (
-    ContainerUpdater,
-    copy_immutable_items,
-    get_cells,
-    get_wrapper_state,
-    is_immutable,
-)
-from .digests import (
-    CACHED_FUNCTION_TYPE,
-    DigestPickler,
-    References,
-    find_global_generator,
-    is_random_generator,
-    is_script_function,
-)
-from .handles import get_parts
+from .digests import DigestPickler, References, find_global_generator, is_random_generator, is_script_function
 from .modules import ModuleSet
-from .mutations import MUTATING_METHOD_NAMES
-from .unit_variables import compute_value_digest
-from .unpacking import (
-    DEFAULTS_NAMES,
-    RefusedGenerator,
-    get_cell,
-    get_tuple_constructor,
-    get_wrapper,
-    is_stateless,
-    list_wrappers,
-    unwrap_function,
-)
+from .slots import FUNCTION_TYPES, SlotFinder, SlotWriter, get_slot_value
+from .unpacking import DEFAULTS_NAMES, RefusedGenerator, get_tuple_constructor, is_stateless, unwrap_function
 
 # Code that uses one of these may reach any variable of a module.
 INTROSPECTION_NAMES = {"getattr", "vars", "globals", "eval", "__dict__"}
-FUNCTION_TYPES = (types.FunctionType, staticmethod, classmethod, CACHED_FUNCTION_TYPE)
 # Python stores an attribute __name of a class as _Class__name.
 MANGLED_PREFIX_PATTERN = re.compile(r"^_[^_]\w*?(?=__)")
 
@@ -64,8 +34,8 @@ class WorkerObject:
 
 class Variable(NamedTuple):
     description: str
-    owner: Any  # A module, a class, an Enum's member, or the WorkerObject of a function or a cell.
-    owner_id: int
+    owner: Any  # A module, a class, an Enum's member, or the WorkerObject of a function or a slot.
+    owner_id: Any
     name: str
     value: Any
 
@@ -134,14 +104,19 @@ def get_tuple_defaults(description: str, tuple_type: type) -> Variable:
     return Variable(f"{description}.__new__.{name}", owner, id(constructor), name, defaults)
 
 
-def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
+def is_descriptor(owner: Any, value: Any) -> bool:
+    return isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
+
+
+def list_named_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
     """Yields the used variables of modules and classes, and their functions' defaults and attributes."""
     used_names = references.used_names
     for owner, name, value, is_definition in list_used_attributes(modules, references):
         description, is_named = f"{owner.__name__}.{name}", is_attribute_named(owner, name, references)
-        is_descriptor = isinstance(owner, type) and hasattr(value, "__get__") and not callable(value)
         is_patch = is_script_patch(value) and not references.is_legacy
-        if is_patch or not (is_definition or is_descriptor or is_special_name(name, references)):
+        if is_patch or not (
+            is_definition or is_descriptor(owner, value) or is_special_name(name, references)
+        ):
             yield Variable(description, owner, id(owner), name, value)
         elif is_definition and isinstance(value, enum.EnumMeta) and not references.is_legacy:
             for member in value.__members__.values():  # type: ignore[var-annotated]
@@ -165,152 +140,52 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             if defaults := getattr(method := unwrap_function(owner, name), key := DEFAULTS_NAMES[0], None):
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(method), key, defaults)
-        if is_definition and isinstance(value, FUNCTION_TYPES) and not references.is_legacy:
-            yield from list_closure_settings(modules, owner, name)
-        if is_definition and not references.is_legacy and "__wrapped__" in getattr(value, "__dict__", ()):
-            yield from list_decorator_settings(modules, references, owner, name)
 
 
-@functools.cache
-def find_nonlocal_names(code: types.CodeType) -> frozenset[str]:
-    """Returns the variables of its closure that `code` or a function in it assigns."""
-    names = {item.argval for item in dis.get_instructions(code) if item.opname == "STORE_DEREF"}
-    names.update(*(find_nonlocal_names(item) for item in code.co_consts if isinstance(item, types.CodeType)))
-    return frozenset(names.intersection(code.co_freevars))
+def list_definitions(modules: ModuleSet, references: References) -> list[tuple[Any, str]]:
+    """Returns the owner and name of each used function and descriptor that a worker gets from its import."""
+    return [
+        (owner, name)
+        for owner, name, value, is_definition in list_used_attributes(modules, references)
+        if (is_definition or is_descriptor(owner, value))
+        and not (isinstance(value, type) or is_script_patch(value))
+    ]
 
 
-def list_cells(function: Any) -> Iterator[tuple[int, types.CellType, Any]]:
-    """Yields the index, the cell and the value of each variable of a closure."""
-    for index, cell in enumerate(getattr(function, "__closure__", None) or ()):
-        with contextlib.suppress(ValueError):  # The cell is empty.
-            yield index, cell, cell.cell_contents
+def list_sent_slots(modules: ModuleSet, references: References) -> Iterator[Variable]:
+    finder = SlotFinder(modules, references.declarations)
+    for owner, name in list_definitions(modules, references) if references.declarations.send else ():
+        for slot in finder.list_slots(owner, name):
+            if slot.option == "send" and not slot.is_expanded:
+                writer = WorkerObject(SlotWriter, owner, name, slot.path)
+                yield Variable(slot.name, writer, (id(owner), name, slot.path), "value", slot.value)
 
 
-def list_closure_settings(modules: ModuleSet, owner: Any, name: str) -> Iterator[Variable]:
-    """Yields the scalars in the closures of a function and its decorators that only a setter assigns.
-
-    What a call of the function itself changes, such as a counter, a flag or a cache, belongs to one process.
-    """
-    wrappers = list_wrappers(vars(owner)[name])
-    callees = [function for function in wrappers if isinstance(function, types.FunctionType)]
-    for function in callees:
-        values = [value for _, _, value in list_cells(function) if isinstance(value, types.FunctionType)]
-        callees += [value for value in values if value not in callees]
-    for depth, function in enumerate(() if any(map(is_script_function, wrappers)) else wrappers):
-        source = modules.sources.get(getattr(function, "__globals__", {}).get("__name__", ""))
-        for index, cell, value in list_cells(function):
-            key = function.__code__.co_freevars[index]
-            if (
-                source
-                and isinstance(value, (numbers.Number, str, types.NoneType))
-                and any(key in find_nonlocal_names(code) for code in list_source_code(*source))
-                and not any(key in find_nonlocal_names(callee.__code__) for callee in callees)
-            ):
-                worker_cell = WorkerObject(get_cell, owner, name, depth, index)
-                yield Variable(
-                    f"{owner.__name__}.{name}.{key}", worker_cell, id(cell), "cell_contents", value
-                )
+def list_sentinels(modules: ModuleSet, references: References) -> dict[int, WorkerObject]:
+    """By their ids. A sent slot may refer to one, and a copy would fail the test `is`."""
+    finder = SlotFinder(modules, references.declarations)
+    return {
+        id(slot.value): WorkerObject(get_slot_value, owner, name, slot.path)
+        for owner, name in (list_definitions(modules, references) if references.declarations.send else ())
+        for slot in finder.list_slots(owner, name)
+        if is_stateless(slot.value) and not slot.option
+    }
 
 
-@functools.cache
-def find_enclosing_names(code: types.CodeType, path: str, source: bytes) -> frozenset[str]:
-    """Returns those of the functions and classes around `code`."""
-    keys = [(code.co_name, code.co_firstlineno)]
-    for outer in reversed(list_source_code(path, source)[1:]):
-        inner_code = [item for item in outer.co_consts if isinstance(item, types.CodeType)]
-        if any((item.co_name, item.co_firstlineno) == keys[-1] for item in inner_code):
-            keys.append((outer.co_name, outer.co_firstlineno))
-    return frozenset(name for name, _ in keys[1:])
-
-
-def find_decorator_names(modules: ModuleSet, wrapper: Any) -> frozenset[str]:
-    """The result is empty unless one of `modules` defines the decorator."""
-    if not isinstance(wrapper, types.FunctionType):
-        return frozenset(
-            base.__name__ for base in type(wrapper).__mro__ if base.__module__ in modules.sources
-        )
-    source = modules.sources.get(wrapper.__globals__.get("__name__", ""))
-    return find_enclosing_names(wrapper.__code__, *source) if source else frozenset()
-
-
-def can_copy(value: Any) -> bool:
-    """A sentinel, a handle or a random generator must be that of the worker's own import."""
-    if is_immutable(value):
-        return True
-    if type(value) in (tuple, list, set):
-        return all(map(can_copy, value))
-    return not is_stateless(value) and compute_value_digest(value, References()) is not None
-
-
-def list_decorator_settings(
-    modules: ModuleSet, references: References, owner: Any, name: str
-) -> Iterator[Variable]:
-    """Yields the attributes and containers of a function's wrappers that come from the script."""
-    wrappers = list_wrappers(vars(owner)[name])
-    for depth, wrapper in enumerate(() if any(map(is_script_function, wrappers)) else wrappers[:-1]):
-        if not (decorator_names := find_decorator_names(modules, wrapper)):
-            continue
-        state = {
-            key: value
-            for key, value in get_wrapper_state(wrapper).items()
-            if id(value) not in map(id, wrappers)
-        }
-        if not state:
-            continue
-        aliases = [key for key, value in list(vars(sys.modules["__main__"]).items()) if value is wrappers[0]]
-        code_name = wrapper.__code__.co_name if isinstance(wrapper, types.FunctionType) else "__call__"
-        use = DecoratorUse(
-            tuple(source for _, source in modules.sources.values()),
-            list_script_sources(),
-            decorator_names,
-            frozenset([name, *aliases]),
-            code_name,
-            frozenset([code_name, "__get__"]).union(*(code.co_names for code in references.code_objects)),
-            frozenset(references.used_names | references.function_names),
-        )
-        worker_wrapper = WorkerObject(get_wrapper, owner, name, depth)
-        for key, value in state.items():
-            is_mutable = not is_immutable(value)
-            names = [other for other, item in state.items() if item is value] if is_mutable else [key]
-            setter_names = [
-                other
-                for other, item in state.items()
-                if isinstance(item, types.BuiltinMethodType)
-                and item.__self__ is value
-                and item.__name__ in MUTATING_METHOD_NAMES
-            ]
-            is_read_only = is_setting(use, frozenset(names), frozenset(setter_names), is_mutable)
-            assignments = find_state_assignments(use, frozenset(names), key)
-            if not is_read_only and not assignments.of_script:
-                continue
-            description, cells = f"{owner.__name__}.{name}.{key}", get_cells(wrapper)
-            updater = WorkerObject(ContainerUpdater, worker_wrapper, key)
-            if is_mutable and (
-                type(value) in (dict, types.SimpleNamespace) or type(value).__module__ in modules.sources
-            ):
-                constant_items = copy_immutable_items(value) if is_read_only else {}
-                items = {
-                    item_key: item
-                    for item_key, item in get_parts(value).items()
-                    if item_key in constant_items
-                    or (assignments.is_from_script((key, item_key), item) and can_copy((item_key, item)))
-                }
-                if items or is_read_only:
-                    yield Variable(
-                        description, updater, id(value), "items", (type(value), items, is_read_only)
-                    )
-            elif not is_read_only and not (assignments.is_from_script((key,), value) and can_copy(value)):
-                continue
-            elif type(value) in (list, set):
-                if can_copy(value):
-                    yield Variable(
-                        description, updater, id(value), "items", (type(value), value.copy(), True)
-                    )
-            elif key in cells:
-                worker_cell = WorkerObject(get_cell, owner, name, depth, list(cells).index(key))
-                yield Variable(description, worker_cell, id(cells[key]), "cell_contents", value)
-            else:
-                yield Variable(description, worker_wrapper, id(wrapper), key, value)
+def list_module_variables(modules: ModuleSet, references: References) -> Iterator[Variable]:
+    """Yields all that travels of the modules."""
+    declarations = references.declarations
+    for variable in list_named_variables(modules, references):
+        if declarations.per_process and any(
+            name.startswith(variable.description + ".") for name in declarations.per_process
+        ):
+            raise ValueError(
+                f"per_process names a part of {variable.description}, which travels as a whole; name that, "
+                "or move the part into a variable of its own"
+            )
+        if variable.description not in declarations.per_process:
+            yield variable
+    yield from () if references.is_legacy else list_sent_slots(modules, references)
 
 
 @functools.cache

@@ -16,6 +16,7 @@ from typing import Any
 import cloudpickle
 
 from .cleared_caches import CacheClearer
+from .declarations import Declarations
 from .handles import CTYPES_HANDLE_TYPES
 from .loading import get_namespace
 from .unpacking import RANDOM_MODULE_NAMES, get_global_generator
@@ -118,6 +119,7 @@ class References:
 
     # Follows only the references that release 0.3.0 did, for the digests of a run that it has begun.
     is_legacy: bool = False
+    declarations: Declarations = dataclasses.field(default_factory=Declarations)
     variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
     script_definitions: dict[str, Any] = dataclasses.field(default_factory=dict)  # At its top level, by name.
     module_names: set[str] = dataclasses.field(default_factory=set)
@@ -181,6 +183,7 @@ class DigestPickler(cloudpickle.CloudPickler):
                 "numbers; create one inside the function, with a seed from the table"
             )
         if isinstance(value, CTYPES_HANDLE_TYPES):  # cloudpickle may accept one, but cannot restore it.
+            self.references.strings.add(str(vars(value).get("_name", "")))
             raise TypeError("a ctypes library or function cannot be pickled")
         if isinstance(value, (set, frozenset)):
             return sorted(DigestPickler(self.references).compute_digest(item) for item in value)

@@ -11,6 +11,8 @@ from typing import Any
 
 from cloudpickle import cloudpickle as class_tracker
 
+from .._upgrade import MOVED_DEFINITIONS
+
 # On a worker: the script's global variables, as the current call has brought them.
 worker_namespace: dict[str, Any] | None = None
 # On a worker: the digests of the current call, and the global variables before its first unit, by module.
@@ -52,7 +54,7 @@ class DefinitionUnpickler(pickle.Unpickler):
         self.existing_class_ids: set[int] = set()
 
     def find_class(self, module_name: str, name: str) -> Any:
-        definition = super().find_class(module_name, name)
+        definition = super().find_class(*MOVED_DEFINITIONS.get((module_name, name), (module_name, name)))
         if module_name.partition(".")[0] == "cloudpickle":
             if name in ("_make_skeleton_class", "_make_skeleton_enum"):
                 return functools.partial(self.make_class, definition)

@@ -14,7 +14,13 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .cleared_caches import ClearingIds
-from .definitions import WorkerObject, check_loaded_code, list_module_variables, list_source_code
+from .definitions import (
+    WorkerObject,
+    check_loaded_code,
+    list_module_variables,
+    list_sentinels,
+    list_source_code,
+)
 from .digests import (
     PICKLE_PROTOCOL,
     DigestPickler,
@@ -122,10 +128,12 @@ class FunctionPickler(DefinitionPickler):
         modules: ModuleSet,
         script_variables: dict[int, str],
         array_bases: dict[int, Any],
+        sentinels: dict[int, WorkerObject],
     ) -> None:
         super().__init__(file, modules.sources)
         self.script_variables = script_variables
         self.array_bases = array_bases
+        self.sentinels = sentinels
 
     def persistent_id(self, value: Any) -> tuple[str, str] | None:
         if type(value).__name__ in ("Random", "RandomState") and (name := find_global_generator(value)):
@@ -133,6 +141,8 @@ class FunctionPickler(DefinitionPickler):
         return ("script", self.script_variables[id(value)]) if id(value) in self.script_variables else None
 
     def reducer_override(self, value: Any) -> Any:
+        if sentinel := self.sentinels.get(id(value)):
+            return sentinel.reduction
         if (base := self.array_bases.get(id(value))) is not None:
             offset = value.ctypes.data - base.ctypes.data
             layout = value.shape, value.dtype, value.strides
@@ -156,11 +166,11 @@ class FunctionPacker:
             raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
         self.function = function
         self.cache = cache
-        self.references = References(is_legacy)
+        self.references = References(is_legacy, job.declarations)
         self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
         if definitions:
             self.digests["code of the arguments"] = DigestPickler(self.references).compute_digest(definitions)
-        self.visited_keys: set[tuple[int, str]] = set()
+        self.visited_keys: set[tuple[Any, str]] = set()
         self.unpicklable_globals: dict[str, Any] = {}
         # For assign_variable, after a worker has imported the modules.
         self.assignments: list[tuple[Any, str, Any]] = []
@@ -288,9 +298,12 @@ class FunctionPacker:
         references = self.references
         unpicklable_names = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(references.arrays.values())
+        sentinels = list_sentinels(self.modules, references)
 
         def pickle_value(value: Any) -> bytes:
-            FunctionPickler(file := io.BytesIO(), self.modules, unpicklable_names, array_bases).dump(value)
+            FunctionPickler(
+                file := io.BytesIO(), self.modules, unpicklable_names, array_bases, sentinels
+            ).dump(value)
             return file.getvalue()
 
         # Also those that only the functions among the arguments use.
@@ -308,6 +321,7 @@ class FunctionPacker:
             script=self.script,
             digests=dict(sorted(self.digests.items())),
             clearing_ids=clearing_ids,
+            declarations=references.declarations,
         )
         data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)
         return PackedFunction(data, self.digests, name, self.process_state.environment)

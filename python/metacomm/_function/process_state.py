@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from . import command_line
+from .declarations import Declarations
 from .digests import References
 from .modules import compute_digest
 from .unpacking import ProcessState
@@ -25,6 +26,7 @@ class JobState:
     environment: dict[str, str]
     arguments: list[str]  # sys.argv.
     shared_strings: list[str]  # Those of the shared inputs, which may name environment variables too.
+    declarations: Declarations
 
 
 def read_initial_environment() -> dict[str, str]:

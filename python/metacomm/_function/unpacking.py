@@ -14,6 +14,7 @@ from typing import Any
 
 from . import loading
 from .cleared_caches import ClearingIds, clear_caches
+from .declarations import Declarations
 from .handles import get_parts, merge_value
 from .loading import DefinitionUnpickler, forget_script, get_namespace
 from .modules import ModuleSet, install_modules, source_finder
@@ -45,6 +46,7 @@ class FunctionPackage:
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
     generator_copies: tuple[Any, ...] = ()  # Each GeneratorCopy in the call's rows.
     clearing_ids: ClearingIds | None = None
+    declarations: Declarations = Declarations()  # noqa: RUF009
 
 
 def reseed_global_generators() -> None:
@@ -96,27 +98,6 @@ def get_global_namespace(function: types.FunctionType) -> Any:
 def unwrap_function(owner: Any, name: str) -> Any:
     """For a property, it returns the getter."""
     return inspect.unwrap(getattr(value := vars(owner)[name], "fget", value))
-
-
-def list_wrappers(function: Any) -> list[Any]:
-    """Returns `function` and each function that it wraps."""
-    wrappers: list[Any] = []
-    innermost = inspect.unwrap(function, stop=wrappers.append)
-    return [*wrappers, innermost]
-
-
-def get_cell(owner: Any, name: str, depth: int, index: int) -> types.CellType:
-    """Returns an unused cell if the imported function has no such one."""
-    try:
-        return list_wrappers(vars(owner)[name])[depth].__closure__[index]
-    except (LookupError, AttributeError, TypeError):
-        return types.CellType(None)
-
-
-def get_wrapper(owner: Any, name: str, depth: int) -> Any:
-    """Returns an unused object if the imported function has no such wrapper."""
-    wrappers = list_wrappers(vars(owner).get(name))
-    return wrappers[depth] if depth < len(wrappers) - 1 else types.SimpleNamespace()
 
 
 def get_tuple_constructor(value: Any) -> Any:

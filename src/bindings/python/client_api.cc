@@ -8,6 +8,7 @@
 #include "bindings/python/call_revision.h"
 #include "bindings/python/pool_client.h"
 #include "bindings/python/script_check.h"
+#include "ensemble/identity/process_code.h"
 #include "ensemble/master/requested_steering.h"
 #include "wire/directory_layout.h"
 
@@ -134,6 +135,8 @@ int mc_python_open(const char* output_directory, Client** client) {
 }
 
 void mc_python_close(Client* client) { delete client; }
+
+uint64_t mc_python_count_library_loads() { return GetLibraryLoadCount(); }
 
 // Any thread may call it, after the request open_pool.
 void mc_python_wake_pool(Client* client) { client->pool->Wake(); }

@@ -26,17 +26,6 @@ Duration ReadClock(clockid_t clock) {
   return ConvertTime(time);
 }
 
-uint64_t GetLibraryLoadCount() {
-  uint64_t count = 0;
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, size_t, void* result) {
-        *static_cast<uint64_t*>(result) = object->dlpi_adds;
-        return 1;
-      },
-      &count);
-  return count;
-}
-
 struct LoadedLibrary {
   std::string name;
   uint64_t address = 0;  // Of its first segment.
@@ -102,6 +91,17 @@ fs::path ResolveLibraryPath(const LoadedLibrary& library) {
 }
 
 }  // namespace
+
+uint64_t GetLibraryLoadCount() {
+  uint64_t count = 0;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* result) {
+        *static_cast<uint64_t*>(result) = object->dlpi_adds;
+        return 1;
+      },
+      &count);
+  return count;
+}
 
 bool WasWrittenSinceStart(const fs::path& path) {
   constexpr size_t kStartTimeField = 22;

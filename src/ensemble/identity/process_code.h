@@ -44,4 +44,7 @@ std::vector<std::string> ReadCommandLine();
 // Exits, and has the agent start this process again at once.
 [[noreturn]] void RestartProcess(const std::string& reason);
 
+// Grows whenever this process loads a shared library.
+uint64_t GetLibraryLoadCount();
+
 }  // namespace metacomm

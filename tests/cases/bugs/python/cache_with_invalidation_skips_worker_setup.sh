@@ -1,7 +1,8 @@
 #!/bin/bash
 # A memoizing decorator with invalidate_entry(key) makes a set-up function run once in each process. The script calls the
 # model once before metacomm.map.
-# Expected: [1, 2], as in a serial loop, or a refusal.
+# Expected: [1, 2], as in a serial loop.
+# Without the option per_process, the call is refused.
 # CONTROL=1 omits the call in the script.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -35,7 +36,8 @@ import metacomm, model, sys
 
 if sys.argv[1] == "0":
     model.simulate(1)
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, per_process=["model.configure_library.cache"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
+require_refusal_before_launch "${CONTROL:-0}"
 run_script "${CONTROL:-0}"
-report_script_outcome "[1, 2]" "units after a memoized set-up"
+report_script_acceptance "[1, 2]" "units after a memoized set-up"

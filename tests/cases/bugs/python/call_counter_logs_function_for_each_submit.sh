@@ -2,6 +2,7 @@
 # A module has a grid of 1 MB, and a helper with a decorator that counts its calls. The Pool's function uses both, and
 # the script calls the helper before each of 40 submissions.
 # Expected: an output directory of a few MB.
+# Without the option per_process, the call is refused.
 # CONTROL=1 calls the helper for all items before the first submission.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -32,10 +33,11 @@ cat > script.py <<'PYTHON'
 import metacomm, model, sys
 
 cells = filter(model.is_valid, range(40))
-with metacomm.Pool(output="out", workers=2, progress=False) as pool:
+with metacomm.Pool(per_process=["model.is_valid.call_count"], output="out", workers=2, progress=False) as pool:
     futures = [pool.submit(model.simulate, cell) for cell in (list(cells) if sys.argv[1] == "1" else cells)]
     assert sum(future.result() for future in futures) == 40
 PYTHON
+require_refusal_before_launch "${CONTROL:-0}"
 run_script "${CONTROL:-0}"
 require_success "script.py"
 size_mb=$(du -sm out | cut -f 1)

@@ -1,7 +1,8 @@
 #!/bin/bash
 # A module's decorator keeps a dict of settings in its closure, and the script changes an item through a setter. The
 # setting affects only an item that the script does not repeat.
-# Expected: the values of a serial loop, or a refusal.
+# Expected: the values of a serial loop.
+# Without the option send, the call is refused.
 # CONTROL=1 keeps the dict in a variable of the module.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -29,8 +30,9 @@ cat > script.py <<'PYTHON'
 import metacomm, model
 
 model.simulate.set_maximum(25)
-with metacomm.Pool(output="out", workers=1, progress=False) as pool:
+with metacomm.Pool(send=["model.simulate.settings"], output="out", workers=1, progress=False) as pool:
     print(pool.map(model.simulate, [1, 3]))
 PYTHON
+require_refusal_before_launch
 run_script
-report_script_outcome "[10, 25]" "results with the maximum 25"
+report_script_acceptance "[10, 25]" "results with the maximum 25"

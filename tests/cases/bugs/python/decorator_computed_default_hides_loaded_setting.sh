@@ -1,9 +1,9 @@
 #!/bin/bash
 # A decorator computes the default of its option at the first call. The script loads that option from a file, and it
 # affects only the second row.
-# Expected: [2, 3], as in a serial loop, or a refusal.
+# Expected: [2, 3], as in a serial loop.
+# Without the option send, the call is refused.
 # CONTROL=1 has a literal default.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
@@ -28,9 +28,10 @@ cat > script.py <<'PYTHON'
 import json, metacomm, model
 
 model.simulate.options.update(json.load(open("options.json")))
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, send=["model.simulate.options"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
 echo '{"limit": 3}' > options.json
 [ "${CONTROL:-0}" = 0 ] || sed -i 's/10\*\*2/100/' model.py
+require_refusal_before_launch
 run_script
-report_script_outcome "[2, 3]" "units with a changed option"
+report_script_acceptance "[2, 3]" "units with a changed option"

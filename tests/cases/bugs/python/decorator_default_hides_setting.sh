@@ -1,6 +1,7 @@
 #!/bin/bash
 # A decorator reads its exported option with dict.setdefault. The script sets that option, which affects only the second row.
-# Expected: [2, 3], as in a serial loop, or a refusal.
+# Expected: [2, 3], as in a serial loop.
+# Without the option send, the call is refused.
 # CONTROL=1 has that option in the source of the module already.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -24,8 +25,9 @@ cat > script.py <<'PYTHON'
 import metacomm, model
 
 model.simulate.options["limit"] = 3
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, send=["model.simulate.options"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
 [ "${CONTROL:-0}" = 0 ] || sed -i s/100/3/ model.py
+require_refusal_before_launch
 run_script
-report_script_outcome "[2, 3]" "units with a changed option"
+report_script_acceptance "[2, 3]" "units with a changed option"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A class-based decorator has an attribute that is a function. The script replaces it, which affects only the second row.
-# Expected: [1, 1], as in a serial loop, or a refusal.
+# Expected: [1, 1], as in a serial loop.
+# Without the option send, the call is refused.
 # CONTROL=1 has that function in the source of the module already.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -26,8 +27,9 @@ cat > script.py <<'PYTHON'
 import metacomm, model
 
 model.compute_depth.reduction = min
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, send=["model.compute_depth.reduction"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
 [ "${CONTROL:-0}" = 0 ] || sed -i s/max/min/ model.py
+require_refusal_before_launch
 run_script
-report_script_outcome "[1, 1]" "units with a changed reduction"
+report_script_acceptance "[1, 1]" "units with a changed reduction"

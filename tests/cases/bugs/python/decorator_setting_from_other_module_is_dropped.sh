@@ -1,8 +1,8 @@
 #!/bin/bash
 # The script calls a function of a second module, which lowers a decorator's limit. That affects only the second row.
-# Expected: [2, 3], as in a serial loop, or a refusal.
+# Expected: [2, 3], as in a serial loop.
+# Without the option send, the call is refused.
 # CONTROL=1 has that assignment in the script.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
@@ -33,8 +33,9 @@ cat > script.py <<PYTHON
 import configuration, metacomm, model
 
 $statement
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, send=["model.simulate.options"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
+require_refusal_before_launch
 # shellcheck disable=SC2119 # The script has no arguments.
 run_script
-report_script_outcome "[2, 3]" "units with a changed option"
+report_script_acceptance "[2, 3]" "units with a changed option"

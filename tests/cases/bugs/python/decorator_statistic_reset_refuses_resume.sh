@@ -2,6 +2,7 @@
 # A decorator records the duration of the fastest call. The script resets it to math.inf after a warm-up, and times one call.
 # The measured duration now travels as a setting, since math.inf is not a literal. So the unchanged script cannot resume.
 # Expected: the second run returns the saved results.
+# Without the option per_process, the call is refused.
 # CONTROL=1 resets it to the literal 1e9.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -29,8 +30,9 @@ if __name__ == "__main__":
     model.simulate(0)
     model.simulate.min_seconds = $initial_value
     model.simulate(1)
-    print(*metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1)["value"][:].tolist())
+    print(*metacomm.map(model.simulate, {"rain": [1, 2]}, per_process=["model.simulate.min_seconds"], output="out", workers=1)["value"][:].tolist())
 PYTHON
+require_refusal_before_launch
 # shellcheck disable=SC2119 # The script has no arguments.
 run_script
 require_success "the first run"

@@ -2,6 +2,7 @@
 # A decorator adds up run times through a helper function. The script calls the model once before metacomm.map, and is run
 # twice, unchanged.
 # Expected: the second run returns the saved values.
+# Without the option per_process, the call is refused.
 # CONTROL=1 omits the call in the script.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -33,8 +34,9 @@ import metacomm, model, sys
 
 if sys.argv[1] == "0":
     model.simulate(1)
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, per_process=["model.simulate.statistics"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
+require_refusal_before_launch "${CONTROL:-0}"
 run_script "${CONTROL:-0}"
 require_success "the first run"
 run_script "${CONTROL:-0}"

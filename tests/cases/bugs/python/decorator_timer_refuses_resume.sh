@@ -2,8 +2,9 @@
 # A class decorator adds up its function's run time in __exit__. The script resets that total, computes a baseline
 # itself and calls metacomm.map. The total is taken for a setting, so the unchanged script is refused when it is run again.
 # Expected: the second run resumes, and prints [2, 4].
+# Without the option per_process, the call is refused.
 # CONTROL=1 does not reset the total.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
 import functools, time
@@ -38,9 +39,10 @@ import metacomm, model
 
 model.route_flow.reset_total()
 baseline = model.simulate(1)
-print(metacomm.map(model.simulate, {"rain": [1, 2]}, output="out", workers=1, progress=False)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2]}, per_process=["model.route_flow.start_time", "model.route_flow.total_seconds"], output="out", workers=1, progress=False)["value"][:].tolist())
 PYTHON
 [ "${CONTROL:-0}" != 1 ] || sed -i /reset_total/d script.py
+require_refusal_before_launch
 timeout -k 5 60 python3 script.py > stdout 2> stderr || report_setup_error "the first run failed: $(tail -n 1 stderr)"
 timeout -k 5 60 python3 script.py > stdout 2> stderr || report_failure "the resume failed: $(tail -n 1 stderr)"
 [ "$(cat stdout)" = "[2, 4]" ] && report_pass "the script has resumed"

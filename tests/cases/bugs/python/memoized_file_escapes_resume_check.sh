@@ -2,6 +2,7 @@
 # A module reads a data file through a memoizing decorator of its own. The script calls that reader to build the table.
 # The user corrects a value in the file, and repeats the script.
 # Expected: a refusal, or the results of the corrected file.
+# Without the option per_process, the call is refused.
 # CONTROL=1 builds the table without the reader.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -30,10 +31,11 @@ cat > script.py <<'PYTHON'
 import metacomm, model, sys
 
 storm_count = 3 if sys.argv[1] == "1" else len(model.read_rain())
-results = metacomm.map(model.simulate, {"storm": range(storm_count)}, output="out", workers=1, progress=False)
+results = metacomm.map(model.simulate, {"storm": range(storm_count)}, per_process=["model.read_rain.cache"], output="out", workers=1, progress=False)
 print(results["value"][:].tolist())
 PYTHON
 echo 10 20 30 > rain.txt
+require_refusal_before_launch "${CONTROL:-0}"
 run_script "${CONTROL:-0}"
 require_success "the first run"
 echo 10 20 35.5 > rain.txt

@@ -2,6 +2,7 @@
 # A module's decorator keeps a setting in its closure, and the script sets it. The user changes the value, and repeats
 # the script with recompute=True.
 # Expected: the results of the new value.
+# Without the option send, the call is refused.
 # CONTROL=1 uses a new output directory.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -31,8 +32,9 @@ import metacomm, model, sys
 
 model.simulate.set_maximum(int(sys.argv[1]))
 options = {"output": "out", "workers": 1, "progress": False, "recompute": "--recompute" in sys.argv}
-print(metacomm.map(model.simulate, {"rain": [1, 2, 3]}, **options)["value"][:].tolist())
+print(metacomm.map(model.simulate, {"rain": [1, 2, 3]}, send=["model.simulate.maximum"], **options)["value"][:].tolist())
 PYTHON
+require_refusal_before_launch 15
 run_script 15
 require_success "the first run"
 [ "${CONTROL:-0}" = 0 ] || sed -i 's/"out"/"out2"/' script.py

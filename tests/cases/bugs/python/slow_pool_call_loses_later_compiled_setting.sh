@@ -3,7 +3,6 @@
 # takes 6 s.
 # Expected: results for the parameter that was set, or a refusal.
 # CONTROL=1 has units of 0.1 s.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > routing.c <<'C'
