@@ -104,6 +104,11 @@ class PosixFile : public File {
     return error_number == 0;
   }
 
+  bool HasOtherLinks() override {
+    struct stat status{};
+    return fstat(descriptor_.get(), &status) == 0 && status.st_nlink > 1;
+  }
+
  private:
   // Writes the next `size` bytes, and advances `offset` and `cursor`.
   void WriteBuffered(uint64_t& offset, PartCursor& cursor, uint64_t size) {

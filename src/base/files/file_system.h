@@ -36,6 +36,8 @@ class File : public Storage {
   // Takes an exclusive lock until this object is destroyed. Returns false if another File holds it. A cluster
   // file system may keep locks per host, or have none and so always grant them; see ProcessLock.
   virtual bool TryLock() = 0;
+  // Whether the file has several hard links.
+  virtual bool HasOtherLinks() { return false; }
 };
 
 enum class OpenMode {

@@ -163,6 +163,7 @@ std::optional<JobState> MasterCore::CheckEnd() {
   if (committed_position_ < *final_position_ || !log_->IsWrittenBack()) return std::nullopt;
   if (!log_->state().steering.pending_retries.empty())
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
+  if (!log_->ScrubRecords(*final_position_)) return std::nullopt;
   RefuseDisputedResults(log_->state().contexts);
   return node_->GetFailedCount() == 0 ? JobState::kComplete : JobState::kFailed;
 }

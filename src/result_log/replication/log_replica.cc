@@ -14,7 +14,7 @@ LogReplica::LogReplica(FileSystem& file_system, Executor& executor, LogOptions o
                 has_failed_ = true;
                 on_error_(error);
               }}),
-      scrubber_(store_, executor, [this] { RequestRepair(); }),
+      scrubber_(store_, executor, [this] { HandleScrubStop(); }),
       poller_(store_.directory(), executor, [this] { SendCommands(); }) {}
 
 void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
@@ -48,6 +48,11 @@ void LogReplica::HandleFrame(uint64_t connection_id, const SharedBytes& frame) {
       return HandleRepair(message);
     case Kind::kSteering:
       return HandleSteering(message);
+    case Kind::kScrubRequest:
+      if (!is_started_ || message.position > store_.synced_position()) break;
+      requested_scrub_position_ = message.position;
+      scrubber_.CheckPrefix(message.position);
+      return HandleScrubStop();
     case Kind::kAppend:
       if (!is_started_ || message.position != store_.state().end_position) break;
       store_.AppendRecords(message.records);
@@ -69,6 +74,7 @@ void LogReplica::HandleTimer() {
 
 void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationMessage& message) {
   is_started_ = false;
+  requested_scrub_position_.reset();
   store_.Drain();
   const LogSummary summary = store_.GetSummary();
   // A launch that finds a master only joins its run.
@@ -105,7 +111,7 @@ void LogReplica::HandleStart(uint64_t position) {
   if (is_started_ || position > store_.state().end_position) {
     throw Error(ErrorCode::kProtocol, "invalid replication start at position " + std::to_string(position));
   }
-  if (position < store_.unchecked_end_position()) {
+  if (position < std::max(store_.unchecked_end_position(), scrubber_.GetEndPosition())) {
     scrubber_.Cancel();
     has_started_scrubber_ = false;
   }
@@ -120,6 +126,13 @@ void LogReplica::HandleSync() {
   if (!is_started_) return;
   SendToMaster({.kind = Kind::kAcknowledgement, .position = store_.synced_position()});
   store_.Commit(master_commit_position_);
+}
+
+void LogReplica::HandleScrubStop() {
+  RequestRepair();
+  if (!requested_scrub_position_ || scrubber_.checked_position() < *requested_scrub_position_) return;
+  SendToMaster({.kind = Kind::kScrubReply, .position = *requested_scrub_position_});
+  requested_scrub_position_.reset();
 }
 
 void LogReplica::RequestRepair() {

@@ -36,6 +36,7 @@ class LogReplica {
   void HandleStart(uint64_t position);
   void HandleRepair(const ReplicationMessage& message);
   void HandleSync();
+  void HandleScrubStop();
   void RequestRepair();
   void SendCommands();
   void SendToMaster(ReplicationMessage message, const SharedBytes& records = {});
@@ -46,6 +47,7 @@ class LogReplica {
   LogScrubber scrubber_;
   CommandPoller poller_;
   std::optional<uint64_t> master_connection_;
+  std::optional<uint64_t> requested_scrub_position_;
   bool is_started_ = false;  // The master of master_connection_ has sent kStart.
   bool has_started_scrubber_ = false;
   bool has_failed_ = false;

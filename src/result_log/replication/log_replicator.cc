@@ -66,6 +66,7 @@ void LogReplicator::HandleTimer(TimePoint now) {
   poller_.StartPoll();
   if (!is_ready_) return;
   PublishSteering();
+  ScrubOldRecords();
   if (options_.has_takeover) AppendHeartbeat();
 }
 
@@ -98,8 +99,13 @@ void LogReplicator::HandleFrame(HolderIndex index, const SharedBytes& frame) {
   } else if (message.kind == Kind::kRecords && message.position == follower.fetch_position) {
     HandleRecords(index, message);
   } else if (message.kind == Kind::kFetch && follower.is_started) {
-    Send(index, {.kind = Kind::kRecords, .position = message.position}, {},
-         store_.ReadRecords(message.position));
+    const SharedBytes records = store_.ReadRecords(message.position);
+    // The end of the run waits for that follower's repair, which then needs this disk's.
+    if (records.empty() && message.position < follower.requested_scrub_position)
+      scrubber_.CheckRange(message.position, message.position + 1);
+    Send(index, {.kind = Kind::kRecords, .position = message.position}, {}, records);
+  } else if (message.kind == Kind::kScrubReply && message.position <= follower.requested_scrub_position) {
+    follower.scrubbed_position = message.position;
   } else if (message.kind == Kind::kAcknowledgement && follower.is_started &&
              message.position <= follower.sent_position) {
     if (std::exchange(follower.acknowledged_position, message.position) < message.position)
@@ -270,6 +276,25 @@ void LogReplicator::StartRead(HolderIndex index) {
         }
         on_progress_();
       });
+}
+
+bool LogReplicator::ScrubRecords(uint64_t end_position) {
+  scrubber_.CheckPrefix(end_position);
+  const bool is_intact = scrubber_.IsFinished();
+  if (own_index_ == kOriginHolder || IsLost(kOriginHolder)) return is_intact;
+  Follower& origin = followers_.at(kOriginHolder);
+  if (origin.requested_scrub_position < end_position && origin.acknowledged_position >= end_position) {
+    origin.requested_scrub_position = end_position;
+    Send(kOriginHolder, {.kind = Kind::kScrubRequest, .position = end_position});
+  }
+  return is_intact && origin.scrubbed_position >= end_position;
+}
+
+void LogReplicator::ScrubOldRecords() {
+  const uint64_t size =
+      options_.unscrubbed_size + options_.unscrubbed_rate * ((clock_.GetTime() - start_time_) / 1s);
+  if (is_verified_ && store_.commit_point().position > size)
+    ScrubRecords(store_.commit_point().position - size);
 }
 
 void LogReplicator::RepairDamage() {

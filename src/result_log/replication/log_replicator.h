@@ -25,6 +25,11 @@ struct ReplicationOptions {
   // Whether another holder can become the master. This one then commits a heartbeat record when it is idle.
   bool has_takeover = false;
   uint64_t window_size = uint64_t{24} << 20;  // Unacknowledged bytes per holder.
+  // The end of a run waits for the check of the records that have not been scrubbed. They are at most this
+  // size, plus unscrubbed_rate bytes for each second of the master's life: 0.2% of that time, for a disk that
+  // reads 1 GB/s.
+  uint64_t unscrubbed_size = uint64_t{1} << 30;
+  uint64_t unscrubbed_rate = 2'000'000;
 };
 
 // The master's side of the replication protocol: fencing, adoption of the latest log, streaming, commit,
@@ -47,6 +52,9 @@ class LogReplicator {
 
   // Tells the holders which commands are committed. HandleTimer calls it too.
   void PublishSteering();
+
+  // See ResultLog::ScrubRecords.
+  bool ScrubRecords(uint64_t end_position);
 
   uint64_t epoch() const { return epoch_; }
   bool IsReady() const { return is_ready_; }
@@ -84,6 +92,7 @@ class LogReplicator {
     uint64_t acknowledged_position = 0;
     TimePoint progress_time;  // On clock_: when it last acknowledged more, or had nothing to acknowledge.
     uint64_t sent_commit_position = 0;
+    uint64_t requested_scrub_position = 0, scrubbed_position = 0;
     uint64_t read_number = 0;                 // Nonzero while its next records are read from the disk.
     std::optional<uint64_t> fetch_position;   // Of the unanswered kFetch.
     std::optional<uint64_t> denied_position;  // Of the latest kFetch that it had no records for.
@@ -140,6 +149,7 @@ class LogReplicator {
   void SendRecords(HolderIndex index);
   void StartRead(HolderIndex index);
   void Commit();
+  void ScrubOldRecords();
   void RepairDamage();
 
   LogStore& store_;
@@ -152,6 +162,7 @@ class LogReplicator {
   CommandPoller poller_;
   std::map<HolderIndex, Follower> followers_;
   RunningClock clock_;
+  const TimePoint start_time_ = clock_.GetTime();
   uint64_t epoch_ = 0;
   uint64_t probe_number_ = 0;
   uint64_t confirming_probe_ = 0;  // The first one after the latest promise.

@@ -33,6 +33,14 @@ class LogReplicatorTest : public LogClusterTest {
     backup.CopyFrom(GetDisk(node), true);
     return backup;
   }
+  bool ScrubCommittedRecords(size_t node = kMaster) {
+    const uint64_t position = GetLog(node).commit_point().position;
+    for (int second = 0; second < 5 && !cluster_.GetNode(node).error; ++second) {
+      if (GetLog(node).ScrubRecords(position)) return true;
+      RunFor(1s);
+    }
+    return false;
+  }
   void RestartReplica(size_t node) {
     cluster_.StartReplica(node);
     RunFor(1s);
@@ -340,6 +348,40 @@ TEST_F(LogReplicatorTest, RepairsDamageOnEveryDisk) {
   for (int second = 0; second < 3; ++second) RunFor(1s);
   EXPECT_TRUE(GetLog().IsVerified());
   for (const size_t node : {size_t{0}, size_t{1}, kMaster}) ExpectUnits({0, 103}, node);
+}
+
+TEST_F(LogReplicatorTest, FinalScrubRepairsRecordsOfThisEpoch) {
+  for (const uint64_t unit_id : {0, 50, 99}) DamageUnit(unit_id);
+  ASSERT_TRUE(ScrubCommittedRecords());
+  ExpectUnits({0, 100});
+}
+
+TEST_F(LogReplicatorTest, ScrubsOldRecordsOfALargeLogDuringTheRun) {
+  cluster_.replication_options.unscrubbed_size = 20 * kResultSize;
+  cluster_.replication_options.unscrubbed_rate = 0;
+  StartMaster();
+  ASSERT_TRUE(SaveUnits(100, 200));
+  for (const uint64_t unit_id : {150, 199}) DamageUnit(unit_id);
+  RunFor(1s);
+  ASSERT_EQ(Verify().damaged_ranges.size(), 1U);
+  EXPECT_EQ(Verify().damaged_ranges[0].begin, positions_[199]);
+}
+
+TEST_F(LogReplicatorTest, FinalScrubReportsDamageThatEveryDiskHas) {
+  for (const size_t node : {size_t{0}, size_t{1}, kMaster}) DamageUnit(30, node);
+  EXPECT_FALSE(ScrubCommittedRecords());
+  EXPECT_THAT(GetError(ErrorCode::kCorruption), HasSubstr("no replica has an intact copy"));
+}
+
+TEST_F(LogReplicatorTest, FinalScrubRepairsOriginThatFollows) {
+  for (const size_t node : {kMaster, size_t{0}}) cluster_.StopProcess(node);
+  cluster_.StartReplica(kMaster);
+  StartMaster(0);
+  RunFor(1s);
+  ASSERT_TRUE(SaveUnits(100, 200, 0));
+  DamageUnit(150);
+  ASSERT_TRUE(ScrubCommittedRecords(0));
+  ExpectUnits({0, 200});
 }
 
 TEST_F(LogReplicatorTest, RepairsDamageThatCatchUpFinds) {

@@ -39,6 +39,11 @@ class Simulation {
     cluster_.log_options.segment_size = 200 << Draw(8);
     cluster_.log_options.snapshot_interval = 4096 << Draw(6);
     cluster_.replication_options.holder_timeout = 800ms;
+    // Odd seeds scrub while they append.
+    if (seed % 2 == 1) {
+      cluster_.replication_options.unscrubbed_size = 2000;
+      cluster_.replication_options.unscrubbed_rate = 0;
+    }
     fault_interval_ = 20 << Draw(4);
   }
 

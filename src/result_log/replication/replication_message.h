@@ -23,6 +23,8 @@ struct ReplicationMessage {
     kDiskState = 11,       // Replica, also without a promise. `value` is 1 while it waits for space, else 0.
     kCommands = 12,        // Replica. In place of records, the list of its queued SteeringCommands.
     kSteering = 13,        // Master. In place of records, the committed SteeringState.
+    kScrubRequest = 14,    // Master. The replica checks and repairs its records before `position`.
+    kScrubReply = 15,      // Replica. They are intact.
   };
 
   Kind kind = Kind::kProbe;

@@ -12,9 +12,13 @@ void LogScrubber::CheckRange(uint64_t position, uint64_t end_position) {
   StartStep();
 }
 
+void LogScrubber::CheckPrefix(uint64_t end_position) {
+  if (checked_position_ < end_position) CheckRange(checked_position_, end_position);
+}
+
 void LogScrubber::Cancel() {
   ++step_number_;
-  position_ = end_position_ = 0;
+  position_ = end_position_ = checked_position_ = 0;
   is_running_ = false;
 }
 
@@ -34,6 +38,8 @@ void LogScrubber::StartStep() {
       [this, intact_size, step_number = ++step_number_](const std::optional<Error>& error) {
         if (step_number != step_number_) return;
         if (error) LogMessage(error->what());
+        if (position_ <= checked_position_)
+          checked_position_ = std::max(checked_position_, position_ + *intact_size);
         position_ += *intact_size;
         is_running_ = false;
         if (*intact_size > 0) StartStep();

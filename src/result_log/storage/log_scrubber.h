@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "result_log/storage/log_store.h"
 
 namespace metacomm {
@@ -13,10 +15,17 @@ class LogScrubber {
 
   // Adds the records that begin in [position, end_position) to the check. `position` begins a record.
   void CheckRange(uint64_t position, uint64_t end_position);
+  // Adds the records before `end_position` that have not been checked. They must be synced.
+  void CheckPrefix(uint64_t end_position);
   // Checks the damaged position again, after a repair.
   void Resume() { StartStep(); }
+  // Also forgets what has been checked.
   void Cancel();
 
+  // Every record before it has been checked.
+  uint64_t checked_position() const { return checked_position_; }
+  // No record after it has been checked or is pending.
+  uint64_t GetEndPosition() const { return std::max({checked_position_, position_, end_position_}); }
   bool IsFinished() const { return position_ >= end_position_; }
   bool IsPending(uint64_t position) const { return position >= position_ && position < end_position_; }
   std::optional<uint64_t> GetDamagePosition() const {
@@ -31,6 +40,7 @@ class LogScrubber {
   std::function<void()> on_stopped_;
   uint64_t position_ = 0;
   uint64_t end_position_ = 0;
+  uint64_t checked_position_ = 0;
   uint64_t step_number_ = 0;  // The outcome of any earlier step is ignored.
   bool is_running_ = false;
 };

@@ -42,6 +42,7 @@ LogStore::LogStore(FileSystem& file_system, Executor& executor, LogOptions optio
   if (memory.run_id == options_.run_id && memory.promised_epoch > promise_.epoch)
     promise_.epoch = memory.promised_epoch - 1;
   commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
+  if (!known_segments_.empty()) commit_file_segment_ = last_segment_ = *known_segments_.rbegin();
   RewriteTail();
   // The promise and the segments may have directory entries that a killed process did not sync.
   file_system.SyncDirectory(options_.directory);
@@ -269,8 +270,7 @@ void LogStore::Close() {
 void LogStore::Append(RecordType type, const SharedBytes& body, const ResultBatch* batch) {
   const uint64_t position = state_.end_position;
   const Record record{position, RecordHeader::Create(type, body, position, state_.chained_hash), body};
-  ApplyRecord(record, batch, state_, index_builder_);
-  size_since_snapshot_ += std::max<uint64_t>(body.size(), kRecordReplayCost);
+  ApplyAppendedRecord(record, batch);
   const auto header = record.header.Encode();
   unflushed_bytes_.insert(unflushed_bytes_.end(), header.begin(), header.end());
   if (body.size() > kMaxCopiedBodySize) return AddChunk(body);
@@ -282,8 +282,7 @@ void LogStore::AppendRecords(const SharedBytes& records) {
   size_t offset = 0;
   while (const auto record = ParseRecord(records.Slice(offset, records.size() - offset), state_.end_position,
                                          state_.chained_hash)) {
-    ApplyRecord(*record, nullptr, state_, index_builder_);
-    size_since_snapshot_ += std::max<uint64_t>(record->body.size(), kRecordReplayCost);
+    ApplyAppendedRecord(*record, nullptr);
     offset += kRecordHeaderSize + record->body.size();
   }
   if (offset > 0) AddChunk(records.Slice(0, offset));
@@ -291,6 +290,14 @@ void LogStore::AppendRecords(const SharedBytes& records) {
     throw Error(ErrorCode::kProtocol,
                 "the peer sent an invalid record for position " + std::to_string(state_.end_position));
   }
+}
+
+void LogStore::ApplyAppendedRecord(const Record& record, const ResultBatch* batch) {
+  ApplyRecord(record, batch, state_, index_builder_);
+  size_since_snapshot_ += std::max<uint64_t>(record.body.size(), kRecordReplayCost);
+  const RecordType type = record.header.type;
+  if (type == RecordType::kGeneration || type == RecordType::kSteering || type == RecordType::kWithdrawal)
+    discard_end_position_ = record.GetEndPosition();
 }
 
 void LogStore::AddChunk(SharedBytes body) {
@@ -316,12 +323,19 @@ void LogStore::StartWrite() {
   });
   executor_.Submit(
       Executor::Queue::kCommit,
-      [this, chunks = std::vector(first, chunks_.end())] { WriteChunks(*segments_, chunks); },
+      [this, chunks = std::vector(first, chunks_.end()), commit_file = commit_file_,
+       may_discard = discard_end_position_ > synced_position_] {
+        // A copy that has only the segment is still being made, and will need its continuation.
+        if (may_discard && commit_file->HasOtherLinks())
+          segments_->LeaveLinkedSegment(chunks.front().position);
+        WriteChunks(*segments_, chunks);
+      },
       [this, end_position = flushed_position_](const std::optional<Error>& error) {
         is_writing_ = false;
         if (CheckFailure(error)) return;
         is_disk_full_ = is_writing_suspended_;
         synced_position_ = end_position;
+        last_segment_ = *segments_->segments().rbegin();
         SaveMemory(synced_position_);
         StartWrite();
         callbacks_.on_synced();
@@ -350,6 +364,9 @@ bool LogStore::Commit(uint64_t position) {
 
 bool LogStore::WriteCommitFile(const CommitPoint& point) {
   try {
+    if (commit_file_segment_ != last_segment_ && commit_file_->HasOtherLinks())
+      commit_file_ = directory_.OpenCommitFile(OpenMode::kWrite);
+    commit_file_segment_ = last_segment_;
     LogDirectory::WriteCommitPoint(*commit_file_, point);
     is_commit_file_dirty_ = true;
     return true;
@@ -412,7 +429,7 @@ void LogStore::SyncCommitPoint() {
     return;
   is_syncing_commit_file_ = true;
   executor_.Submit(
-      Executor::Queue::kSnapshot, [this] { commit_file_->Sync(); },
+      Executor::Queue::kSnapshot, [commit_file = commit_file_] { commit_file->Sync(); },
       [this, point = commit_point_](const std::optional<Error>& error) {
         is_syncing_commit_file_ = false;
         is_commit_file_dirty_ |= error.has_value();

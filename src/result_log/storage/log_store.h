@@ -124,6 +124,7 @@ class LogStore {
   void StorePromise(const Promise& promise);
   void SaveMemory(uint64_t synced_position) const;
   void RemoveSnapshot();
+  void ApplyAppendedRecord(const Record& record, const ResultBatch* batch);
   void AddChunk(SharedBytes body);
   void StartWrite();
   void StartReservation();
@@ -140,7 +141,7 @@ class LogStore {
   LogDirectory directory_;
   std::unique_ptr<File> lock_;
   uint64_t token_ = 0;
-  std::unique_ptr<File> commit_file_;
+  std::shared_ptr<File> commit_file_;
   // Belongs to the commit queue while is_writing_.
   std::optional<SegmentedStorage> segments_;
   Promise promise_;
@@ -154,6 +155,12 @@ class LogStore {
   CommitPoint commit_point_;
   CommitPoint synced_commit_point_;
   uint64_t unchecked_end_position_ = 0;
+
+  // A copy that `cp -al` has made shares the last segment and the commit file. The log leaves both before a
+  // record that may discard results, and the commit file before it refers to a segment that the copy lacks.
+  uint64_t discard_end_position_ = 0;  // Of the latest such record.
+  uint64_t last_segment_ = 0;          // Its first position, as of the latest write.
+  uint64_t commit_file_segment_ = 0;   // The value of last_segment_ at the latest write of the commit file.
 
   IndexExtent index_extent_;
   uint64_t snapshot_position_ = 0;

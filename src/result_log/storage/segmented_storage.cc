@@ -103,6 +103,11 @@ void SegmentedStorage::WriteParts(uint64_t position, std::span<const ByteView> p
   }
 }
 
+void SegmentedStorage::LeaveLinkedSegment(uint64_t position) {
+  File* file = segments_.empty() ? nullptr : OpenForReading(*segments_.rbegin());
+  if (file != nullptr && position > *segments_.rbegin() && file->HasOtherLinks()) OpenForWriting(position);
+}
+
 void SegmentedStorage::Sync() {
   for (const auto& [begin, file] : write_files_) file->Sync();
   if (!is_directory_synced_) file_system_.SyncDirectory(directory_);

@@ -29,6 +29,8 @@ class SegmentedStorage : public Storage {
   void Truncate(uint64_t size) override;
   uint64_t GetSize() override;
   void StartPrefetch(uint64_t position, uint64_t size) override;
+  // Begins a segment at `position`, the end, if the last one has several hard links.
+  void LeaveLinkedSegment(uint64_t position);
   // Returns "PATH at offset N", for messages.
   std::string DescribePosition(uint64_t position) const;
   // Their first positions.

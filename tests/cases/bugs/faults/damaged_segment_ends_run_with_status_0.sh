@@ -5,9 +5,7 @@
 # Likely cause: LogScrubber checks only the records that precede the process's start, and the commit of the run's end
 # does not wait for it. Only a log of a few MB is checked in that time.
 # CONTROL=1 damages nothing.
-# Expected failure: race
 # shellcheck disable=SC2034,SC2154 # ssh_hosts.sh reads program, and sets command_pid.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/hosts.sh"
 
 cat > model.c <<'C'

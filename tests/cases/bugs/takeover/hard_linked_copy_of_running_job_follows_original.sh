@@ -3,7 +3,6 @@
 # `metacomm retry`. The master still has the linked files open.
 # Expected: ./backup keeps that result.
 # CONTROL=1 copies with `cp -a`.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '%s\n' x 1 2 > table.csv
