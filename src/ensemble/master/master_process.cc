@@ -8,6 +8,7 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_server.h"
+#include "ensemble/master/input_sentinel.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/master_core.h"
 #include "ensemble/master/master_status.h"
@@ -37,16 +38,20 @@ class MasterProcess : private MasterResources, private MasterCore {
   uint64_t Run() {
     std::optional<JobState> final_state;
     try {
+      ExitIfInputSentinelWasRead();
       StartProgressThread();
       RunCallbacks();
+      ExitIfInputSentinelWasRead();
       // The loop now runs on this thread, so that its errors propagate.
       for (std::unique_lock lock(loop.mutex()); !(final_state = CheckEnd());)
         loop.RunOnce(lock, kStatusInterval);
     } catch (const RestartRequired& restart) {
+      ExitIfInputSentinelWasRead();
       StopProgressThread();
       opened_log.reset();
       RestartProcess(restart.what());
     } catch (const std::exception& exception) {
+      ExitIfInputSentinelWasRead();
       StopProgressThread();
       if (const std::optional<JobState> state = ClassifyFailure(exception))
         WriteFinalStatus(*state, exception.what());
@@ -123,6 +128,7 @@ class MasterProcess : private MasterResources, private MasterCore {
     try {
       callbacks().Run();
     } catch (const InputsChanged& change) {
+      ExitIfInputSentinelWasRead();
       StopProgressThread();
       HandleChangedInputs(change);
     }
@@ -130,9 +136,15 @@ class MasterProcess : private MasterResources, private MasterCore {
   }
 
   void HandleInputs(InputRequest request, std::vector<InputBlock> inputs, Duration production_time) override {
+    ExitIfInputSentinelWasRead();
     if (auto files = Observer::GetInstance().TakeLoggedFiles(); !files.empty())
       loop.Post([this, files = std::move(files)] { guard_->CheckMasterFiles(files); });
     MasterCore::HandleInputs(std::move(request), std::move(inputs), production_time);
+  }
+
+  void OpenUnits(const AdditionRecord& addition) override {
+    ExitIfInputSentinelWasRead();
+    MasterCore::OpenUnits(addition);
   }
 
   void RecordExtendedTable(ExtendedTable table) override {

@@ -7,7 +7,6 @@
 #include "base/files/pinned_directory.h"
 #include "launcher/agent/node_agent.h"
 #include "launcher/agent/restart_policy.h"
-#include "launcher/process/remaining_processes.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -111,22 +110,11 @@ void HolderSlot::AddMasterInputs(SpawnOptions& options) {
   if (std::exchange(has_started_master_, true) || fifo < 0)
     replayed_input_ = ReplayStandardInput(directory, fifo);
   options.input = replayed_input_ ? replayed_input_->descriptor.get() : fifo;
-}
-
-void HolderSlot::CheckMasterInput(pid_t pid) {
-  // The mirror may still be writing the last part.
-  constexpr Duration kInputTimeout = 1s;
-  if (pid == 0 || !replayed_input_ || !*replayed_input_->is_consumed ||
-      !IsWaitingForPipe(pid, replayed_input_->descriptor.get()))
-    return input_wait_time_.reset();
-  if (!input_wait_time_) input_wait_time_ = GetMonotonicTime();
-  if (GetMonotonicTime() - *input_wait_time_ < kInputTimeout) return;
-  lacks_input_ = true;
-  kill(pid, SIGKILL);
+  if (replayed_input_) options.variables.push_back(replayed_input_->sentinel->FormatVariable());
 }
 
 void HolderSlot::ApplyInputRefusal(ProcessState& state) const {
-  if (!lacks_input_ || state.final_state) return;
+  if (!HasMasterReadSentinel()) return;
   state.exit = {.status = kExitInvalidUsage};
   state.final_state = JobState::kRefused;
   state.failure =
@@ -151,7 +139,6 @@ void HolderSlot::DetachRecord() {
   if (record_ != nullptr) memory_ = record_->GetHolderMemory();
   record_ = nullptr;
   replayed_input_ = {};
-  lacks_input_ = false;
   if (holder_) holder_->SetRecord(nullptr);
 }
 
@@ -198,7 +185,7 @@ bool HolderSlot::HandleExit(ProcessState& state) {
 bool HolderSlot::UpdateProcessState(ProcessState& state) {
   const HolderMemory memory = record_ != nullptr ? record_->GetHolderMemory() : memory_;
   if (holder_ && state.role == ProcessRole::kMaster && state.pid != 0) holder_->CheckFirstMaster(state.pid);
-  CheckMasterInput(state.pid);
+  if (state.pid != 0 && HasMasterReadSentinel()) kill(state.pid, SIGKILL);
   // A replica that was started with only a job directory has met a run.
   if (has_takeover_ && !holder_ && run_.id == 0 && memory.run_id != 0) {
     for (const Path& directory :

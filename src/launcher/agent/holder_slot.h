@@ -48,7 +48,7 @@ class HolderSlot {
  private:
   ProcessContext MakeContext() const;
   void StartHolder();
-  void CheckMasterInput(pid_t pid);
+  bool HasMasterReadSentinel() const { return replayed_input_ && replayed_input_->sentinel->WasRead(); }
   void PollEndCommitter(std::function<void()> on_committed);
 
   EventLoop& loop_;
@@ -67,8 +67,6 @@ class HolderSlot {
   Incarnation ended_incarnation_ = 0;
   bool has_started_master_ = false;
   std::optional<ReplayedInput> replayed_input_;  // Of the running master.
-  std::optional<TimePoint> input_wait_time_;     // Since when it waits for more than is stored.
-  bool lacks_input_ = false;
   Timer end_timer_{loop_};
 };
 

@@ -4,12 +4,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
-#include <fstream>
 
 #include "base/system/orphan_processes.h"
 #include "base/system/process_status.h"
@@ -30,29 +27,6 @@ bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
   const FileDescriptor input(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{input.get(), POLLIN, 0};
   return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
-}
-
-// Returns the only descriptor whose input can end the system call of the process's main thread.
-std::optional<uint32_t> FindAwaitedDescriptor(pid_t pid) {
-  std::ifstream call(fmt::format("/proc/{}/syscall", pid));
-  long number = 0;
-  std::array<uint64_t, 5> arguments{};
-  call >> number >> std::hex;
-  for (uint64_t& argument : arguments) call >> argument;
-  if (!call) return std::nullopt;
-  if (number == SYS_read || number == SYS_readv) return arguments[0];
-  bool is_select = number == SYS_pselect6, is_endless_poll = number == SYS_ppoll && arguments[2] == 0;
-#ifdef SYS_poll
-  is_select |= number == SYS_select;
-  is_endless_poll |= number == SYS_poll && static_cast<int>(arguments[2]) < 0;
-#endif
-  if (is_select && arguments[0] == 1 && arguments[1] != 0 && arguments[4] == 0) return STDIN_FILENO;
-  if (!is_endless_poll || arguments[1] != 1) return std::nullopt;
-  const FileDescriptor memory(open(fmt::format("/proc/{}/mem", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  pollfd request{};
-  if (pread(memory.get(), &request, sizeof request, static_cast<off_t>(arguments[0])) <= 0)
-    return std::nullopt;
-  return (request.events & POLLIN) != 0 ? std::optional<uint32_t>(request.fd) : std::nullopt;
 }
 
 bool HoldsAnyPipe(pid_t pid, const std::set<Path>& pipes) {
@@ -101,15 +75,6 @@ void KillProcessesExceptFilters(const ExitedGroup& group, bool kills_upstream_re
       if (getpgid(pid) == group.id || HoldsAnyPipe(pid, pipes)) kill(pid, SIGKILL);
     }
   }
-}
-
-bool IsWaitingForPipe(pid_t pid, int descriptor) {
-  const Path pipe = ReadProcessLink(getpid(), fmt::format("fd/{}", descriptor));
-  const auto is_waiting = [&](pid_t process) {
-    const std::optional<uint32_t> awaited_descriptor = FindAwaitedDescriptor(process);
-    return awaited_descriptor && ReadProcessLink(process, fmt::format("fd/{}", *awaited_descriptor)) == pipe;
-  };
-  return is_waiting(pid) || std::ranges::any_of(ListDescendants(pid), is_waiting);
 }
 
 }  // namespace metacomm

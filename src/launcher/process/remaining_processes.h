@@ -31,7 +31,4 @@ RemainingProcesses ClassifyRemainingProcesses(const ExitedGroup& group);
 // pipe. The requirements are those of ClassifyRemainingProcesses.
 void KillProcessesExceptFilters(const ExitedGroup& group, bool kills_upstream_readers);
 
-// Whether the main thread of the process, or of a descendant, waits for the pipe `descriptor` alone.
-bool IsWaitingForPipe(pid_t pid, int descriptor);
-
 }  // namespace metacomm

@@ -23,6 +23,8 @@ namespace {
 constexpr size_t kMaximumStoredSize = size_t{64} << 20;
 constexpr int kReadAheadSize = 1 << 20;
 constexpr int kPollMilliseconds = 50;
+// The mirror may still be writing the last part.
+constexpr Duration kSentinelDelay = 1s;
 constexpr Duration kAgentStartTimeout = 10min;
 
 // Writes kMasterInputFile, up to kMaximumStoredSize or the first error.
@@ -94,31 +96,34 @@ void CopyStandardInput(const Path& directory, FileDescriptor fifo) {
   store.AppendText({});
 }
 
+void WaitForReaderExit(const FileDescriptor& pipe) {
+  pollfd event{pipe.get(), 0, 0};
+  while (poll(&event, 1, -1) < 0) continue;
+}
+
 // Follows the stored input until it is complete, or `output` has no reader. Reading from `fifo` lets the
-// launcher store more. A master that needs more than is stored gets no end of the file, which could change
-// results.
+// launcher store more. A master that needs more than is stored gets the sentinel, and no end of the file,
+// which could change results.
 void FeedStoredInput(const Path& directory, const FileDescriptor& fifo, const FileDescriptor& output,
-                     std::atomic<bool>& is_consumed) {
+                     const InputSentinel& sentinel) {
   char buffer[65536];
   off_t offset = 0;
-  for (bool has_fifo_ended = false, has_warned = false;;) {
+  TimePoint sentinel_time = GetMonotonicTime() + kSentinelDelay;
+  for (bool has_fifo_ended = false;;) {
     const FileDescriptor file(
         open(ResolvePinnedPath(directory / kMasterInputFile).c_str(), O_RDONLY | O_CLOEXEC));
     for (ssize_t size = 0; (size = pread(file.get(), buffer, sizeof buffer, offset)) > 0; offset += size) {
       if (!WriteAll(output.get(), {buffer, static_cast<size_t>(size)})) return;
+      sentinel_time = GetMonotonicTime() + kSentinelDelay;
     }
     if (ReadFileIfExists(directory / kMasterInputSizeFile) == std::to_string(offset) || (!file && !fifo))
       return;
     const bool is_exhausted = has_fifo_ended || offset >= static_cast<off_t>(kMaximumStoredSize);
-    if (offset > 0 && (is_exhausted || !fifo) && !std::exchange(has_warned, true)) {
-      LogMessage(
-          fmt::format("only {} bytes of standard input are stored; if the master waits for more, cancel the "
-                      "job and repeat its command",
-                      offset));
+    if (int unread_size = 0; (is_exhausted || !fifo) && GetMonotonicTime() > sentinel_time &&
+                             ioctl(output.get(), FIONREAD, &unread_size) == 0 && unread_size == 0) {
+      sentinel.Write(output.get());
+      return WaitForReaderExit(output);
     }
-    if (int unread_size = 0;
-        (is_exhausted || !fifo) && ioctl(output.get(), FIONREAD, &unread_size) == 0 && unread_size == 0)
-      is_consumed = true;
     std::array<pollfd, 2> events = {{{output.get(), 0, 0}, {is_exhausted ? -1 : fifo.get(), POLLIN, 0}}};
     poll(events.data(), events.size(), kPollMilliseconds);
     if (events[0].revents != 0) return;
@@ -166,19 +171,17 @@ FileDescriptor TakeStandardInput(const Path& output_directory) {
 
 ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo) {
   Pipe pipe;
-  const auto is_consumed = std::make_shared<std::atomic<bool>>(false);
+  const auto sentinel = std::make_shared<const InputSentinel>(pipe.read_end.get());
   FileDescriptor source(fifo < 0 ? -1 : fcntl(fifo, F_DUPFD_CLOEXEC, 0));
-  std::thread([holder_directory, is_consumed, source = std::move(source),
-               output = std::move(pipe.write_end)] {
+  std::thread([holder_directory, sentinel, source = std::move(source), output = std::move(pipe.write_end)] {
     try {
-      FeedStoredInput(holder_directory, source, output, *is_consumed);
+      FeedStoredInput(holder_directory, source, output, *sentinel);
     } catch (const Error& error) {
       LogMessage(error.what());
-      pollfd event{output.get(), 0, 0};
-      poll(&event, 1, -1);
+      WaitForReaderExit(output);
     }
   }).detach();
-  return {std::move(pipe.read_end), is_consumed};
+  return {std::move(pipe.read_end), sentinel};
 }
 
 void StoreMasterVariables(const Path& output_directory, const std::vector<std::string>& host_names) {

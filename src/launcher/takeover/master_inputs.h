@@ -2,9 +2,9 @@
 // the output directory, and copied to the other holders.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
+#include "ensemble/master/input_sentinel.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {
@@ -26,8 +26,8 @@ FileDescriptor TakeStandardInput(const Path& output_directory);
 
 struct ReplayedInput {
   FileDescriptor descriptor;  // Yields the standard input from its beginning.
-  // Set once the reader has consumed the stored part of an input whose rest is lost.
-  std::shared_ptr<const std::atomic<bool>> is_consumed;
+  std::shared_ptr<const InputSentinel>
+      sentinel;  // It follows the stored part of an input whose rest is lost.
 };
 // `fifo` is the result of TakeStandardInput, or -1.
 ReplayedInput ReplayStandardInput(const Path& holder_directory, int fifo);

@@ -3,7 +3,6 @@
 # last line has been written. The master polls for each line with a timeout, again and again.
 # Expected: status 2, as takeover.md promises for the unread rest of a pipe, or a complete job.
 # CONTROL=1 loses no host.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 cat > model.c <<'C'
