@@ -3,7 +3,6 @@
 import os
 import shutil
 import signal
-import socket
 
 import pytest
 from cluster_services import SlurmCluster, SshServer
@@ -72,7 +71,7 @@ def test_move_is_notified_if_no_status_of_the_origin_was_mirrored(workspace, pro
     hosts.kill_host(ORIGIN, loses_disk=True)
     for path in list(workspace.directory.glob("hosts/*/output/holders/*/*_status.json")):
         path.unlink()
-    assert f"from host {socket.gethostname()} to" in wait_for_event(workspace, "master_moved")["message"]
+    assert f"from host {ORIGIN} to" in wait_for_event(workspace, "master_moved")["message"]
 
 
 @pytest.mark.parametrize("launcher", LAUNCHERS)

@@ -105,7 +105,9 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   if (!batch || !state.types.contains(batch->type_id) ||
       batch->units.back() >= state.job.value().unit_count) {
     // Sending it again would not help. Its site computes the units again, if they are the job's.
-    LogMessage("discarding a result batch with a wrong checksum, an unknown type or an unknown unit");
+    // A generation that drops rounds also lowers the unit count.
+    if (!batch || state.SelectStaleUnits(*batch).empty())
+      LogMessage("discarding a result batch with a wrong checksum, an unknown type or an unknown unit");
     return DiscardBatch(gateway_index, results.batch_id);
   }
   BatchDecision decision = environment_.CheckContext(*batch);

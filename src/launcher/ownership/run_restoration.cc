@@ -47,28 +47,18 @@ std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query
   throw Error(ErrorCode::kInvalidArgument, "--adopt cannot list the runs on " + answer.error);
 }
 
-// The argument of a table run is a checksum, which also covers the times of files. Its master compares the
-// tables.
-bool IsOtherExperiment(const HeldRun& run, const CommandLine& command) {
-  const CommandLine& held_command = run.master_command;
-  if (held_command.empty() ||
-      (held_command.front() == kMetacommCommand && command.front() == kMetacommCommand))
-    return false;
-  return !std::ranges::equal(std::span(held_command).subspan(1), std::span(command).subspan(1));
-}
-
 }  // namespace
 
-void RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request) {
+bool RestoreRun(const Path& output_directory, const Path& job_directory, const RunRequest& request) {
   const std::optional<RunFile> own_run =
       HasStartedRun(output_directory) ? ReadRunFile(output_directory) : std::nullopt;
   if (HasStartedRun(output_directory) &&
       (!own_run || std::filesystem::exists(output_directory / kJobDirectory / kJobFile)))
-    return;
+    return false;
   Config config = request.config;
   if (!job_directory.empty()) KeepStoredIndices(ReadJobDescription(job_directory), config);
   const SiteConfig& site = config.sites[config.master_site];
-  if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) return;
+  if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) return false;
   // Gateways are on the first hosts and replicas on the last, so added hosts rarely displace both.
   if (request.adopts_run || !config.replica_hosts.empty())
     std::ranges::copy(site.gateway_hosts, std::back_inserter(config.replica_hosts));
@@ -90,7 +80,7 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
                       !run.awaits_origin);
   });
   if (latest == runs.end() && request.adopts_run && !own_run) ThrowMissingRun();
-  if (latest == runs.end()) return;
+  if (latest == runs.end()) return false;
   if (request.adopts_run && !own_run &&
       std::ranges::all_of(runs, [](const HeldRun& run) { return run.is_empty && !run.is_live; })) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -98,7 +88,7 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
                 "latest launch that has saved results");
   }
   if (latest->is_retired && !own_run) {
-    if (!request.adopts_run) return;
+    if (!request.adopts_run) return false;
     throw Error(
         ErrorCode::kInvalidArgument,
         fmt::format("--adopt found only replicas that a later launch has replaced, whose results may "
@@ -107,29 +97,23 @@ void RestoreRun(const Path& output_directory, const Path& job_directory, const R
                     kRetiredHolderFile));
   }
   const bool is_repeated =
-      latest->awaits_origin && (latest->is_live || !IsOtherExperiment(*latest, request.master_command));
+      latest->awaits_origin &&
+      (latest->is_live || !IsOtherExperiment(latest->master_command, request.master_command));
   if (!own_run && !request.adopts_run) {
-    if (!is_repeated) return;
-    // The directory may have been moved, and still need the results that a new revision would discard.
-    if (request.accepts_changes) {
-      throw Error(
-          ErrorCode::kInvalidArgument,
-          fmt::format(
-              "the replicas have results of an earlier run in {}, which --accept-changes or --recompute "
-              "would change; add --adopt to continue that run, or use another --output",
-              output_directory.string()));
-    }
+    if (!is_repeated) return false;
+    if (request.accepts_changes && !latest->is_live) ThrowChangedRestoration(output_directory);
   }
-  if (!request.adopts_run) {
-    LogMessage(
-        fmt::format("{} is restored from the replicas, which have results of its run; to begin a new run "
-                    "instead, use `metacomm cancel` on it, and then remove it",
-                    output_directory.string()));
-  }
+  if (!request.adopts_run) AnnounceRestoration(output_directory);
   std::filesystem::remove(output_directory / kJobDirectory / kJobFile);
   WriteJobFiles(output_directory / kJobDirectory, latest->job_files);
   WriteRunFile(output_directory, {latest->job_id, latest->stored.run});
   if (!own_run) GetLogDirectory(output_directory).RemoveLatestMarker();
+  return !own_run && !request.adopts_run;
+}
+
+void UndoRestoration(const Path& output_directory) {
+  for (const char* name : {"run_id.json", kLaunchPlanFile, kHolderStateFile, kJobDirectory})
+    std::filesystem::remove_all(output_directory / name);
 }
 
 void RestoreCallFiles(const Path& output_directory, const Config& config) {

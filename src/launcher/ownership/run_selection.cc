@@ -203,6 +203,30 @@ void ThrowMissingRun() {
               "--adopt found no run of this job directory on the replicas; omit it to start a new run");
 }
 
+// The argument of a table run is a checksum, which also covers the times of files. Its master compares the
+// tables.
+bool IsOtherExperiment(const CommandLine& held_command, const CommandLine& command) {
+  if (held_command.empty() ||
+      (held_command.front() == kMetacommCommand && command.front() == kMetacommCommand))
+    return false;
+  return !std::ranges::equal(std::span(held_command).subspan(1), std::span(command).subspan(1));
+}
+
+void AnnounceRestoration(const Path& output_directory) {
+  LogMessage(
+      fmt::format("{} is restored from the replicas, which have results of its run; to begin a new run "
+                  "instead, use `metacomm cancel` on it, and then remove it",
+                  output_directory.string()));
+}
+
+void ThrowChangedRestoration(const Path& output_directory) {
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the replicas have results of an earlier run in {}, which --accept-changes or --recompute "
+                  "would change; add --adopt to continue that run, or use another --output",
+                  output_directory.string()));
+}
+
 RunIdentity SelectRun(const Path& output_directory, const RunRequest& request) {
   return RunSelector(output_directory, request).SelectIdentity();
 }

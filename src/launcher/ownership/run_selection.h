@@ -22,6 +22,12 @@ bool HasLog(const Path& output_directory);
 bool HasStartedRun(const Path& output_directory);
 [[noreturn]] void ThrowMissingRun();
 
+// For a run that the replicas have, and whose output directory is lost. `held_command` may be empty.
+bool IsOtherExperiment(const CommandLine& held_command, const CommandLine& command);
+void AnnounceRestoration(const Path& output_directory);
+// The directory may have been moved, and still need the results that a new revision would discard.
+[[noreturn]] void ThrowChangedRestoration(const Path& output_directory);
+
 // Call with `output_directory` locked and its job directory written. Stores and returns the run. Throws
 // kInvalidArgument if another experiment is live at the job's addresses, or if there is no run to adopt.
 RunIdentity SelectRun(const Path& output_directory, const RunRequest& request);

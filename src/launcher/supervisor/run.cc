@@ -150,12 +150,19 @@ class Launcher {
   int Run(std::optional<LaunchPlan> live_plan) {
     if (!live_plan && !options_.is_temporary) {
       const Config& config = options_.config;
-      RestoreRun(directory_, options_.job_directory,
-                 {.config = config,
-                  .master_command = GetRankCommand(config.sites[config.master_site], options_.program),
-                  .adopts_run = options_.adopts_run,
-                  .accepts_changes = options_.accepts_changes});
+      const bool is_restored =
+          RestoreRun(directory_, options_.job_directory,
+                     {.config = config,
+                      .master_command = GetRankCommand(config.sites[config.master_site], options_.program),
+                      .adopts_run = options_.adopts_run,
+                      .accepts_changes = options_.accepts_changes});
       live_plan = JoinLiveRun(directory_);
+      // A running job keeps its revision, so only a launch would apply the changes.
+      if (is_restored && options_.accepts_changes &&
+          (!live_plan || live_plan->program_checksum != ComputeProgramChecksum(options_.program))) {
+        UndoRestoration(directory_);
+        ThrowChangedRestoration(directory_);
+      }
       if (live_plan && live_plan->program_checksum != ComputeProgramChecksum(options_.program) &&
           options_.match_live_program && !options_.accepts_changes)
         options_.program = options_.match_live_program(directory_);

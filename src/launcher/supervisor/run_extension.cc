@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "ensemble/master/requested_steering.h"
 #include "launcher/config/config_extension.h"
 #include "launcher/config/job_directory.h"
 #include "launcher/config/job_files.h"
@@ -23,6 +24,7 @@ namespace {
 // Added workers of an existing site take ranks from here, so that no other rank changes. That is above every
 // configured rank, and below those of `metacomm worker`.
 constexpr Rank kFirstAddedRank = 13'000'000;
+constexpr Duration kModeTimeout = 60s;
 
 [[noreturn]] void RefuseExtension(const Path& output_directory, const std::string& reason) {
   throw Error(
@@ -90,6 +92,16 @@ bool HasLinkEmulator(const LaunchPlan& plan) {
 
 }  // namespace
 
+std::optional<LaunchPlan> ReadCommittedPlan(const Path& output_directory) {
+  const std::string text = ReadFileIfExists(output_directory / kLaunchPlanFile).value_or("");
+  const std::optional<LaunchPlan> plan = ParseLaunchPlan(text);
+  if (!plan || plan->extension_count == 0 || !std::filesystem::exists(output_directory / kTakeoverFile))
+    return plan;
+  const FileDigests digests = GetLogDirectory(output_directory).ReadCommittedSteering().file_digests;
+  const auto digest = digests.find(kLaunchPlanFile);
+  return digest != digests.end() && digest->second == ComputeChecksum(AsBytes(text)) ? plan : std::nullopt;
+}
+
 void WriteExtendedJobFiles(const Path& output_directory, const LaunchPlan& plan) {
   if (plan.extended_job_text.empty()) return;
   WriteJobFiles(output_directory / kJobDirectory,
@@ -101,9 +113,6 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   const Path& directory = request.output_directory;
   const Path job_directory = directory / kJobDirectory;
   Config current = ParseConfig(plan.config_text, job_directory / kConfigFile);
-  const RunStatus status = ReadRunStatus(directory);
-  if (status.mode != JobMode::kEnsemble)
-    RefuseExtension(directory, "it is still starting, or is an MPI program");
   const HolderState holder = ReadHolderState(directory);
   if (holder.IsStandby()) {
     // The mirrored status can still be that of the previous master.
@@ -113,9 +122,17 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
                                  : ReadJobDescription(job_directory).replicas.at(index - 1).host;
     RefuseExtension(directory, fmt::format("its master is on host {}, so repeat this command there", host));
   }
+  // The supervisor records the mode some time after the master has written its first status.
+  const auto is_ensemble = [&] { return ReadRunStatus(directory).mode == JobMode::kEnsemble; };
+  const bool has_master_status =
+      ReadJobStatus(directory).updated_at * 1e6 >= static_cast<double>(plan.session);
+  if (!is_ensemble() && !(has_master_status && WaitUntil(kModeTimeout, is_ensemble)))
+    RefuseExtension(directory, "it is still starting, or is an MPI program");
   if (const std::string change = FindNonAdditiveChange(current, request.config); !change.empty())
     RefuseExtension(directory, change);
-  PreparedJob prepared{ReadJobDescription(job_directory)};
+  // An earlier extension may not be committed yet.
+  PreparedJob prepared{plan.extended_job_text.empty() ? ReadJobDescription(job_directory)
+                                                      : ParseJobDescription(plan.extended_job_text)};
   KeepStoredIndices(prepared.job, current);
   KeepStoredIndices(prepared.job, request.config);
   std::vector<SiteConfig>& sites = request.config.sites;
@@ -170,12 +187,11 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   plan.has_manual_sites = std::ranges::count(sites, LauncherKind::kManual, &SiteConfig::launcher) != 0;
   std::ranges::copy(reservation.ports(), std::back_inserter(plan.reserved_ports));
   plan.extended_job_text = FormatJobDescription(prepared.job);
-  // If the launcher dies before the last write, the same command completes the extension.
-  WriteExtendedJobFiles(directory, plan);
   WriteLaunchPlan(directory, plan);
   const uint64_t digest = ComputeChecksum(AsBytes(ReadFile(directory / kLaunchPlanFile)));
   SubmitCommand(directory,
                 {.kind = SteeringCommand::Kind::kSetFiles, .file_digests = {{kLaunchPlanFile, digest}}});
+  WriteExtendedJobFiles(directory, plan);
   return additions.empty() ? "nothing" : fmt::to_string(fmt::join(additions, ", "));
 }
 

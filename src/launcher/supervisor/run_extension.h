@@ -16,6 +16,10 @@ namespace metacomm {
 std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& reservation,
                       const std::function<void(const Path& output_directory)>& prepare);
 
+// Returns nullopt if the stored plan has an extension that the log has not committed. Another master may give
+// that extension's site indices to other sites, so nothing may act on it.
+std::optional<LaunchPlan> ReadCommittedPlan(const Path& output_directory);
+
 // Stores the job description and the configuration of `plan` if it has been extended.
 void WriteExtendedJobFiles(const Path& output_directory, const LaunchPlan& plan);
 

@@ -85,7 +85,8 @@ void StatusWriter::ObserveStatus(const JobMonitor& monitor) {
   // The origin may have been lost before its master's first status was mirrored.
   if (notified_.master_host.empty() && status.previous_master_host.empty() &&
       ReadHolderState(output_directory_).IsReplica()) {
-    status.previous_master_host = ReadMasterCommand(output_directory_).value_or(MasterCommand()).origin_host;
+    status.previous_master_host =
+        ReadMasterCommand(output_directory_).value_or(MasterCommand()).origin_status_host;
   }
   const NotifiedConditions previous = notified_;
   for (JobEvent& event : DetectEvents(status, notified_)) NotifyOfEvent(std::move(event));

@@ -133,9 +133,11 @@ class Supervisor {
   // A standby supervisor gets the plan and the job description separately.
   bool HasBeenExtended() const {
     try {
-      const std::optional<LaunchPlan> plan = ReadLaunchPlan(output_directory_);
+      const std::optional<LaunchPlan> plan = ReadCommittedPlan(output_directory_);
       return plan && plan->session == plan_.session &&
-             (plan->extension_count > plan_.extension_count ||
+             (plan->config_text != plan_.config_text || plan->extension_count != plan_.extension_count ||
+              (role_.IsOrigin() && plan->extension_count > 0 &&
+               plan->extended_job_text != rank_files_.at(kJobFile)) ||
               ReadJobFiles(output_directory_ / kJobDirectory, false) != rank_files_);
     } catch (const Error&) {
       return false;
@@ -463,13 +465,17 @@ int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
   while (true) {
-    // The run may have been extended on another master's host. The other holders get these from a supervisor.
-    if (is_origin) WriteExtendedJobFiles(output_directory, *plan);
+    // The run may have been extended on another master's host. A standby replica gets these from a
+    // supervisor.
+    if (const std::optional<LaunchPlan> committed_plan = ReadCommittedPlan(output_directory)) {
+      plan = committed_plan;
+      if (is_origin || !ReadHolderState(output_directory).IsStandby())
+        WriteExtendedJobFiles(output_directory, *plan);
+    }
     if (const auto exit_status = Supervisor(output_directory, *lock, *plan, agent_signals).Run()) {
       if (is_origin || agent_signals->has_stopped) lock->KeepUntilExit();
       return *exit_status;
     }
-    plan = ReadLaunchPlan(output_directory).value_or(*plan);
   }
 }
 

@@ -21,8 +21,8 @@ constexpr double kMaxLiveAgeSeconds = 3;
 template <typename T>
 std::optional<T> ReadSerializedFile(const Path& path) {
   try {
-    // StoreStatusFile may have padded it.
-    const SharedBytes contents = SharedBytes::Copy(AsBytes(ReadFile(path)));
+    // StoreStatusFile may have padded it. A missing last field reads as empty.
+    const SharedBytes contents = SharedBytes::Copy(AsBytes(ReadFile(path) + '\0'));
     ByteReader reader(contents);
     T value;
     ReadValue(reader, contents, value);

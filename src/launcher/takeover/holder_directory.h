@@ -16,7 +16,8 @@ struct MasterCommand {
   std::string working_directory;
   std::string output_directory;  // The origin's.
   std::string origin_host;
-  METACOMM_FIELDS(command, working_directory, output_directory, origin_host)
+  std::string origin_status_host;  // What the status of the origin's master calls that host, as after --host.
+  METACOMM_FIELDS(command, working_directory, output_directory, origin_host, origin_status_host)
 };
 
 // In a replica's directory, from the start of a master until the job stops with its origin up to date.

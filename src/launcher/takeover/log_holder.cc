@@ -53,6 +53,7 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
   if (options_.index == kOriginHolder) {
     options_.master_command.output_directory = options_.directory;
     options_.master_command.origin_host = GetHostName();
+    options_.master_command.origin_status_host = options_.context.host;
     mirror_.WriteFile(kMasterCommandFile, SerializeToText(options_.master_command));
   }
   if (const std::optional<RunEnd> end = GetLogDirectory(options_.directory).ReadCommittedSteering().end)

@@ -5,7 +5,6 @@
 # Likely cause: MasterNode::HandleResults (master_node.cc) compares a batch's units with the reduced unit count before it
 # tests the batch's generation, and logs one line for each such batch, also with --quiet.
 # CONTROL=1 retries a unit of the second round.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

@@ -7,7 +7,6 @@
 # Likely cause: RestoreRun (run_restoration.cc) refuses `accepts_changes` also if `latest->is_live`, although a running
 # job keeps its revision.
 # CONTROL=1 omits --accept-changes from the last command.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 compile_scaled_model

@@ -7,7 +7,6 @@
 # the origin's plan, but its supervisor reloads only one with a higher extension_count (supervisor.cc), and nothing
 # restores job.json. The origin's next master so uses the sites of the failed addition.
 # CONTROL=1 has the same faults without the first addition.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 compile_scaled_model

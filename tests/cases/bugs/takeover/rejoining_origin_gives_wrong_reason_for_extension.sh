@@ -6,7 +6,6 @@
 # Likely cause: JoinLiveRun (rejoin.cc) removes run_status.json, and ExtendRun (run_extension.cc) tests that file's mode
 # before it tests IsStandby. So it reports an ensemble with saved results as "still starting, or an MPI program".
 # CONTROL=1 first lets the origin rejoin with the unchanged configuration.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 compile_scaled_model
