@@ -282,15 +282,6 @@ def join_data_array(parts: Any, index_names: Tag) -> Any:
     return array
 
 
-def remove_index_names(schema: Any) -> Any:
-    """Returns the schema by which a run of release 0.3.0 knows the same packed values."""
-    if not isinstance(schema, tuple):
-        return schema
-    if len(schema) == 3 and schema[0] == "adapted" and schema[2][0] == "DataArray":
-        schema = *schema[:2], ("DataArray",)
-    return tuple(map(remove_index_names, schema))
-
-
 def join_value(tag: Tag, parts: Any) -> Any:
     """The inverse of split_value."""
     match tag[0]:

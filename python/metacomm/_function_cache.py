@@ -1,11 +1,12 @@
 """Packs a function again unless the pickle of all that it reaches is unchanged."""
 
+import dataclasses
 import hashlib
 import os
 import sys
 import types
 from collections.abc import Callable, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 from ._function import command_line
 from ._function.cleared_caches import CacheClearer, watch_caches
@@ -49,7 +50,8 @@ def list_indirect_state(packer: FunctionPacker) -> tuple[list[Any], list[Any]]:
     return values, objects
 
 
-class CacheEntry(NamedTuple):
+@dataclasses.dataclass
+class CacheEntry:
     packed_function: PackedFunction
     packer: FunctionPacker
     cached_functions: list[Any]
@@ -64,9 +66,8 @@ class CacheEntry(NamedTuple):
 
 
 class FunctionCache:
-    def __init__(self, job_state: JobState, has_legacy_digests: bool) -> None:
+    def __init__(self, job_state: JobState) -> None:
         self.job_state = job_state
-        self.has_legacy_digests = has_legacy_digests
         self.file_cache: FileCache = {}
         self.entries: dict[bytes | None, CacheEntry] = {}
         self.baselines: dict[Any, Baseline] = {}
@@ -93,15 +94,8 @@ class FunctionCache:
         """
         # Iteration over os.environ would take longer than the rest of a call.
         environment: Mapping[Any, Any] = getattr(os.environ, "_data", os.environ)
-        clearing_count = CacheClearer.total_call_count
-        if self.process_state != (os.getcwd(), sys.argv, sys.path, environment, clearing_count):
-            self.process_state = (
-                os.getcwd(),
-                list(sys.argv),
-                list(sys.path),
-                dict(environment),
-                clearing_count,
-            )
+        if self.process_state != (os.getcwd(), sys.argv, sys.path, environment):
+            self.process_state = os.getcwd(), list(sys.argv), list(sys.path), dict(environment)
             self.entries.clear()
         pickler = StatePickler()
         key = pickler.compute_digest((function, definitions))
@@ -114,26 +108,25 @@ class FunctionCache:
             if len(self.entries) > MAX_ENTRY_COUNT:
                 del self.entries[next(iter(self.entries))]
         entry.import_check.check_state()
+        if entry.packed_function.clearing_id != (clearing_id := CacheClearer.latest_clearing_id):
+            entry.packed_function = entry.packed_function._replace(clearing_id=clearing_id)
         return entry.packed_function, entry.cached_functions
 
     def make_entry(self, function: Callable[..., Any], definitions: tuple[Any, ...]) -> CacheEntry:
         packer = FunctionPacker(function, self.file_cache, self.job_state, definitions)
-        record, argument_digests = command_line.make_record(packer.digests, sys.argv), {}
+        record = command_line.make_record(packer.digests, sys.argv)
         if command_line.has_other_arguments(record, self.logged_records):
-            argument_digests = {command_line.DIGEST_NAME: repr(sys.argv[1:])}
+            packer.digests[command_line.DIGEST_NAME] = repr(sys.argv[1:])
         else:
             self.undigested_records.add(record)
-        packer.digests |= argument_digests
         reached = [value for _, _, value, _ in list_used_attributes(packer.modules, packer.references)]
         reached += packer.references.variables.values()
         reached = [
             value.__func__ if isinstance(value, (staticmethod, classmethod)) else value for value in reached
         ]
         cached_functions = [value for value in reached if type(value) is CACHED_FUNCTION_TYPE]
-        packed_function = packer.pack(watch_caches(cached_functions))
-        if self.has_legacy_digests:
-            legacy = FunctionPacker(function, self.file_cache, self.job_state, definitions, is_legacy=True)
-            packed_function = packed_function._replace(digests=legacy.digests | argument_digests)
+        watch_caches(cached_functions)
+        packed_function = packer.pack()
         values, objects = list_indirect_state(packer)
         pickler = StatePickler()
         state_digest = pickler.compute_digest((function, definitions)) and pickler.compute_digest(values)

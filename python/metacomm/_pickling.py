@@ -15,17 +15,14 @@ import types
 from pathlib import PurePath
 from typing import Any
 
-from ._function import cloudpickle
 from ._function.definitions import WorkerObject
 from ._function.digests import (
     DEFINITION_TYPES,
-    PICKLE_PROTOCOL,
     find_global_generator,
     find_names,
     is_importable,
     is_script_definition,
 )
-from ._function.generator_copies import list_generator_copies
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
@@ -130,31 +127,8 @@ class SetSortingPickler(ArgumentPickler):
         return self.sets.setdefault(id(value), (value, WorkerObject(type(value), items)))[1]
 
 
-class LegacyArgumentPickler(pickle.Pickler):
-    """Gives the bytes by which the calls of a run of release 0.3.0 are matched."""
-
-    definitions: tuple[Any, ...] = ()
-
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, (type, types.FunctionType)) and is_own_module(value.__module__):
-            self.definitions += (value,)
-        return NotImplemented
-
-
-def pickle_legacy_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
-    pickler = LegacyArgumentPickler(file := io.BytesIO(), PICKLE_PROTOCOL)
-    try:
-        pickler.dump(values)
-    except (pickle.PicklingError, AttributeError):  # A lambda or a local class has no name.
-        (code_pickler := cloudpickle.CloudPickler(file := io.BytesIO(), PICKLE_PROTOCOL)).dump(values)
-        return file.getvalue(), (values, *list_generator_copies(code_pickler))
-    return file.getvalue(), (*pickler.definitions, *list_generator_copies(pickler))
-
-
-def pickle_arguments(values: Any, is_legacy: bool) -> tuple[bytes, tuple[Any, ...]]:
-    """Also returns what must travel with them: functions, classes, and each GeneratorCopy."""
-    if is_legacy:
-        return pickle_legacy_arguments(values)
+def pickle_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
+    """Also returns the functions and classes that must travel with them."""
     for pickler_type in (ArgumentPickler, SetSortingPickler):
         (pickler := pickler_type(file := io.BytesIO())).dump(values)
         if pickle.EMPTY_SET not in (data := file.getvalue()) and pickle.FROZENSET not in data:

@@ -9,18 +9,15 @@ import os
 import resource
 import signal
 import stat
-import sys
 import threading
 import time
-import warnings
 from collections.abc import Callable, Iterator
 from typing import Any, NoReturn
 
 from . import _worker
-from ._function import command_line, loading
 from ._function.modules import compute_digest
-from ._function.unpacking import reseed_global_generators
 from ._job import find_unbound_processors
+from ._processes import execute_in_children, fork_process
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
 
@@ -54,12 +51,6 @@ def defer_signals() -> Iterator[None]:
             signal.raise_signal(pending_number)
 
 
-def fork_process() -> int:
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore", DeprecationWarning)
-        return os.fork()
-
-
 def detach_descriptors(kept_descriptor: int) -> None:
     """Afterwards this process shares no lock, file offset, writable file or pipe with the script."""
     for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {kept_descriptor}:
@@ -82,38 +73,17 @@ def count_affordable_children() -> int:
     return max(min(len(os.sched_getaffinity(0)), available_kib // (2 * child_kib)), 1)
 
 
-def execute_in_children(execute: Callable[[], Any], call_count: int, child_count: int) -> list[Any]:
-    """Returns `call_count` results from each of `child_count` concurrent children that succeed."""
-    connections = {}
-    for _ in range(child_count):
-        reader, writer = multiprocessing.connection.Pipe(duplex=False)
-        if (child_id := fork_process()) == 0:
-            reseed_global_generators()
-            writer.send([execute() for _ in range(call_count)])
-            os._exit(0)
-        writer.close()
-        connections[child_id] = reader
-    results = []
-    for child_id, reader in connections.items():
-        with reader, contextlib.suppress(EOFError):
-            results += reader.recv()
-        os.waitpid(child_id, 0)
-    return results
-
-
 def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
-    """Answers each row with the result's type and bytes and whether it has parsed sys.argv, or with None."""
+    """Answers each row with the result's type and bytes, or with None."""
 
-    def execute() -> tuple[Any, bytes, bool]:
+    def execute() -> tuple[Any, bytes]:
         call = _worker.Call(header, function, memoryview(shared_inputs), lambda description: description)
-        return *call.pack_result(call.run_function(row)), arguments.is_parsed
+        return call.pack_result(call.run_function(row))
 
     try:
         os.setsid()
         detach_descriptors(connection.fileno())
         _worker.is_worker = True
-        loading.call_generator_copies = header["generator_copies"]
-        sys.argv = arguments = command_line.ObservedArguments(sys.argv)
         repetitions: list[Any] = []
         while True:
             row, repetition_count = connection.recv()
@@ -144,7 +114,7 @@ class ScriptCheck:
         self.session, self.call, self.max_unit_seconds = session, call, max_unit_seconds
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
-        self.has_passed = self.parses_arguments = False
+        self.has_passed = False
         self.has_new_results = session.recomputes
         try:
             # Without the memory for a copy, the call goes on unchecked.
@@ -167,9 +137,7 @@ class ScriptCheck:
             self.connection.send((bytes(row), repetition_count))
             while time.monotonic() < deadline and not is_interrupted():
                 if self.connection.poll(POLL_SECONDS):
-                    *result, parses_arguments = self.connection.recv() or [False]
-                    self.parses_arguments |= parses_arguments
-                    return tuple(result)
+                    return tuple(self.connection.recv() or ())
         return ()
 
     def check_unit(
@@ -184,11 +152,7 @@ class ScriptCheck:
             self.has_passed = True
             return
         path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
-        arguments = {"arguments": sys.argv[1:]} if self.session.has_legacy_digests and sys.argv[1:] else {}
-        line = (
-            compute_digest(json.dumps(self.call.header["code_digests"] | arguments, sort_keys=True).encode())
-            + "\n"
-        )
+        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
         start_time = time.monotonic()
         try:
             verdict, row = self.session.send_call(
@@ -211,8 +175,6 @@ class ScriptCheck:
             self.close()
         if is_interrupted():
             return
-        if self.parses_arguments and (may_refuse or self.session.recomputes):
-            self.session.check_stored_arguments(self.call, unit_id)
         self.has_passed = not (verdict.get("is_refused") and may_refuse)
         if is_long and not verdict["is_refused"]:
             with contextlib.suppress(OSError), path.open("a") as file:

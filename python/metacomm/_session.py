@@ -5,14 +5,12 @@ import os
 import shutil
 import sys
 import tempfile
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, TypedDict, TypeVar
+from typing import Any, NamedTuple, TypedDict
 
 from . import _worker
-from ._adapters import remove_index_names
 from ._columns import Column
-from ._function import command_line
 from ._function.declarations import parse_declarations
 from ._function.packing import PackedFunction
 from ._function.process_state import JobState
@@ -20,15 +18,13 @@ from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
 from ._library import Client
 from ._pickling import remove_exception_line, restore_exception
+from ._upgrade.translation import open_translator, restore_stored_calls
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
 
-Result = TypeVar("Result")
 # A job that ends without a call's outcomes is started again, since it may have ended just before the call.
 MAX_START_COUNT = 2
 FIRST_CALL_FILE = f"calls/{0:016x}.call"
-# It has the records of command_line.py that the results of release 0.3.0 lack.
-PARSED_ARGUMENTS_FILE = "parsed_arguments"
 
 
 def make_failure_error(messages: dict[int, str], unit_count: int, directory: Path) -> UnitsFailedError:
@@ -123,7 +119,6 @@ class Session:
         self.client = Client(self.output_directory)
         self.options, self.script_arguments = options, list(sys.argv)
         self.is_open = False
-        self.recorded_refusal: RefusedError | None = None  # The latest of check_stored_arguments.
 
     def open(self) -> None:
         """Takes the output directory from other scripts, before the first call. Later, it has no effect."""
@@ -155,8 +150,9 @@ class Session:
             self.client.send_request("discard_unstarted_call")
         if not self.is_enclosed:
             self.job.environment = dict(os.environ)
-        if not self.must_start and not (self.output_directory / FIRST_CALL_FILE).exists():
-            self.restore_legacy_calls()
+        is_empty = not self.must_start and not (self.output_directory / FIRST_CALL_FILE).exists()
+        if is_empty and isinstance(self.job, LaunchedJob):
+            restore_stored_calls(self.client, self.job)
         shared_strings = list_strings(dict(self.shared or {}))
         job_state = JobState(
             self.job.working_directory,
@@ -165,8 +161,8 @@ class Session:
             shared_strings,
             self.declarations,
         )
-        self.has_legacy_digests: bool = self.client.send_request("has_legacy_digests")[0]
-        self.functions = FunctionCache(job_state, self.has_legacy_digests)
+        self.translator = open_translator(self.client, self.output_directory, job_state)
+        self.functions = FunctionCache(job_state)
         self.has_earlier_calls = (self.output_directory / FIRST_CALL_FILE).exists()
         self.check_command_line()
 
@@ -179,57 +175,16 @@ class Session:
             )
         return RefusedError(message)
 
-    def list_parsed_arguments(self) -> dict[str, list[str]]:
-        records: dict[str, list[str]] = self.client.send_request("list_parsed_arguments")[0]
-        path = self.output_directory / PARSED_ARGUMENTS_FILE
-        for record in path.read_text().split() if self.has_legacy_digests and path.exists() else ():
-            function_hash, _, arguments_hash = record.partition(":")
-            records.setdefault(function_hash, []).append(arguments_hash)
-        return records
-
-    def make_argument_refusal(self) -> RefusedError:
-        advice = "repeat the call" if self.recomputes else "add recompute=True"
-        return self.make_refusal(
-            f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
-            f"{advice} to compute the saved results again"
-        )
-
     def check_command_line(self) -> None:
         """A stored call keeps the arguments of its script, and only its results show that it parses them."""
-        if self.has_earlier_calls and self.functions.update_records(self.list_parsed_arguments()):
-            raise self.make_argument_refusal()
-
-    def check_stored_arguments(self, call: PackedCall, unit_id: int) -> None:
-        """For a function that parses the command line, which the results of release 0.3.0 do not record."""
-        if not self.has_legacy_digests:
-            return
-        stored_function = self.send_call("read_unit_function", call, unit_id=unit_id)[1]
-        if stored_function and (record := command_line.make_stored_record(stored_function, call.parts[0])):
-            self.job.stop()
-            with (self.output_directory / PARSED_ARGUMENTS_FILE).open("a") as file:
-                print(record, file=file, flush=True)
-                os.fsync(file)
-            self.functions.update_records(self.list_parsed_arguments())
-            self.recorded_refusal = self.make_argument_refusal()
-            raise self.recorded_refusal
-
-    def run_call(self, call: Callable[[], Result]) -> Result:
-        """With recompute=True, it repeats `call` if check_stored_arguments refuses that."""
-        try:
-            return call()
-        except RefusedError as error:
-            if error is not self.recorded_refusal or not self.recomputes or self.is_enclosed:
-                raise
-        self.unlock_directory()  # metacomm.map may have done so already.
-        self.client.send_request("lock_directory", is_required=True)
-        return call()
-
-    def restore_legacy_calls(self) -> None:
-        """After the loss of the directory, a script can write its calls again only in the current format."""
-        if isinstance(self.job, LaunchedJob) and "--config" in self.job.options:
-            self.job.restore_calls(self.job.options[self.job.options.index("--config") + 1])
-            if not self.client.send_request("has_legacy_digests")[0]:
-                self.client.send_request("discard_unstarted_call")
+        if self.has_earlier_calls and self.functions.update_records(
+            self.client.send_request("list_parsed_arguments")[0]
+        ):
+            advice = "repeat the call" if self.recomputes else "add recompute=True"
+            raise self.make_refusal(
+                f"the call in {self.output_directory} differs in: sys.argv. Use another output directory, or "
+                f"{advice} to compute the saved results again"
+            )
 
     def unlock_directory(self) -> None:
         self.client.send_request("unlock_directory")
@@ -252,27 +207,26 @@ class Session:
     def describe_call(
         self, function: PackedFunction, columns: list[Column], is_table: bool = False
     ) -> PackedCall:
-        schemas = ("record", tuple((column.name, column.schema) for column in columns)), self.shared_schema
-        input_schema, shared_schema = remove_index_names(schemas) if self.has_legacy_digests else schemas
         header = {
             "row_count": columns[0].row_count,
             "is_table": is_table,
             "code_digests": function.digests,
-            "has_legacy_digests": self.has_legacy_digests,
             "function_name": function.name,
             "has_variable_values": any(function.environment.values()),
-            "generator_copies": function.generator_copies,
-            # The stored function of release 0.3.0 may parse the arguments of an earlier script.
-            "has_undigested_variables": self.has_legacy_digests
-            or bool(function.generator_copies)
-            or any(f"environment variable {name}" not in function.digests for name in function.environment),
+            "has_undigested_variables": any(
+                f"environment variable {name}" not in function.digests for name in function.environment
+            ),
+            "clearing_id": function.clearing_id,
             "options": {
-                "input_schema": input_schema,
-                "shared_schema": shared_schema,
+                "input_schema": ("record", tuple((column.name, column.schema) for column in columns)),
+                "shared_schema": self.shared_schema,
                 **self.result_options,
             },
         }
-        return PackedCall(header, [function.data, self.shared_inputs, *(column.data for column in columns)])
+        call = PackedCall(header, [function.data, self.shared_inputs, *(column.data for column in columns)])
+        if self.translator:
+            self.translator.translate_call(*call)
+        return call
 
     def send_call(self, operation: str, call: PackedCall, **fields: Any) -> tuple[Any, bytearray]:
         return self.client.send_request(operation, call.parts, call=call.header, **fields)

@@ -105,7 +105,8 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
     if repeated_names := {column.name for column in columns} & set(session.shared or ()):
         raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
 
-    def run_rows() -> None:
+    with closing(session):
+        session.open()
         call = session.describe_call(session.functions.pack_function(function)[0], columns, is_table=True)
         is_replaced = session.store_first_call(call, is_sequential=True)
         store_table_index(session.output_directory, table)
@@ -113,10 +114,6 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
             session.job.options += ["--appended-row-count", str(columns[0].row_count)]
         with closing(ScriptCheck(session, function, call)) as check:
             wait_for_rows(session, check, columns[0].row_count, is_replaced or session.must_start)
-
-    with closing(session):
-        session.open()
-        session.run_call(run_rows)
     results = Results(session.output_directory)
     if results.failed_count:
         error = make_failure_error(dict(results.failures), results.unit_count, session.output_directory)

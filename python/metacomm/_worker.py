@@ -9,7 +9,6 @@ from typing import Any, NoReturn
 
 from ._fields import choose_stored_schema, prepare_result
 from ._function import command_line, loading
-from ._function.generator_copies import load_arguments
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
@@ -69,7 +68,7 @@ class Call:
             return self.function(**row, **self.shared)
         if self.options["input_schema"][1][0][0] == "item":
             return self.function(row["item"], **self.shared)
-        arguments, keywords = load_arguments(row["arguments"], loading.call_generator_copies)
+        arguments, keywords = loading.load_pickle(row["arguments"])
         return self.function(*arguments, **keywords, **self.shared)
 
     def pack_result(self, result: Any) -> tuple[Any, bytes]:

@@ -18,7 +18,6 @@ from ._adapters import get_type_name
 from ._check_schedule import CheckSchedule, hash_memoized_results
 from ._columns import Column, pack_column
 from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_argument_column
-from ._function.generator_copies import GeneratorCopy
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
@@ -38,19 +37,19 @@ class ClosedPoolError(RuntimeError, ValueError):
     """An Executor raises the first base class, and a closed file the second."""
 
 
-def pack_items(iterables: tuple[Any, ...], is_legacy: bool) -> tuple[Column, tuple[Any, ...]]:
+def pack_items(iterables: tuple[Any, ...]) -> tuple[Column, tuple[Any, ...]]:
     """Also returns the functions and classes that must travel with the items."""
     if len(iterables) == 1:
         is_array = hasattr(iterables[0], "shape") and not hasattr(iterables[0], "columns")
         # Iteration over a Series or Index gives built-in numbers, which are wider than its own.
-        if get_type_name(iterables[0]).startswith("pandas.") and is_array and not is_legacy:
+        if get_type_name(iterables[0]).startswith("pandas.") and is_array:
             is_array = str(iterables[0].dtype) in ("float64", "int64", "bool")
         iterables = (iterables[0] if is_array else list(iterables[0]),)
         try:
             return pack_column("item", iterables[0]), ()
         except TypeError:
             pass
-    rows = [pickle_arguments((arguments, {}), is_legacy) for arguments in zip(*iterables, strict=False)]
+    rows = [pickle_arguments((arguments, {})) for arguments in zip(*iterables, strict=False)]
     definitions = {
         id(definition): definition for _, row_definitions in rows for definition in row_definitions
     }
@@ -110,7 +109,8 @@ class Pool(concurrent.futures.Executor):
         A repeated script gets the outcome of the earliest call with this function and these arguments that
         it has not repeated yet.
         """
-        row, definitions = pickle_arguments((arguments, keywords), self._open_session())
+        self._open_session()
+        row, definitions = pickle_arguments((arguments, keywords))
         future = SubmittedFuture(self._dispatcher.handle_cancellation)
         with self._lock:
             self._add_call(future, function, definitions, row, CallKind.SUBMITTED)
@@ -138,18 +138,10 @@ class Pool(concurrent.futures.Executor):
         # multiprocessing.Pool.map has chunksize in this position.
         if len(iterables) == 2 and (iterables[1] is None or isinstance(iterables[1], numbers.Integral)):
             iterables = iterables[:1]
-        column, definitions = pack_items(iterables, self._open_session())
+        self._open_session()
+        column, definitions = pack_items(iterables)
         if column.row_count == 0:
             return []
-        return self._session.run_call(lambda: self._map_column(function, column, definitions, timeout))
-
-    def _map_column(
-        self,
-        function: Callable[..., Result],
-        column: Column,
-        definitions: tuple[Any, ...],
-        timeout: float | None,
-    ) -> list[Result]:
         is_main_thread = threading.current_thread() is threading.main_thread()
         future = MapFuture(column.row_count)
         with self._lock:
@@ -197,8 +189,7 @@ class Pool(concurrent.futures.Executor):
             atexit.unregister(self._close_at_exit)
             self._dispatcher.wait_for_end()
 
-    def _open_session(self) -> bool:
-        """Returns whether the output directory has the digests of release 0.3.0."""
+    def _open_session(self) -> None:
         with self._lock:
             self._check_open()
             if not self._session.is_open:
@@ -208,7 +199,6 @@ class Pool(concurrent.futures.Executor):
                     earlier_pool._close(Closing.FINISH)
                 self._session.open()
                 open_pools[self.output_directory.resolve()] = self
-        return self._session.has_legacy_digests
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -219,11 +209,7 @@ class Pool(concurrent.futures.Executor):
     ) -> None:
         self._check_open()
         self._session.check_shared_inputs()
-        generator_copies = {item for item in definitions if isinstance(item, GeneratorCopy)}
-        definitions = tuple(item for item in definitions if not isinstance(item, GeneratorCopy))
         packed_function, cached_functions = self._session.functions.pack_function(function, definitions)
-        if generator_copies:
-            packed_function = packed_function.add_generator_copies(generator_copies)
         check_call_size(packed_function, rows)
         key, schedule = get_function_key(function), self._check_schedule
         memoized_results = hash_memoized_results(cached_functions)

@@ -46,7 +46,9 @@ def test_cache_clear_reaches_the_workers(workspace, run_script, definition):
                 os.makedirs(f"gauges/{{index}}", exist_ok=True)
                 count_gauges.cache_clear()
                 results.append(pool.submit(simulate).result())
-        assert results == [(count, results[0][1]) for count in (1, 2, 3)], results
+                assert pool.submit(simulate).result() == results[-1]
+        counts, setup_times = zip(*results)
+        assert counts == (1, 2, 3) and len(set(setup_times)) == 3, results
         print(results)
     """
     assert run_script(script).stdout == run_script(script).stdout

@@ -185,8 +185,8 @@ def test_run_of_release_0_2_0_compares_its_named_files(workspace, python):
         "file model/data.txt" not in workspace.run_command(python, "script.py", expected_status=None).stderr
     )
     workspace.write_file("model/data.txt", "4\n")
-    for arguments in (["accept"], []):
-        workspace.run_command(python, "script.py", *arguments)
+    for environment in ({"ACCEPT": "1"}, {}):
+        workspace.run_command(python, "script.py", environment=environment)
 
 
 @pytest.mark.parametrize("name", python_runs.SAVED_COUNTS)
@@ -203,9 +203,10 @@ def test_run_of_earlier_release_resumes(workspace, python, name, release):
         else ["[0, 2, 4, 6]", "[-20, -22, -24, -26]", "[40, 42, 44, 46]"]
     )
     # The stored run has the digest of another machine's interpreter.
-    for arguments in (["accept"], []):
+    for environment in ({"ACCEPT": "1"}, {}):
         assert (
-            workspace.run_command(python, "script.py", name, *arguments).stdout.splitlines() == expected_lines
+            workspace.run_command(python, "script.py", name, environment=environment).stdout.splitlines()
+            == expected_lines
         )
     executions = collections.Counter((workspace.directory / "executions").read_text().split())
     # The check of the new context repeats one saved unit. So does 0.3.0's check of each function.
@@ -224,7 +225,7 @@ def test_finished_run_of_earlier_release_keeps_its_results(workspace, python, na
     job = Job(workspace, workspace.directory / name, None)
     stored_rows = job.export_rows("--provenance")
     assert len(stored_rows) == row_count
-    workspace.run_command(python, "script.py", name, "accept")
+    workspace.run_command(python, "script.py", name, environment={"ACCEPT": "1"})
     assert job.export_rows("--provenance") == stored_rows
 
 

@@ -30,9 +30,10 @@ def read_data(x):
         return file.read()
 """
 SCRIPT = """
-import sys, metacomm, reader
+import os, metacomm, reader
 
-metacomm.map(reader.read_data, {"x": [0, 1, 2]}, output="map", workers=1, accept_changes=len(sys.argv) > 1)
+options = dict(output="map", workers=1, accept_changes="ACCEPT" in os.environ)
+metacomm.map(reader.read_data, {"x": [0, 1, 2]}, **options)
 """
 COMMANDS = {
     # The program ignores the text after a number.

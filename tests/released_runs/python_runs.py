@@ -27,9 +27,9 @@ def negate(x):
     return -double(x)
 """
 SCRIPT = """
-import sys, metacomm, numpy, model
+import os, sys, metacomm, numpy, model
 
-options = dict(output=sys.argv[1], workers=1, accept_changes=len(sys.argv) > 2)
+options = dict(output=sys.argv[1], workers=1, accept_changes="ACCEPT" in os.environ)
 if sys.argv[1] == "table":
     print(metacomm.map(model.double, {"x": numpy.arange(10, 14)}, **options)["value"][:].tolist())
 else:

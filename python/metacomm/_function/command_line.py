@@ -3,7 +3,6 @@
 A worker adds a record to the type of such a function's results, so that the log has it before any of them.
 """
 
-import pickle
 from typing import Any
 
 from .modules import compute_digest
@@ -34,12 +33,3 @@ def has_other_arguments(record: str, logged_records: dict[str, list[str]]) -> bo
     """Whether the function of `record` has parsed other arguments. `logged_records` has those by function."""
     function_hash, arguments_hash = record.split(":")
     return any(other_hash != arguments_hash for other_hash in logged_records.get(function_hash, ()))
-
-
-def make_stored_record(stored_function: bytes, function: bytes) -> str | None:
-    """Takes two pickled packages of one function. Returns None if they have the same arguments."""
-    stored, package = pickle.loads(stored_function), pickle.loads(function)
-    arguments = stored.process_state.arguments
-    if arguments[1:] == package.process_state.arguments[1:]:
-        return None
-    return make_record(package.digests, arguments)

@@ -40,16 +40,16 @@ class Variable(NamedTuple):
     value: Any
 
 
-def is_special_name(name: str, references: References) -> bool:
-    return name.startswith("__") and (name.endswith("__") or references.is_legacy)
+def is_special_name(name: str) -> bool:
+    return name.startswith("__") and name.endswith("__")
 
 
 def is_attribute_named(owner: Any, name: str, references: References) -> bool:
     """Code that names a class may call its special methods."""
     if name.startswith("_"):
-        if is_special_name(name, references):
+        if is_special_name(name):
             return owner.__name__ in references.used_names
-        if not references.is_legacy and MANGLED_PREFIX_PATTERN.sub("", name) in references.used_names:
+        if MANGLED_PREFIX_PATTERN.sub("", name) in references.used_names:
             return True
     return name in references.used_names
 
@@ -113,12 +113,10 @@ def list_named_variables(modules: ModuleSet, references: References) -> Iterator
     used_names = references.used_names
     for owner, name, value, is_definition in list_used_attributes(modules, references):
         description, is_named = f"{owner.__name__}.{name}", is_attribute_named(owner, name, references)
-        is_patch = is_script_patch(value) and not references.is_legacy
-        if is_patch or not (
-            is_definition or is_descriptor(owner, value) or is_special_name(name, references)
-        ):
+        is_patch = is_script_patch(value)
+        if is_patch or not (is_definition or is_descriptor(owner, value) or is_special_name(name)):
             yield Variable(description, owner, id(owner), name, value)
-        elif is_definition and isinstance(value, enum.EnumMeta) and not references.is_legacy:
+        elif is_definition and isinstance(value, enum.EnumMeta):
             for member in value.__members__.values():  # type: ignore[var-annotated]
                 for key in sorted(key for key in vars(member).keys() & used_names if key[-1] != "_"):
                     yield Variable(
@@ -127,16 +125,16 @@ def list_named_variables(modules: ModuleSet, references: References) -> Iterator
         elif (
             is_definition
             and is_named
-            and (function := find_source_function(modules, value, not references.is_legacy))
+            and (function := find_source_function(modules, value, may_be_generated=True))
         ):
             attributes = {key: getattr(function, key) for key in DEFAULTS_NAMES if getattr(function, key)}
             attributes |= {key: item for key, item in vars(function).items() if key in used_names}
             for key, item in attributes.items():
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(function), key, item)
-        elif is_definition and is_named and get_tuple_constructor(value) and not references.is_legacy:
+        elif is_definition and is_named and get_tuple_constructor(value):
             yield get_tuple_defaults(description, value)
-        elif is_named and isinstance(value, property) and not references.is_legacy:
+        elif is_named and isinstance(value, property):
             if defaults := getattr(method := unwrap_function(owner, name), key := DEFAULTS_NAMES[0], None):
                 worker_function = WorkerObject(unwrap_function, owner, name)
                 yield Variable(f"{description}.{key}", worker_function, id(method), key, defaults)
@@ -185,7 +183,7 @@ def list_module_variables(modules: ModuleSet, references: References) -> Iterato
             )
         if variable.description not in declarations.per_process:
             yield variable
-    yield from () if references.is_legacy else list_sent_slots(modules, references)
+    yield from list_sent_slots(modules, references)
 
 
 @functools.cache

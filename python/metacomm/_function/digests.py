@@ -117,8 +117,6 @@ def find_global_generator(value: Any) -> str | None:
 class References:
     """What a function depends on."""
 
-    # Follows only the references that release 0.3.0 did, for the digests of a run that it has begun.
-    is_legacy: bool = False
     declarations: Declarations = dataclasses.field(default_factory=Declarations)
     variables: dict[tuple[int, str], Any] = dataclasses.field(default_factory=dict)  # By namespace and name.
     script_definitions: dict[str, Any] = dataclasses.field(default_factory=dict)  # At its top level, by name.
@@ -198,7 +196,7 @@ class DigestPickler(cloudpickle.CloudPickler):
             )
             return value.co_code.hex(), value.co_consts, repr((value.co_names, value.co_varnames, counts))
         if isinstance(value, types.ModuleType):
-            if value.__name__ not in sys.modules and not self.references.is_legacy:  # It goes by value.
+            if value.__name__ not in sys.modules:  # It goes by value.
                 if (
                     self.definition_indices.setdefault(id(value), index := len(self.definition_indices))
                     < index
@@ -209,7 +207,7 @@ class DigestPickler(cloudpickle.CloudPickler):
             return value.__name__
         if not callable(value):
             return None
-        if isinstance(value, (operator.attrgetter, operator.methodcaller)) and not self.references.is_legacy:
+        if isinstance(value, (operator.attrgetter, operator.methodcaller)):
             self.references.used_names.update(re.findall(r"\w+", repr(value)))
         if not isinstance(value, (type, types.FunctionType)):
             # A compiled or cached function has state that is not part of its meaning.
@@ -218,18 +216,13 @@ class DigestPickler(cloudpickle.CloudPickler):
             wrapped = getattr(value, "__dict__", {}).get("__wrapped__")
             if type(value) is CACHED_FUNCTION_TYPE:
                 self.add_script_definition(value)
-                if (
-                    (added_attributes := get_added_attributes(value))
-                    and not self.references.is_legacy
-                    and not is_importable(value)
-                ):
+                if (added_attributes := get_added_attributes(value)) and not is_importable(value):
                     return wrapped, added_attributes
             is_transparent = type(value) is CACHED_FUNCTION_TYPE or get_package_name(value) == "numba"
             return (
                 (wrapped, repr(getattr(value, "targetoptions", None))) if wrapped and is_transparent else None
             )
-        is_patch = is_script_function(value) and not self.references.is_legacy
-        if (is_importable(value) and not is_patch) or value.__module__ == "builtins":
+        if (is_importable(value) and not is_script_function(value)) or value.__module__ == "builtins":
             self.references.module_names.add(value.__module__)
             self.references.used_names.update(value.__qualname__.split("."))
             return f"{value.__module__}.{value.__qualname__}"
@@ -240,8 +233,7 @@ class DigestPickler(cloudpickle.CloudPickler):
         if isinstance(value, type):
             names = sorted(vars(value).keys() - IGNORED_CLASS_ATTRIBUTES)
             attributes = [(name, vars(value)[name]) for name in names]
-            if not self.references.is_legacy:
-                attributes += [item for item in get_member_attributes(value).items() if item[1]]
+            attributes += [item for item in get_member_attributes(value).items() if item[1]]
             return value.__name__, value.__bases__, attributes
         if is_generic_function(value):
             return list(vars(value)["registry"].items())

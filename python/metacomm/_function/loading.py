@@ -20,8 +20,6 @@ call_digests: dict[str, str] = {}
 call_variables: dict[str, dict[str, Any]] = {}
 # On a worker: the ids of those that are or contain handles.
 call_handle_ids: set[int] = set()
-# On a worker: each GeneratorCopy in the rows of the current call.
-call_generator_copies: tuple[Any, ...] = ()
 
 
 def get_namespace(module_name: str = "__main__") -> dict[str, Any]:

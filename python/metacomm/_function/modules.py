@@ -99,13 +99,13 @@ def find_local_nodes(module_nodes: list[ast.AST]) -> frozenset[ast.AST]:
 
 
 @functools.cache
-def scan_source(source: bytes, includes_locals: bool = False) -> tuple[frozenset[str], dict[str, set[str]]]:
+def scan_source(source: bytes) -> tuple[frozenset[str], dict[str, set[str]]]:
     """Returns the modules that `source` imports, and the names that each of its definitions uses."""
     nodes = list_nodes(source)
     modules = {alias.name for node in nodes if isinstance(node, ast.Import) for alias in node.names}
     modules |= {node.module or "" for node in nodes if isinstance(node, ast.ImportFrom) and not node.level}
     uses: dict[str, set[str]] = {}
-    local_nodes = frozenset() if includes_locals else find_local_nodes(nodes)
+    local_nodes = find_local_nodes(nodes)
     for definition in nodes:
         if isinstance(definition, (ast.FunctionDef, ast.ClassDef)):
             names = {
@@ -113,11 +113,7 @@ def scan_source(source: bytes, includes_locals: bool = False) -> tuple[frozenset
                 for node in ast.walk(definition)
                 if node not in local_nodes
             }
-            names |= {
-                node.name
-                for node in ast.walk(definition)
-                if isinstance(node, ast.alias) and not includes_locals
-            }
+            names |= {node.name for node in ast.walk(definition) if isinstance(node, ast.alias)}
             uses.setdefault(definition.name, set()).update(names)
     return frozenset(modules), uses
 

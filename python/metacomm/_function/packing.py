@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from .cleared_caches import ClearingIds
 from .definitions import (
     WorkerObject,
     check_loaded_code,
@@ -28,7 +27,6 @@ from .digests import (
     SequenceStateError,
     find_global_generator,
 )
-from .generator_copies import GeneratorCopy
 from .handles import ValueSplitter
 from .loading import get_namespace
 from .modules import (
@@ -55,13 +53,7 @@ class PackedFunction(NamedTuple):
     digests: dict[str, str]  # Of its parts, by their descriptions.
     name: str
     environment: dict[str, str | None]  # The variables that are in `data`.
-    generator_copies: tuple[GeneratorCopy, ...] = ()
-
-    def add_generator_copies(self, copies: Iterable[GeneratorCopy]) -> "PackedFunction":
-        package: FunctionPackage = pickle.loads(self.data)
-        package.generator_copies = tuple(sorted(copies))
-        data = pickle.dumps(package, PICKLE_PROTOCOL)
-        return self._replace(data=data, generator_copies=package.generator_copies)
+    clearing_id: int = 0  # See CacheClearer.
 
 
 def get_function_name(function: Any) -> str:
@@ -159,14 +151,13 @@ class FunctionPacker:
         cache: FileCache,
         job: JobState,
         definitions: tuple[Any, ...],
-        is_legacy: bool = False,
     ) -> None:
         """`definitions` are further values whose code the calls need."""
         if not callable(function):
             raise TypeError(f"function has the type {type(function).__name__}; expected a callable")
         self.function = function
         self.cache = cache
-        self.references = References(is_legacy, job.declarations)
+        self.references = References(job.declarations)
         self.digests = {"function": DigestPickler(self.references).compute_digest(function)}
         if definitions:
             self.digests["code of the arguments"] = DigestPickler(self.references).compute_digest(definitions)
@@ -187,12 +178,13 @@ class FunctionPacker:
         self.script = self.read_script() if self.unpicklable_globals else None
         if self.script:
             self.digests["script"] = compute_digest(self.script[1])
-            self.modules = collect_modules(
-                self.references.module_names | scan_source(self.script[1])[0], cache
-            )
+            self.modules = self.collect_modules(self.references.module_names | scan_source(self.script[1])[0])
         strings = self.list_strings().union(job.shared_strings)
         self.process_state = capture_process_state(self.references, strings, job, self.digests)
         self.digests |= self.modules.digests
+
+    def collect_modules(self, names: Iterable[str]) -> ModuleSet:
+        return collect_modules(names, self.cache)
 
     def add_variable(self, description: str, value: Any) -> bool:
         """Returns whether it can be pickled."""
@@ -257,12 +249,11 @@ class FunctionPacker:
                 if key not in self.visited_keys and not self.add_variable(f"global {key[1]}", value):
                     self.unpicklable_globals[key[1]] = value
                 self.visited_keys.add(key)
-            self.modules = collect_modules(references.module_names, self.cache)
+            self.modules = self.collect_modules(references.module_names)
             for _, source in self.modules.sources.values():
-                for name, names in scan_source(source, references.is_legacy)[1].items():
+                for name, names in scan_source(source)[1].items():
                     references.used_names |= names if name in references.used_names else set()
-            if not references.is_legacy:
-                self.add_indirect_names()
+            self.add_indirect_names()
             for variable in list_module_variables(self.modules, references):
                 if (variable.owner_id, variable.name) not in self.visited_keys:
                     value = splitter.split_value(f"variable {variable.description}", variable.value)
@@ -294,7 +285,7 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
-    def pack(self, clearing_ids: ClearingIds) -> PackedFunction:
+    def pack(self) -> PackedFunction:
         references = self.references
         unpicklable_names = {id(value): name for name, value in self.unpicklable_globals.items()}
         array_bases = find_array_views(references.arrays.values())
@@ -320,7 +311,6 @@ class FunctionPacker:
             state_digest=compute_digest(pickle_value(self.assignments) + ascii(self.process_state).encode()),
             script=self.script,
             digests=dict(sorted(self.digests.items())),
-            clearing_ids=clearing_ids,
             declarations=references.declarations,
         )
         data, name = pickle.dumps(package, PICKLE_PROTOCOL), get_function_name(self.function)

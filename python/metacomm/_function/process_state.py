@@ -59,10 +59,7 @@ def capture_process_state(
     `strings` are those that the function reaches.
     """
     used_names, initial_environment = references.used_names, read_initial_environment()
-    if not references.is_legacy:
-        strings = strings.union(
-            *(VARIABLE_REFERENCE_PATTERN.findall(text) for text in strings if "$" in text)
-        )
+    strings = strings.union(*(VARIABLE_REFERENCE_PATTERN.findall(text) for text in strings if "$" in text))
     starts_programs = not CHILD_PROCESS_NAMES.isdisjoint(used_names | references.module_names)
 
     def select_variables(environment: dict[str, str], takes_unnamed: bool) -> dict[str, str | None]:
@@ -78,7 +75,7 @@ def capture_process_state(
         digests[f"environment variable {name}"] = compute_digest(ascii(value).encode())
     if (directory := os.path.relpath(os.getcwd(), job.directory)) != os.curdir:
         digests["working directory"] = compute_digest(os.fsencode(directory))
-    if "argv" in used_names or (sys.argv != job.arguments and not references.is_legacy):
+    if "argv" in used_names or sys.argv != job.arguments:
         digests[command_line.DIGEST_NAME] = repr(sys.argv[1:])
     leading_count = count_leading_paths(initial_environment.get("PYTHONPATH", ""))
     other_paths = [entry for entry in sys.path[leading_count:] if not entry.startswith(sys.base_prefix)]

@@ -6,14 +6,12 @@ import functools
 import importlib
 import inspect
 import os
-import pickle
 import sys
 import types
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from . import loading
-from .cleared_caches import ClearingIds, clear_caches
 from .declarations import Declarations
 from .handles import get_parts, merge_value
 from .loading import DefinitionUnpickler, forget_script, get_namespace
@@ -44,8 +42,6 @@ class FunctionPackage:
     state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
-    generator_copies: tuple[Any, ...] = ()  # Each GeneratorCopy in the call's rows.
-    clearing_ids: ClearingIds | None = None
     declarations: Declarations = Declarations()  # noqa: RUF009
 
 
@@ -199,7 +195,7 @@ def reset_modules(state_digest: str, file_change_count: int) -> None:
 
 
 def unpack_function(data: bytes, file_change_count: int) -> Any:
-    package: FunctionPackage = pickle.loads(data)
+    package: FunctionPackage = loading.load_pickle(data)
     if package.python_version not in (None, sys.version_info[:2]):
         raise ImportError(
             "the function is bytecode of Python {}.{}, and this worker has {}.{}; ".format(
@@ -234,11 +230,9 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
         assign_variable(
             owner, name, keep_sentinels(imported, value, replaced_ids) if name in DEFAULTS_NAMES else value
         )
-    clear_caches(package.clearing_ids or {})
     # A module that seeds them at import would give every worker the same numbers.
     reseed_global_generators()
     loading.call_handle_ids = {object_id for side, object_id in matches if side == "worker"}
-    loading.call_generator_copies = package.generator_copies
     loading.call_digests = package.digests or {}
     module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
     loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}

@@ -5,6 +5,7 @@ MOVED_DEFINITIONS = {
     (f"metacomm._function.{module_name}", name): ("metacomm._upgrade.stored_functions", name)
     for module_name, name in [
         ("decorator_state", "ContainerUpdater"),
+        ("generator_copies", "GeneratorCopy"),
         ("unpacking", "get_cell"),
         ("unpacking", "get_wrapper"),
     ]

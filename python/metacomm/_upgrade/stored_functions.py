@@ -62,3 +62,10 @@ def is_immutable(value: Any) -> bool:
     if isinstance(value, (tuple, frozenset)):
         return all(map(is_immutable, value))
     return value is None or isinstance(value, IMMUTABLE_TYPES)
+
+
+class GeneratorCopy(tuple[Any, ...]):
+    """It is no longer read."""
+
+    def __new__(cls, *fields: Any) -> "GeneratorCopy":
+        return super().__new__(cls, fields)

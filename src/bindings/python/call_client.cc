@@ -6,9 +6,9 @@
 #include <set>
 
 #include "bindings/python/call_comparison.h"
-#include "bindings/python/legacy_call_files.h"
 #include "datatype/field_attributes.h"
 #include "ensemble/master/requested_steering.h"
+#include "upgrade/python_named_files.h"
 
 namespace metacomm::python {
 
@@ -78,7 +78,7 @@ bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accept
   }
   std::set<std::string> changes = is_sequential ? ListChanges(*stored, call) : std::set<std::string>();
   if (!HaveSameSharedInputs(*stored, call)) changes.insert("shared");
-  ExcludeLegacyOutputs(output_directory_);
+  upgrade::ExcludeNamedOutputs(output_directory_);
   if (is_sequential && !stored->file_digests.empty() && RefreshLog())
     changes.merge(files_.ListChangedNamedFiles(reader_->state(), *stored));
   if (call.is_table && !accepts_changes && RefreshLog())
@@ -95,6 +95,7 @@ bool CallClient::StoreFirstCall(StoredCall call, bool is_sequential, bool accept
         std::tie(call.shared_type, call.shared_inputs);
   } else {
     revised_call = call;
+    revised_call.function_record.needs_translation = stored->function_record.needs_translation;
   }
   WriteCall(path, revised_call);
   return true;

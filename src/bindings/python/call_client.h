@@ -28,11 +28,10 @@ class CallClient {
   bool HasProvisionalOutcomes();
   // Returns the hashes of the arguments in the log's kCommandLineAttribute values, by those of the functions.
   Json ListParsedArguments();
-
- private:
-  // Returns whether the log has a job, after extending the snapshot.
+  // Returns whether the log has a job, after reading its new records.
   bool RefreshLog(bool tolerates_damage = false);
 
+ private:
   std::string output_directory_;
   CallFiles files_{output_directory_};
   std::optional<ResultReader> reader_;

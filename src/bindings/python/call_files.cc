@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/files/process_lock.h"
-#include "bindings/python/legacy_call_files.h"
 #include "ensemble/observer/observer.h"
+#include "upgrade/python_named_files.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm::python {
@@ -76,7 +76,7 @@ std::set<std::string> CallFiles::ListChangedVersions(
 std::set<std::string> CallFiles::ListChangedNamedFiles(const LogState& state, const StoredCall& call) {
   inputs_.Refresh(state);
   if (inputs_.has_observed_result()) return {};
-  return ListChangedLegacyFiles(output_directory_, call);
+  return upgrade::ListChangedNamedFiles(output_directory_, call.file_digests);
 }
 
 }  // namespace metacomm::python

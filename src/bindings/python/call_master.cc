@@ -81,7 +81,7 @@ class CallMaster {
     ensemble.allows_file_changes_between_rounds = true;
     ensemble.make_input = std::bind_front(&CallStore::MakeInput, &store_);
     // The inputs of an earlier release's run lack PoolInput::end_unit, and must keep their hashes.
-    if (first_call_.function_record.has_legacy_digests) {
+    if (first_call_.function_record.needs_translation) {
       ensemble.select_hashed_input = [](ByteView packed) {
         const PoolInput input = ParsePoolInput(packed);
         Bytes output;

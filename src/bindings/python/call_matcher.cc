@@ -175,7 +175,8 @@ void CallMatcher::SplitCall(const AddedCall& added) {
   const auto definition = std::make_shared<const Definition>(MakeDefinition(added));
   const auto add_rows = [&](uint64_t call_id, const InputBlock& rows) {
     AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, definition, rows,
-             ComputeKey(definition->key, rows), ComputeKey(definition->alternative_key, rows)});
+             ComputeKey(definition->key, rows), ComputeKey(definition->alternative_key, rows),
+             call.clearing_id});
   };
   const CallRows rows(call);
   if (added.kind == CallKind::kSubmitted) {
@@ -285,9 +286,8 @@ void CallMatcher::MatchCalls() {
   };
   std::erase_if(unsent_parts_, [&](const PartId& id) {
     Part& part = parts_.at(id);
-    // An earlier release may have logged an equal call under the other key. They match in the log's order.
-    if (part.definition && first_call_.function_record.has_legacy_digests &&
-        find_first_unit(part.alternative_key) < find_first_unit(part.key) &&
+    // The log may have equal calls under both keys. They match in its order.
+    if (part.definition && find_first_unit(part.alternative_key) < find_first_unit(part.key) &&
         ClaimUnits(part, part.alternative_key, claimed_units))
       return true;
     if (ClaimUnits(part, part.key, claimed_units) ||
@@ -379,8 +379,11 @@ PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
         std::exchange(sent_checksums_[definition.key], definition.checksum) != definition.checksum;
     if (is_new_definition || request.records.empty() ||
         request.records.back().definition_key != definition.key ||
+        request.records.back().clearing_id != part.clearing_id ||
         request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
-      request.records.push_back({.sequence_number = part.sequence_number, .definition_key = definition.key});
+      request.records.push_back({.sequence_number = part.sequence_number,
+                                 .definition_key = definition.key,
+                                 .clearing_id = part.clearing_id});
       record_size = 0;
       if (is_new_definition) {
         if (definition.has_variable_values) RestrictLogAccess();

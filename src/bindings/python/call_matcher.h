@@ -87,6 +87,7 @@ class CallMatcher {
     std::shared_ptr<const Definition> definition;
     InputBlock rows;  // It has no payload once the log has it.
     CallKey key, alternative_key;
+    uint64_t clearing_id = 0;
     std::optional<uint64_t> first_unit;  // Set once it has been claimed or sent.
     uint64_t remaining_count = 0;        // Of rows without an outcome.
   };

@@ -11,8 +11,9 @@ struct PoolInput {
   SharedBytes definition;
   SharedBytes row;
   METACOMM_FIELDS(definition, row)
-  // The end of the units that were added with this one. It follows the fields, unless it is 0.
-  uint64_t end_unit = 0;
+  // Each of these follows the fields, unless it is 0.
+  uint64_t end_unit = 0;     // Of the units that were added with this one.
+  uint64_t clearing_id = 0;  // See CallRecord.
 
   CallDefinition GetDefinition(const CallDefinition& first) const {
     return definition.empty() ? first : Deserialize<CallDefinition>(definition);
@@ -38,10 +39,13 @@ inline Bytes SerializeChangedDefinition(const StoredCall& first_call, const Stor
   return is_unchanged ? Bytes() : Serialize(definition);
 }
 
-inline void AppendPoolInput(const SharedBytes& definition, ByteView row, Bytes& output,
-                            uint64_t end_unit = 0) {
-  const PoolInput input{definition, {nullptr, row}};
-  AppendBlob(end_unit == 0 ? Serialize(input) : Serialize(std::pair(input, end_unit)), output);
+inline void AppendPoolInput(const SharedBytes& definition, ByteView row, Bytes& output, uint64_t end_unit = 0,
+                            uint64_t clearing_id = 0) {
+  ByteWriter writer;
+  WriteValue(writer, PoolInput{definition, {nullptr, row}});
+  if (end_unit != 0) WriteValue(writer, end_unit);
+  if (clearing_id != 0) WriteValue(writer, clearing_id);
+  AppendBlob(writer.bytes(), output);
 }
 
 // Returns the blob at the start of `packed`, and moves `packed` past it.
@@ -58,6 +62,7 @@ inline PoolInput ParsePoolInput(ByteView packed) {
   PoolInput input;
   ReadValue(reader, body, input);
   if (!reader.remaining().empty()) ReadValue(reader, body, input.end_unit);
+  if (!reader.remaining().empty()) ReadValue(reader, body, input.clearing_id);
   return input;
 }
 

@@ -1,6 +1,5 @@
 #include "bindings/python/call_revision.h"
 
-#include "bindings/python/call_protocol.h"
 #include "bindings/python/pool_protocol.h"
 #include "result_log/reader/position_reader.h"
 #include "result_log/reader/result_reader.h"
@@ -36,20 +35,6 @@ bool IsLaterFunction(const std::string& output_directory, const StoredCall& stor
   return false;
 }
 
-// Returns nullopt if the unit has the definition of the first call, or is in the file of a call.
-std::optional<LoggedDefinition> ReadLoggedDefinition(const std::string& output_directory, uint64_t unit_id) {
-  PositionReader reader(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory));
-  for (uint64_t position = ResultReader(output_directory).state().addition_position; position != 0;) {
-    const LoggedCalls calls = ParseLoggedCalls(reader.ReadRecord(position, RecordType::kAddition));
-    position = calls.record.previous_position;
-    if (calls.first_unit > unit_id) continue;
-    if (calls.record.definition_position == 0) break;
-    return ParseLoggedCalls(reader.ReadRecord(calls.record.definition_position, RecordType::kAddition))
-        .record.definition;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool IsVersionOfFirstCall(const std::string& output_directory, const StoredCall& call) {
@@ -60,17 +45,6 @@ bool IsVersionOfFirstCall(const std::string& output_directory, const StoredCall&
     return false;
   return stored->code_digests == call.code_digests ||
          (HaveSameName(*stored, call) && !IsLaterFunction(output_directory, *stored, call));
-}
-
-Bytes ReadUnitFunction(const std::string& output_directory, const StoredCall& call, uint64_t unit_id) {
-  const StoredCall first_call = ReadFirstCall(output_directory);
-  const std::optional<LoggedDefinition> logged =
-      call.is_table ? std::nullopt : ReadLoggedDefinition(output_directory, unit_id);
-  SharedBytes function;
-  if (logged) function = PoolInput{logged->changed_definition}.GetDefinition({}).function;
-  if (function.empty() && first_call.code_digests == call.code_digests)
-    function = ReadFunction(output_directory, first_call).value_or(SharedBytes());
-  return {function.view().begin(), function.view().end()};
 }
 
 }  // namespace metacomm::python

@@ -8,7 +8,4 @@ namespace metacomm::python {
 // the saved results and the rows of its logged calls. Otherwise it is a call of its own, like any later one.
 bool IsVersionOfFirstCall(const std::string& output_directory, const StoredCall& call);
 
-// Returns the stored function with which a unit of `call` runs, or nothing if that is not known.
-Bytes ReadUnitFunction(const std::string& output_directory, const StoredCall& call, uint64_t unit_id);
-
 }  // namespace metacomm::python

@@ -81,7 +81,8 @@ void CallStore::MakeInput(uint64_t unit_id, Bytes& output) {
   const InputBlock& call = record_->calls.record.calls[call_end - record_->call_ends.begin()];
   AppendPoolInput(definition_record_ ? definition_record_->calls.record.definition.value().changed_definition
                                      : SharedBytes(),
-                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output, record_->calls.end_unit);
+                  call.GetInput(call.GetEndUnit() - (*call_end - unit_id)), output, record_->calls.end_unit,
+                  record_->calls.record.clearing_id);
 }
 
 void CallStore::MakeFileInput(uint64_t unit_id, Bytes& output) {

@@ -94,6 +94,10 @@ class CallWorker {
     const PoolInput input = is_table ? PoolInput{.row = {nullptr, packed}} : ParsePoolInput(packed);
     // Only a Pool's later units may use a new version of a file.
     known_unit_count_ = is_table ? UINT64_MAX : std::max(known_unit_count_, input.end_unit);
+    if (std::exchange(clearing_id_, input.clearing_id) != input.clearing_id) {
+      ++file_change_count_;
+      input_converter_.reset();
+    }
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);
@@ -112,7 +116,7 @@ class CallWorker {
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
   std::deque<AbiConverter> result_converters_;
   uint64_t file_change_count_ = 0;
-  uint64_t known_unit_count_ = 0;
+  uint64_t known_unit_count_ = 0, clearing_id_ = 0;
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
 };

@@ -5,6 +5,7 @@
 #include "base/files/process_lock.h"
 #include "bindings/api_error.h"
 #include "bindings/python/call_client.h"
+#include "bindings/python/call_listing.h"
 #include "bindings/python/call_revision.h"
 #include "bindings/python/pool_client.h"
 #include "bindings/python/script_check.h"
@@ -36,9 +37,10 @@ StoredCall ParseCall(const Json& fields, std::span<const mc_array> parts) {
       .definition = {get_part(0), SerializeType(*ParseSchema(options.at("input_schema"))), options.dump()},
       .shared_type = SerializeType(*ParseSchema(options.at("shared_schema"))),
       .shared_inputs = get_part(1),
-      .function_record = {fields.at("function_name"), "", fields.at("has_legacy_digests")},
+      .function_record = {fields.at("function_name"), "", false},
       .has_variable_values = fields.at("has_variable_values"),
-      .has_undigested_variables = fields.at("has_undigested_variables")};
+      .has_undigested_variables = fields.at("has_undigested_variables"),
+      .clearing_id = fields.at("clearing_id")};
   for (size_t index = 2; index < parts.size(); ++index) call.columns.push_back(get_part(index));
   return call;
 }
@@ -85,12 +87,15 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     return {client.calls.StoreFirstCall(call, is_sequential, request.at("accepts_changes"))};
   }
   if (operation == "get_epoch") return {ReadEpoch(client.output_directory)};
-  if (operation == "has_legacy_digests") {
+  if (operation == "needs_translation") {
     const std::optional<StoredCall> stored = ReadCall(GetCallPath(client.output_directory, 0));
-    return {stored && stored->function_record.has_legacy_digests};
+    return {stored && stored->function_record.needs_translation};
   }
-  if (operation == "read_unit_function")
-    return {nullptr, ReadUnitFunction(client.output_directory, call, request.at("unit_id"))};
+  if (operation == "has_log") return {client.calls.RefreshLog(true)};
+  if (operation == "list_stored_functions") return {ListStoredFunctions(client.output_directory)};
+  if (operation == "read_call_function")
+    return {nullptr, ReadCallFunction(client.output_directory, request.at("location"))};
+  if (operation == "read_call_rows") return ReadCallRows(client.output_directory, request.at("location"));
   if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
   if (operation == "list_parsed_arguments") return {client.calls.ListParsedArguments()};
   if (operation == "begin_check")

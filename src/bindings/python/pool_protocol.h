@@ -34,8 +34,10 @@ struct CallRecord {
   uint64_t definition_position = 0;      // Of a record with `definition`.
   uint64_t previous_position = 0;        // Of the previous AdditionRecord, or 0.
   std::optional<PoolEndpoint> endpoint;  // In a record without calls.
+  // From the script: it changes whenever that clears a cache. Logs before format 4 lack it.
+  uint64_t clearing_id = 0;
   METACOMM_FIELDS(calls, sequence_number, definition_key, definition, definition_position, previous_position,
-                  endpoint)
+                  endpoint, clearing_id)
 };
 
 // A CallRecord in the log.
@@ -46,7 +48,13 @@ struct LoggedCalls {
 
 inline LoggedCalls ParseLoggedCalls(const Record& record) {
   const auto addition = Deserialize<AdditionRecord>(record.body);
-  return {addition.first_unit, addition.end_unit, Deserialize<CallRecord>(addition.inputs)};
+  LoggedCalls calls{addition.first_unit, addition.end_unit};
+  ByteReader reader(addition.inputs);
+  const auto read_field = [&](auto& field) {
+    if (!reader.remaining().empty()) ReadValue(reader, addition.inputs, field);
+  };
+  std::apply([&](auto&... fields) { (read_field(fields), ...); }, calls.record.GetFields());
+  return calls;
 }
 
 // From the script. Its calls get the next unit ids. An empty one shows that the script is alive.

@@ -24,9 +24,9 @@ struct CallDefinition {
 struct FunctionRecord {
   std::string name;       // Empty in earlier versions.
   std::string file_name;  // Of the file beside the call's that has CallDefinition::function.
-  // The digests follow the rules of release 0.3.0. That holds for all calls of an output directory or none.
-  bool has_legacy_digests = true;
-  METACOMM_FIELDS(name, file_name, has_legacy_digests)
+  // A release up to 0.3.0 has begun the run (python/metacomm/_upgrade/).
+  bool needs_translation = true;
+  METACOMM_FIELDS(name, file_name, needs_translation)
 };
 
 struct StoredCall {
@@ -41,6 +41,7 @@ struct StoredCall {
   FunctionRecord function_record;
   // These describe the environment variables in the function of a script's call, and are not stored.
   bool has_variable_values = false, has_undigested_variables = false;
+  uint64_t clearing_id = 0;  // For CallRecord; it is not stored here.
   METACOMM_FIELDS(is_table, row_count, code_digests, file_digests, definition, shared_type, shared_inputs,
                   columns)
 };

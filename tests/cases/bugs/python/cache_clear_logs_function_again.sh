@@ -4,7 +4,6 @@
 # every site again, in each generation.
 # Expected: the output directory has under 20 MB.
 # CONTROL=1 leaves out cache_clear.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'

@@ -2,9 +2,8 @@
 # Release 0.3.0 ran a map with the argument 2, which the function parses. The user runs the script with 3,
 # accept_changes=True and one more row. That row runs the stored function with its arguments, so it uses 2. The script is
 # refused only after that row is saved, and its second run returns it.
-# Expected: [1, 3, 7]: the saved results, and the new row with the new argument; or a refusal.
+# Expected: [1, 3, 7]: the saved results, and the new row with the new argument.
 # CONTROL=1 begins the run with this release.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
@@ -30,5 +29,4 @@ else
 fi
 touch is_repeated
 run_script 3
-is_script_refused && run_script 3
-report_script_outcome "[1, 3, 7]" "a new row"
+report_script_acceptance "[1, 3, 7]" "a new row"

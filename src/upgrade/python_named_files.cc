@@ -1,4 +1,4 @@
-#include "bindings/python/legacy_call_files.h"
+#include "upgrade/python_named_files.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -10,7 +10,7 @@
 #include "wire/directory_layout.h"
 #include "wire/hmac.h"
 
-namespace metacomm::python {
+namespace metacomm::upgrade {
 namespace {
 
 using Json = nlohmann::json;
@@ -35,12 +35,12 @@ Json ReadJsonObject(const std::string& path) {
 }
 
 std::string GetRecordPath(const std::string& output_directory) {
-  return GetCallDirectory(output_directory) + "/files.json";
+  return output_directory + "/calls/files.json";
 }
 
 }  // namespace
 
-void ExcludeLegacyOutputs(const std::string& output_directory) {
+void ExcludeNamedOutputs(const std::string& output_directory) {
   const std::string path = GetRecordPath(output_directory);
   Json record = ReadJsonObject(path);
   if (record["stamps"].empty()) return;
@@ -58,11 +58,12 @@ void ExcludeLegacyOutputs(const std::string& output_directory) {
   ReplaceFile(path, record.dump());
 }
 
-std::set<std::string> ListChangedLegacyFiles(const std::string& output_directory, const StoredCall& call) {
+std::set<std::string> ListChangedNamedFiles(const std::string& output_directory,
+                                            const std::map<std::string, std::string>& file_digests) {
   const auto excluded_names =
       ReadJsonObject(GetRecordPath(output_directory)).value("excluded_names", std::set<std::string>());
   std::set<std::string> changes;
-  for (const auto& [name, digest] : call.file_digests) {
+  for (const auto& [name, digest] : file_digests) {
     const auto [size, time] = ReadStamp(name);
     if (size == 0 || excluded_names.contains(name)) continue;
     // A large or unreadable file has its stamp as its digest.
@@ -75,4 +76,4 @@ std::set<std::string> ListChangedLegacyFiles(const std::string& output_directory
   return changes;
 }
 
-}  // namespace metacomm::python
+}  // namespace metacomm::upgrade
