@@ -6,6 +6,7 @@
 
 #include "datatype/type.h"
 #include "ensemble/context/file_decoder.h"
+#include "ensemble/context/variable_scan.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
 #include "result_log/state/steering.h"
@@ -85,6 +86,8 @@ struct EnsembleDefinition {
   std::set<std::string>
       staged_code;  // For the master: the names of those files that may be programs or libraries.
   std::vector<std::string> member_arguments;  // For the master of a table. See CommandArguments.
+  // Optional; for the master. Passes the code of units to the scan, in place of that of this process.
+  std::function<void(VariableScan&)> scan_code;
   // An unobserved client may rewrite data files before it adds units, and compares them when it is repeated.
   bool allows_file_changes_between_rounds = false;
 

@@ -29,6 +29,14 @@ class CallMaster {
       fingerprint["Python files"] = ComputeDigest(Serialize(first_call_.file_digests));
       return fingerprint;
     };
+    ensemble.scan_code = [this](VariableScan& scan) {
+      // The function brings the variables that the script has set.
+      constexpr std::string_view kPrefix = "environment variable ";
+      for (const auto& [name, digest] : first_call_.code_digests) {
+        if (name.starts_with(kPrefix)) scan.IgnoreName(name.substr(kPrefix.size()));
+      }
+      scan.ScanCode(AsText(function_));
+    };
     ensemble.shared_input_type =
         Type::MakeRecord({{"definition", MakeBlobType()}, {"values", ParseType(first_call_.shared_type)}});
     ensemble.make_shared_input = [this](Bytes& output) {

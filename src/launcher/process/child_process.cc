@@ -95,14 +95,15 @@ pid_t SpawnProcess(const SpawnOptions& options) {
   static const std::string emulator = FindEmulator();
   if (!emulator.empty() && options.command.front() == GetExecutablePath())
     arguments.insert(arguments.begin(), const_cast<char*>(emulator.c_str()));
-  std::vector<char*> variables;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    const std::string_view prefix(*variable, std::strcspn(*variable, "=") + 1);
+  std::vector<std::string> assignments;
+  for (const auto& [name, value] : options.inherited_variables.value_or(GetProcessVariables())) {
+    const std::string prefix = name + '=';
     const auto has_same_name = [&](const std::string& assignment) { return assignment.starts_with(prefix); };
-    if (!IsContextVariable(*variable) && std::ranges::none_of(options.variables, has_same_name))
-      variables.push_back(*variable);
+    if (!IsContextVariable(prefix) && std::ranges::none_of(options.variables, has_same_name))
+      assignments.push_back(prefix + value);
   }
-  std::ranges::copy(ListStringPointers(options.variables), std::back_inserter(variables));
+  std::ranges::copy(options.variables, std::back_inserter(assignments));
+  std::vector<char*> variables = ListStringPointers(assignments);
 
   const pid_t parent = getpid();
   const auto [pid, exec_error] = StartChild(

@@ -8,6 +8,7 @@
 #include "base/system/descriptor_pairs.h"
 #include "base/system/event_loop.h"
 #include "base/system/orphan_processes.h"
+#include "base/system/variables.h"
 #include "launcher/config/config.h"
 
 namespace metacomm {
@@ -21,6 +22,7 @@ struct SpawnOptions {
   // A daemon leads a new session and outlives its parent. Any other child leads a new process group and is
   // killed when its parent dies.
   bool is_daemon = false;
+  std::optional<Variables> inherited_variables;  // In place of those of this process.
 };
 
 // Throws kInvalidArgument if the command cannot be executed, and kSystem if no process can be created.

@@ -227,6 +227,10 @@ uint64_t ResultLog::AppendContext(const ContextRecord& record) {
   return AppendRecord(RecordType::kContext, Serialize(record));
 }
 
+uint64_t ResultLog::AppendEnvironment(const EnvironmentRecord& record) {
+  return AppendRecord(RecordType::kEnvironment, Serialize(record));
+}
+
 uint64_t ResultLog::AppendInputs(const InputsRecord& record) {
   return AppendRecord(RecordType::kInputs, Serialize(record));
 }

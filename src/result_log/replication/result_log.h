@@ -112,6 +112,7 @@ class ResultLog {
   uint64_t AppendGeneration(GenerationRecord record);
   // Idempotent; the latest record of each site applies.
   uint64_t AppendFingerprint(const FingerprintRecord& record);
+  uint64_t AppendEnvironment(const EnvironmentRecord& record);
   uint64_t AppendContext(const ContextRecord& record);
   uint64_t AppendInputs(const InputsRecord& record);
   uint64_t AppendObservation(const SharedBytes& contents);

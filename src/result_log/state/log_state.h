@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "result_log/state/context_history.h"
+#include "result_log/state/environment_record.h"
 #include "result_log/state/generation_history.h"
 #include "result_log/state/holder_set.h"
 #include "result_log/state/input_ledger.h"
@@ -143,9 +144,12 @@ struct LogState {
   // The fields above, and their types, are stored by position and must not change. Each field below is a
   // tagged section of the snapshot. Only records of version 4 may change one, since an earlier snapshot lacks
   // it.
+  std::map<std::string, EnvironmentRecord> environments;  // The latest, by site.
 
   // Calls `visit(tag, state.field)` for each of those fields.
-  static void VisitSections([[maybe_unused]] auto& state, [[maybe_unused]] const auto& visit) {}
+  static void VisitSections(auto& state, const auto& visit) {
+    visit(RecordType::kEnvironment, state.environments);
+  }
 
   void Write(ByteWriter& writer) const;
   // `reader` reads from `source`. Throws as DecodeSections does.

@@ -34,7 +34,7 @@ enum class RecordType : uint32_t {
 
   // 30 to 32: contexts and their data files.
 
-  // 33: the recorded environment.
+  kEnvironment = 33,
 
   // 34: the observer.
 

@@ -241,6 +241,11 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       state.fingerprints[fingerprint.site] = fingerprint;
       return;
     }
+    case RecordType::kEnvironment: {
+      const auto environment = Deserialize<EnvironmentRecord>(record.body);
+      state.environments[environment.site] = environment;
+      return;
+    }
     case RecordType::kInputs:
       return ApplyInputs(record, state);
     case RecordType::kObservation:

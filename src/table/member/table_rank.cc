@@ -14,6 +14,7 @@
 #include "ensemble/master/prediction/input_features.h"
 #include "ensemble/observer/observer.h"
 #include "table/input/logged_table.h"
+#include "table/member/code_variables.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/stored_inputs.h"
@@ -103,6 +104,10 @@ int RunTableMaster(const ProcessContext& context) {
   ensemble.staged_code = ListStagedCode(*job);
   ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
+  ensemble.scan_code = [&](VariableScan& scan) {
+    const std::scoped_lock lock(finder_mutex);
+    ScanMemberCode(job->definition, scan);
+  };
   ensemble.make_shared_input = [&](Bytes& output) {
     // The originals may change, so workers get the shared inputs from the master's copies.
     MemberDefinition worker_definition = job->definition;

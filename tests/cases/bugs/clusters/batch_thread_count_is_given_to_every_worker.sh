@@ -3,10 +3,7 @@
 # in a script for another batch system (docs/slurm.md).
 # Trigger: HTCondor sets OMP_NUM_THREADS to the processors of the whole job, here 4, and the script starts 4 workers.
 # Expected: each member has 1 thread, not 4. The variables are those of a job of HTCondor 23.9 with request_cpus = 4.
-# Likely cause: src/base/system/thread_variables.h takes any inherited OMP_NUM_THREADS for the user's.
 # CONTROL=1 leaves out the thread counts.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 
 mkdir slot
