@@ -1,6 +1,7 @@
 #include "gateway/link/link_manager.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -17,7 +18,9 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 // A session off the backbone gets its data streams with the first packet of this size.
 constexpr size_t kMinDataFrameSize = 2000;
-constexpr Duration kDialInterval = 190ms;
+// The interval between dials grows with the outage, so that the peers of an overloaded gateway let it recover.
+constexpr Duration kDialInterval = 190ms, kMaxDialInterval = 3s;
+constexpr int kOutageToDialIntervalRatio = 32;
 // Three round trips of 1.6 s behind a full queue fit into this.
 constexpr Duration kAttemptTimeout = 8s;
 // A relay accepts every attempt during a cut, and each costs a handshake at the heal. So of the attempts to
@@ -33,6 +36,11 @@ constexpr Duration kRepeatedLogInterval = 60s;
 
 bool IsDataFrame(LinkFrameType type, size_t size) {
   return type != LinkFrameType::kRoutes && size >= kMinDataFrameSize;
+}
+
+bool HasPeerClosed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 const GatewayDescription& GetOwnDescription(const ProcessContext& context) {
@@ -165,7 +173,9 @@ void LinkManager::HandleTick() {
     if (now < neighbor.first_dial_time) continue;
     if (neighbor.is_backbone || neighbor.has_carried_data) {
       // A gateway restarts quickly, so the first refused attempts are repeated at once.
-      if (now - neighbor.dialed_at >= kDialInterval ||
+      const Duration outage = neighbor.IsWorking() ? 0s : now - neighbor.down_since;
+      if (now - neighbor.dialed_at >=
+              std::clamp(outage / kOutageToDialIntervalRatio, kDialInterval, kMaxDialInterval) ||
           (now - neighbor.down_since < 2 * kDialInterval && CountUnjoinedAttempts(id) == 0))
         DialStreams(id, now);
     } else if (now - neighbor.dialed_at >= kAttemptTimeout && !std::exchange(has_dialed_off_backbone, true)) {
@@ -238,6 +248,8 @@ void LinkManager::AcceptStreams() {
       if (is_accept_suspended_) loop_.SetEvents(listener_.get(), 0);
       return;
     }
+    // The queue of a gateway that was paused is full of these, and a handshake takes milliseconds.
+    if (HasPeerClosed(socket.get())) continue;
     const auto is_accepted = [](const auto& entry) { return !entry.second.dialed_neighbor; };
     if (static_cast<size_t>(std::ranges::count_if(attempts_, is_accepted)) >= kMaxAcceptedAttemptCount)
       EvictAttempt();

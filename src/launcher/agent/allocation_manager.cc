@@ -271,4 +271,15 @@ bool AllocationManager::HasRunningSrun() const {
   return std::ranges::any_of(shares_, [](const Share& share) { return !share.requests.empty(); });
 }
 
+bool AllocationManager::HaveSharesEnded() const {
+  return std::ranges::all_of(shares_, [](const Share& share) { return share.state.has_ended; });
+}
+
+bool AllocationManager::IsBusy() const {
+  return std::ranges::any_of(shares_, [](const Share& share) {
+    return std::ranges::any_of(
+        share.requests, [](const Request& request) { return request.allocation.IsBusy(GetMonotonicTime()); });
+  });
+}
+
 }  // namespace metacomm

@@ -31,6 +31,10 @@ class AllocationManager {
   void ReportAllStates() const;
   void SetOutputPaused(bool is_paused);
   bool HasRunningSrun() const;
+  // Whether the workers of every share have ended for good.
+  bool HaveSharesEnded() const;
+  // Whether a worker of some allocation runs a unit.
+  bool IsBusy() const;
 
  private:
   // One srun, from its request to its exit.

@@ -33,6 +33,8 @@ int GetStopSignal(StopStage stage, ProcessRole role) {
   return stage == StopStage::kKilling || role == ProcessRole::kWorker ? SIGKILL : SIGTERM;
 }
 
+bool StartsRanks(const ProcessRange& range) { return IsRank(range.role) && !range.command.empty(); }
+
 }  // namespace
 
 struct NodeAgent::Process {
@@ -73,6 +75,8 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
   SetVariables(job_.variables);
   bool needs_gateways = false;
   for (const ProcessRange& range : plan.ranges) {
+    // Without a supervisor, only the gateways tell it that no further allocation is needed.
+    needs_gateways |= range.role == ProcessRole::kAllocation;
     if (range.command.empty() || range.role == ProcessRole::kAllocation) continue;
     if (range.role == ProcessRole::kWorker && !host_deadline_) {
       worker_variables_ = BindStepsToNode(options_.directory / "workers",
@@ -194,14 +198,14 @@ bool NodeAgent::HasLiveMaster() const {
 std::optional<std::string> NodeAgent::DescribeLossOfRun() const {
   // A host with only replicas stays for the resume of a run that was stopped.
   const bool has_only_replicas = !has_ranks() && !HasRole(options_.plan, ProcessRole::kGateway);
-  if (!site_monitor_ || HasLiveMaster() || has_only_replicas) return std::nullopt;
+  if (!site_monitor_ || HasLiveMaster() || has_only_replicas || allocations_.IsBusy()) return std::nullopt;
   // After the ensemble, workers take as long as they like, but a holder still waits for the outcome.
   if (site_monitor_->GetFinalState() && holder_slots_.empty()) return std::nullopt;
   return site_monitor_->DescribeLossOfRun(master_site_probe_->IsRefused());
 }
 
 void NodeAgent::ReportRanks() {
-  if (!job_.mpi_reissue.is_enabled() || !has_ranks()) return;
+  if (!job_.mpi_reissue.is_enabled() || std::ranges::none_of(options_.plan.ranges, StartsRanks)) return;
   AgentRanks report;
   for (const auto& process : processes_) {
     if (process->state.is_reissued) report.ranks.Insert(process->state.index);
@@ -221,9 +225,7 @@ void NodeAgent::RestartRank(ProcessId dead) {
     return process->state.is_reissued && process->state.index == dead.rank;
   });
   if (entry == processes_.end()) {
-    const auto& ranges = options_.plan.ranges;
-    const auto range = std::ranges::find_if(
-        ranges, [](const auto& other) { return IsRank(other.role) && !other.command.empty(); });
+    const auto range = std::ranges::find_if(options_.plan.ranges, StartsRanks);
     Process& process = AddProcess(*range, ProcessRole::kWorker, dead.rank);
     process.state.incarnation = dead.incarnation;
     process.is_requested_start = true;
@@ -619,6 +621,7 @@ bool NodeAgent::IsConnectedToGateway() const {
 }
 
 bool NodeAgent::HaveRanksEnded() const {
+  if (!allocations_.HaveSharesEnded() && !(site_monitor_ && site_monitor_->GetFinalState())) return false;
   return has_ranks() && std::ranges::all_of(processes_, [](const auto& process) {
            return !IsRank(process->state.role) || process->state.has_ended;
          });

@@ -57,7 +57,7 @@ class NodeAgent {
 
   // Whether it has been told to terminate and its processes have exited.
   bool IsStopped() const;
-  // Whether it has ranks, and each has ended.
+  // Whether it has ranks, and each has ended, also those of its allocations.
   bool HaveRanksEnded() const;
   bool HasRunningUnit() const;
   std::optional<TimePoint> GetHostDeadline() const;

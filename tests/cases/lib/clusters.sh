@@ -1,6 +1,6 @@
 # Preamble of the cluster cases, with their fixtures: a private Slurm cluster and a private sshd on loopback.
 # The fixtures require root. Their daemons are background jobs of the case, so they are terminated at its exit.
-source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+[ -v work_directory ] || source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 PATH=$PATH:/usr/sbin
 # Without a configuration file, any Slurm command looks for a controller in DNS. Inherited variables could select
 # another cluster or allocation.

@@ -4,9 +4,6 @@
 # Trigger: the ssh connection to a Slurm site's submit_host is down for over 30 s, as in a cut or while the master's
 # host is down. The agent there then releases the allocation, kills its running members, and stops the site's gateways.
 # An ssh site goes on. In this case only ssh is lost: the master and the links stay up.
-# Likely cause: AgentDaemon::HasJobEnded (src/launcher/agent/agent_daemon.cc). The agent has a range of workers, but
-# they run under srun, so HaveRanksEnded finds none that has not ended.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/clusters.sh"
 start_slurm
 

@@ -1,0 +1,3 @@
+#!/bin/bash
+# slurm_site_stops_when_all_packets_are_lost.sh, with launcher = "ssh".
+LAUNCHER=ssh exec bash "$(dirname "$0")/slurm_site_stops_when_all_packets_are_lost.sh"
