@@ -59,3 +59,9 @@ stays a round trip of its own.
 
 Reading that code showed a fault: the join of a gateway that had died during a cut could arrive after its successor's. The
 listener took it for a restart after a clock step, and retired the live incarnation for good.
+
+## Redials
+
+Dialers tried every 190 ms, and the listener began a TLS handshake for each queued connection, abandoned or not. Two gateways on one
+processor never caught up with 19 sites after a pause of 20 s. The listener now drops a connection that its peer has closed, which
+costs one `poll`, and the interval grows to 1/32 of the outage, at most 3 s. So a heal is noticed at most 3% of the outage later.

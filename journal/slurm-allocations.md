@@ -119,3 +119,9 @@ Since Slurm 20.11 a step waits for processors that another step holds, so a memb
 `OOMKillStep` would end all workers for one member. `srun` takes `--oom-kill-step=0` only in recent versions, so the
 agent sets `SLURM_OOM_KILL_STEP=0`, which older ones ignore. The manual page calls it `SLURM_OOMKILLSTEP`, but
 `src/srun/opt.c` reads the former. This was read in the source and not run: the tests' Slurm is 22.05.
+
+## The loss of ssh
+
+An agent without a supervisor ended 30 s after its ranks had. Workers under `srun` are not its processes, so on a submit host that
+was true at once, and a cut released the allocation. Its shares must now have ended too, or a gateway must have announced the end,
+for which the agent connects to its site's gateways. `*_site_stops_when_all_packets_are_lost` cover each launcher.

@@ -31,6 +31,13 @@ struct ControlReply {
   METACOMM_FIELDS(error, status)
 };
 
+// It exists while a direction of the link is cut.
+std::string GetCutPath(const std::string& output_directory, const std::string& first_site,
+                       const std::string& second_site) {
+  return fmt::format("{}/testbed/cut+{}+{}", output_directory, std::min(first_site, second_site),
+                     std::max(first_site, second_site));
+}
+
 // Names the control socket through a directory descriptor, because sun_path holds only 108 bytes.
 class ControlAddress {
  public:
@@ -48,8 +55,15 @@ class ControlAddress {
 
 class Emulator {
  public:
-  Emulator(EventLoop& loop, const std::vector<EmulatedLink>& links) {
-    for (const EmulatedLink& link : links) links_.emplace_back(loop, link);
+  Emulator(EventLoop& loop, const std::string& output_directory) : output_directory_(output_directory) {
+    for (const EmulatedLink& link : ReadEmulatorConfiguration(output_directory))
+      PublishCut(links_.emplace_back(loop, link));
+  }
+  ~Emulator() {
+    for (Link& link : links_) {
+      link.cutting_sites = {};
+      PublishCut(link);
+    }
   }
 
   void ApplyCommand(const LinkCommand& command) {
@@ -62,6 +76,7 @@ class Emulator {
         has_match = true;
         if (command.direction != LinkCommand::Direction::kInbound) ApplyToDirection(command, link, side);
         if (command.direction != LinkCommand::Direction::kOutbound) ApplyToDirection(command, link, 1 - side);
+        PublishCut(link);
       }
     }
     if (!has_match) {
@@ -116,6 +131,16 @@ class Emulator {
     link.proxy.SetCut(direction, !cutting_sites.empty());
   }
 
+  void PublishCut(const Link& link) const {
+    const std::string path = GetCutPath(output_directory_, link.sites[0], link.sites[1]);
+    if (link.cutting_sites[0].empty() && link.cutting_sites[1].empty()) {
+      unlink(path.c_str());
+    } else {
+      std::ofstream(path).close();
+    }
+  }
+
+  const std::string output_directory_;
   std::list<Link> links_;
 };
 
@@ -158,7 +183,7 @@ void RunEmulator(const std::string& output_directory) {
   const FileDescriptor termination = OpenTerminationSignal();
   EventLoop loop;
   // Listening comes first: a second emulator fails here, before it can replace the control socket.
-  Emulator emulator(loop, ReadEmulatorConfiguration(output_directory));
+  Emulator emulator(loop, output_directory);
 
   const ControlAddress address(output_directory);
   const FileDescriptor control(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -171,6 +196,11 @@ void RunEmulator(const std::string& output_directory) {
   loop.Run();
   unlink(address.path());
   std::ofstream(output_directory + "/testbed/status.json") << emulator.FormatStatus() << '\n';
+}
+
+bool IsLinkCut(const std::string& output_directory, const std::string& first_site,
+               const std::string& second_site) {
+  return access(GetCutPath(output_directory, first_site, second_site).c_str(), F_OK) == 0;
 }
 
 std::string SendLinkCommand(const std::string& output_directory, const LinkCommand& command) {

@@ -34,6 +34,10 @@ LinkCommand::Direction ParseLinkDirection(std::string_view text);
 // DIR/testbed/status.json.
 void RunEmulator(const std::string& output_directory);
 
+// Whether the running emulator has cut a direction of the link between the two sites.
+bool IsLinkCut(const std::string& output_directory, const std::string& first_site,
+               const std::string& second_site);
+
 // Returns the status of all links as JSON, once the running emulator has applied `command`.
 // Throws kInvalidArgument if the run has no such link, and kSystem if its emulator does not answer.
 std::string SendLinkCommand(const std::string& output_directory, const LinkCommand& command);

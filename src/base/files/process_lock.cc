@@ -20,7 +20,9 @@
 #include "base/files/file_system.h"
 #include "base/files/pinned_directory.h"
 #include "base/system/background_thread.h"
+#include "base/system/emulated_host.h"
 #include "base/system/file_descriptor.h"
+#include "base/text.h"
 
 namespace metacomm {
 namespace {
@@ -278,6 +280,8 @@ std::optional<LockHolder> ConfirmLockHolder(const std::string& path, const LockT
 }
 
 std::string GetHostName() {
+  if (const std::string directory = GetEnvironmentVariable(kEmulatedHostVariable); !directory.empty())
+    return directory.substr(directory.rfind('/') + 1);
   char name[256] = {};
   if (gethostname(name, sizeof name - 1) != 0) ThrowSystemError("gethostname");
   return name;

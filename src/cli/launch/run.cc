@@ -5,12 +5,14 @@
 #include "cli/command.h"
 #include "cli/launch/manual_options.h"
 #include "cli/launch/table_options.h"
+#include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/job_outcome.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_restoration.h"
 #include "launcher/preflight/preflight.h"
 #include "launcher/ssh/deployment.h"
+#include "launcher/supervisor/emulated_origin.h"
 #include "launcher/supervisor/row_append.h"
 #include "table/input/table_job.h"
 #include "wire/directory_layout.h"
@@ -104,7 +106,7 @@ CommandAction DefineRun(CLI::App& command) {
     if (*appended_row_count > 0)
       AppendRows(options, kFirstCallFile, *appended_row_count, [](const LaunchPlan&) {});
     if (options.join_live_run) options.join_live_run(options);
-    return RunJob(options);
+    return HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
   };
 }
 
@@ -120,7 +122,7 @@ CommandAction DefineRestoreCalls(CLI::App& command) {
     Config config = LoadConfig(arguments->config_path);
     config.sites = {config.sites[std::exchange(config.master_site, 0)]};
     const SiteConfig& site = config.sites.front();
-    if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual ||
+    if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual || site.emulation ||
         config.replica_hosts.empty())
       return 0;
     DeployToSites(config, options.program);

@@ -3,6 +3,7 @@
 
 #include "base/quantity.h"
 #include "cli/command.h"
+#include "launcher/emulation/emulated_hosts.h"
 #include "launcher/faults/fault_injector.h"
 #include "testbed/emulator.h"
 
@@ -21,6 +22,7 @@ struct TestbedOptions {
 int RunTestbedCommand(const std::string& name, TestbedOptions& options) {
   if (name == "emulate") {
     RunEmulator(options.output_directory);
+    EmulatedHosts(options.output_directory).RestoreAllHosts();
   } else if (name == "faults") {
     RunFaultSchedule(LoadFaultSchedule(options.schedule_path), options.output_directory);
   } else {

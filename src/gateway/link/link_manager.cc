@@ -18,7 +18,8 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 // A session off the backbone gets its data streams with the first packet of this size.
 constexpr size_t kMinDataFrameSize = 2000;
-// The interval between dials grows with the outage, so that the peers of an overloaded gateway let it recover.
+// The interval between dials grows with the outage, so that the peers of an overloaded gateway let it
+// recover.
 constexpr Duration kDialInterval = 190ms, kMaxDialInterval = 3s;
 constexpr int kOutageToDialIntervalRatio = 32;
 // Three round trips of 1.6 s behind a full queue fit into this.

@@ -426,4 +426,9 @@ bool IsAgentRunning(const Path& directory, const std::string& name) {
   return FindLockHolder(GetLockPath(directory, name)).has_value();
 }
 
+void TerminateAgent(const Path& directory, const std::string& name) {
+  const std::optional<LockHolder> holder = FindLockHolder(GetLockPath(directory, name));
+  if (holder && holder->is_local) kill(holder->pid, SIGTERM);
+}
+
 }  // namespace metacomm

@@ -37,5 +37,7 @@ pid_t StartSupervisor(const Path& output_directory);
 bool IsDaemonProcess(pid_t pid);
 
 bool IsAgentRunning(const Path& directory, const std::string& name);
+// Sends SIGTERM to the agent if it runs on this host.
+void TerminateAgent(const Path& directory, const std::string& name);
 
 }  // namespace metacomm

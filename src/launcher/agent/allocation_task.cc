@@ -7,6 +7,7 @@
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/allocation.h"
 #include "launcher/agent/node_agent.h"
+#include "launcher/emulation/emulated_batch.h"
 #include "liveness/running_clock.h"
 
 namespace metacomm {
@@ -20,16 +21,31 @@ std::string GetSlurmVariable(const char* name) {
   return text;
 }
 
-NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
+// What the batch system tells a task.
+struct TaskPlacement {
+  uint32_t index = 0, count = 1;
+  std::string host;
+  std::string job_id;                 // Empty if the allocation ends with its tasks.
+  std::optional<TimePoint> deadline;  // HostDeadline finds Slurm's.
+};
+
+TaskPlacement ReadTaskPlacement() {
+  if (const auto task = ReadEmulatedTask())
+    return {task->index, task->count, GetHostName(), "", task->deadline};
+  return {static_cast<uint32_t>(std::stoul(GetSlurmVariable("SLURM_PROCID"))),
+          static_cast<uint32_t>(std::stoul(GetSlurmVariable("SLURM_NTASKS"))),
+          GetEnvironmentVariable("SLURMD_NODENAME", GetHostName().c_str()), GetSlurmVariable("SLURM_JOB_ID")};
+}
+
+NodeAgentOptions PlanTask(const AllocationShare& share, const TaskPlacement& placement,
                           const CommandLine& rank_command) {
   const ProcessContext context = LoadProcessContext();
   const std::string& site_name = context.job.sites[context.site].name;
-  const std::string host = GetEnvironmentVariable("SLURMD_NODENAME", GetHostName().c_str());
+  const std::string& host = placement.host;
   setenv(kTaskContextVariable, std::to_string(ComputeContextId(site_name, DescribeEnvironment(host))).c_str(),
          1);
-  ProcessRange workers =
-      DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
-                    std::stoul(GetSlurmVariable("SLURM_NTASKS")), task_index, rank_command);
+  ProcessRange workers = DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
+                                       placement.count, placement.index, rank_command);
   workers.has_additional_workers = share.has_additional_workers;
   return {.plan = {.name = site_name + "@" + host + "+task",
                    .site = site_name,
@@ -40,7 +56,8 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
           .job_directory = context.job_directory,
           .directory = Path(context.job_directory).parent_path(),
           .code_directory = GetCodeDirectory(),
-          .session = context.launch_id};
+          .session = context.launch_id,
+          .host_deadline = placement.deadline};
 }
 
 // Slurm does not end a job whose srun has died. Its workers are still of use while they reach a gateway, so a
@@ -49,13 +66,11 @@ NodeAgentOptions PlanTask(const AllocationShare& share, uint32_t task_index,
 class AllocationTask {
  public:
   AllocationTask(const AllocationShare& share, const CommandLine& rank_command)
-      // The name does not match a job of the user, in which srun has only started a step.
-      : release_command_{"scancel", "--quiet", "--name=" + share.job_name, GetSlurmVariable("SLURM_JOB_ID")},
-        task_index_(std::stoul(GetSlurmVariable("SLURM_PROCID"))),
+      : job_name_(share.job_name),
         signals_(
             loop_, [this] { HandleTermination(); },
             [this](pid_t pid, ExitCode exit) { agent_.HandleChildExit(pid, exit); }),
-        agent_(loop_, PlanTask(share, task_index_, UnescapeRankCommand(rank_command)),
+        agent_(loop_, PlanTask(share, placement_, UnescapeRankCommand(rank_command)),
                {[this](const ProcessState& state) { SendMessage(AgentMessageType::kState, state); },
                 [this](int stream, std::string_view text) {
                   SendMessage(AgentMessageType::kOutput, ProcessOutput{stream, std::string(text)});
@@ -69,13 +84,15 @@ class AllocationTask {
     loop_.Run();
     KillChildren();
     if (!is_abandoned_) return static_cast<void>(WriteAll(STDOUT_FILENO, output_));
-    RunCommand(release_command_, "", 5min);
+    // The name does not match a job of the user, in which srun has only started a step.
+    if (!placement_.job_id.empty())
+      RunCommand({"scancel", "--quiet", "--name=" + job_name_, placement_.job_id}, "", 5min);
   }
 
  private:
   template <typename Message>
   void SendMessage(AgentMessageType type, const Message& message) {
-    output_ += FormatTaskMessage(task_index_, type, Serialize(message));
+    output_ += FormatTaskMessage(placement_.index, type, Serialize(message));
     FlushOutput();
   }
 
@@ -111,8 +128,7 @@ class AllocationTask {
     const bool is_repeat_due = is_busy && output_.empty() && now - report_time_ >= kBusyReportInterval;
     if (std::exchange(reported_state_, state) == state && !is_repeat_due) return;
     report_time_ = now;
-    TaskReport report{task_index_, is_busy, agent_.IsStopped(), std::nullopt,
-                      GetSlurmVariable("SLURM_JOB_ID")};
+    TaskReport report{placement_.index, is_busy, agent_.IsStopped(), std::nullopt, placement_.job_id};
     if (deadline) report.remaining_time = std::max<Duration>(*deadline - GetMonotonicTime(), 0s);
     SendMessage(AgentMessageType::kTaskReport, report);
   }
@@ -132,8 +148,8 @@ class AllocationTask {
     if (agent_.IsStopped() && (may_exit_ || is_abandoned_)) loop_.Stop();
   }
 
-  const CommandLine release_command_;
-  const uint32_t task_index_;
+  const std::string job_name_;
+  const TaskPlacement placement_ = ReadTaskPlacement();
   EventLoop loop_;
   SignalHandler signals_;
   std::string output_;  // Queued, since nothing reads it once srun has died.

@@ -9,6 +9,7 @@
 #include "base/quantity.h"
 #include "datatype/abi.h"
 #include "launcher/config/config_table.h"
+#include "launcher/config/emulated_site.h"
 #include "launcher/config/host.h"
 #include "launcher/config/host_list.h"
 #include "launcher/config/mpi_reissue_table.h"
@@ -180,7 +181,8 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
                                                  : table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
   site.cores_per_worker = table.GetInteger("cores_per_worker", 1, 1, 4096);
   ParsePlacement(table, site);
-  if (!table.Contains("workers")) {
+  ParseEmulatedSite(table, site);
+  if (!table.Contains("workers") && !site.emulation) {
     if (site.hosts.empty()) table.RejectKey("workers", "each site needs a number of workers, which may be 0");
     site.worker_count = site.hosts.size();
   }
@@ -201,8 +203,9 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.public_addresses = public_addresses;
   if (public_addresses.size() == 1)
     site.public_addresses.resize(site.gateway_count + kMaximumSpareGatewayCount, public_addresses.front());
-  const uint16_t default_port =
-      site.launcher == LauncherKind::kLocal ? 0 : kDefaultFirstPort + index * kPortCountPerSite;
+  const uint16_t default_port = site.launcher == LauncherKind::kLocal || site.emulation
+                                    ? 0
+                                    : kDefaultFirstPort + index * kPortCountPerSite;
   site.first_port = table.GetInteger("first_port", default_port, 1, UINT16_MAX - kPortCountPerSite);
   return site;
 }
@@ -215,11 +218,12 @@ SiteIndex FindSite(const Config& config, const ConfigTable& table, std::string_v
 }
 
 bool CanDial(const SiteConfig& dialing, const SiteConfig& listening, bool is_emulated) {
-  const bool is_dialing_local = dialing.launcher == LauncherKind::kLocal;
+  const bool is_dialing_local = dialing.launcher == LauncherKind::kLocal || dialing.emulation;
   const bool listens_on_loopback = listening.launcher == LauncherKind::kLocal && listening.address.empty() &&
                                    listening.link_listen_address.empty() &&
                                    listening.public_addresses.empty();
-  return !listening.is_dial_only && (is_dialing_local || !(listens_on_loopback || is_emulated));
+  return !listening.is_dial_only &&
+         (is_dialing_local || !(listens_on_loopback || listening.emulation || is_emulated));
 }
 
 // Chooses which site dials. Where both can, the master's site listens.
@@ -292,13 +296,19 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   SiteConfig& site = config.sites[config.master_site];
   HostList candidates = ParseHosts(root, "replica_hosts");
   if (root.Contains("replica_hosts") && (candidates.size() < 2 || candidates.size() > kMaximumReplicaCount ||
-                                         site.launcher == LauncherKind::kLocal)) {
+                                         site.launcher == LauncherKind::kLocal || site.emulation)) {
     root.RejectKey("replica_hosts", "needs two to five hosts, and a master's site that is not local");
   }
   config.named_replica_hosts = candidates;
   // From the end of the list, because gateways take its beginning.
   HostList hosts = site.gateway_hosts;
   hosts.insert(hosts.end(), site.hosts.begin(), site.hosts.end());
+  if (site.emulation) {
+    // The first login host requests the allocations, so it is the spare.
+    hosts = site.emulation->login_hosts;
+    if (root.Contains("master_host"))
+      root.RejectKey("master_host", "emulate_hosts determines this key; remove it");
+  }
   const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
   for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < kMaximumReplicaCount; ++host) {
     // A Slurm site's default gateway host has the local name, whatever master_host is.
@@ -347,6 +357,7 @@ void SelectSpareGatewayHosts(SiteConfig& site, const HostList& replica_hosts) {
   HostList candidates = site.hosts;
   if (site.launcher == LauncherKind::kSlurm)
     candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};
+  if (site.emulation) candidates = site.emulation->login_hosts;
   candidates.insert(candidates.end(), replica_hosts.begin(), replica_hosts.end());
   for (const std::string& host : candidates) {
     if (site.spare_gateway_hosts.size() == kMaximumSpareGatewayCount) return;
@@ -408,7 +419,9 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "metacomm_path",
                                                                        "ssh_command",
                                                                        "slurm",
-                                                                       "send_program"});
+                                                                       "send_program",
+                                                                       "emulate_hosts",
+                                                                       "emulate_batch"});
   if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {
     root.RejectKey("site", fmt::format("expected 1 to {} [[site]] tables", kMaximumSiteCount));
   }

@@ -36,6 +36,21 @@ struct SlurmConfig {
   Duration idle_timeout = 2min;
 };
 
+struct EmulatedBatch {
+  std::optional<Duration> time_limit;
+  Duration queue_wait{};
+  bool announces_limit = true;
+};
+
+// See emulated_site.h.
+struct SiteEmulation {
+  std::vector<std::string> compute_hosts, login_hosts;
+  uint32_t core_count = 1, gpu_count = 0;  // Of each compute host.
+  uint64_t memory_size = 0;                // 0 is unspecified.
+  std::optional<EmulatedBatch> batch;
+  std::string output_directory;
+};
+
 struct SiteConfig {
   std::string name;
   SiteIndex position = 0;   // In the file, which orders the ranks. See placement.h for its index.
@@ -66,6 +81,7 @@ struct SiteConfig {
   std::string metacomm_path;
   CommandLine ssh_command = {"ssh"};
   SlurmConfig slurm;
+  std::optional<SiteEmulation> emulation;
 };
 
 struct LinkConfig {

@@ -22,6 +22,8 @@ SocketAddress AssignAddress(const SiteConfig& site, const std::vector<std::strin
                            (hosts.empty() || site.address.starts_with("127.") ||
                             std::ranges::count(site.gateway_hosts, hosts[index]) != 0);
   const std::string host = has_address ? site.address : hosts.empty() ? kLoopbackAddress : hosts[index];
+  if (site.first_port == 0 && port_offset == kReplicaPortOffset && !hosts.empty())
+    return {host, reservation.ReserveFreePortPair(kTakeoverPortOffset - kReplicaPortOffset)};
   if (site.first_port == 0) return {host, reservation.ReserveFreePort()};
   return {host, static_cast<uint16_t>(site.first_port + port_offset + index)};
 }

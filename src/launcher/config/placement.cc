@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
 #include "wire/directory_layout.h"
 
@@ -106,7 +107,7 @@ void KeepGatewayIndices(const SiteDescription& stored, SiteConfig& site) {
 
 void KeepReplicaIndices(const JobDescription& stored, Config& config) {
   const SiteConfig& site = config.sites[config.master_site];
-  if (!config.allows_replicas || site.launcher == LauncherKind::kLocal) return;
+  if (!config.allows_replicas || site.launcher == LauncherKind::kLocal || site.emulation) return;
   const HostList& named_hosts = config.named_replica_hosts;
   // That includes the master's host, which may have been a replica's, and then has one of the copies.
   const HostList eligible = JoinHosts(JoinHosts(config.replica_hosts, site.gateway_hosts), site.hosts);
@@ -139,6 +140,12 @@ void KeepStoredIndices(const JobDescription& stored, Config& config) {
 Config LoadStoredConfig(const Path& job_directory) {
   const JobDescription job = ReadJobDescription(job_directory);
   Config config = LoadConfig(job_directory / kConfigFile);
+  // The testbed is in the output directory, which may have been moved, and which a replica's directory is
+  // not.
+  const Path parent = std::filesystem::absolute(job_directory).parent_path();
+  if (HasEmulatedHosts(config))
+    BindEmulatedSites(std::filesystem::exists(parent / "testbed") ? parent : Path(job.origin_directory),
+                      config);
   const HostList replica_hosts = ListReplicaHosts(job, config);
   KeepStoredIndices(job, config);
   if (config.sites[config.master_site].launcher != LauncherKind::kLocal) config.replica_hosts = replica_hosts;

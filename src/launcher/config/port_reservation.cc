@@ -12,9 +12,9 @@ namespace metacomm {
 namespace {
 
 // Returns an invalid descriptor if the port is in use.
-FileDescriptor BindLoopbackPort(uint16_t port) {
+FileDescriptor BindLoopbackPort(uint16_t port, bool reuses_address = true) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
+  const int enabled = reuses_address ? 1 : 0;
   setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   if (bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return {};
@@ -32,6 +32,16 @@ uint16_t PortReservation::ReserveFreePort() {
   }
   sockets_.push_back(std::move(descriptor));
   return ports_.emplace_back(ntohs(address.sin_port));
+}
+
+uint16_t PortReservation::ReserveFreePortPair(uint16_t offset) {
+  while (true) {
+    const uint16_t port = ReserveFreePort();
+    // Without SO_REUSEADDR, the probe also fails for a port that another reservation holds.
+    if (port > UINT16_MAX - offset || !BindLoopbackPort(port + offset, /*reuses_address=*/false)) continue;
+    ReservePort(port + offset);
+    return port;
+  }
 }
 
 bool PortReservation::TryReservePort(uint16_t port) {

@@ -12,6 +12,8 @@ namespace metacomm {
 class PortReservation {
  public:
   uint16_t ReserveFreePort();
+  // Also reserves the port `offset` above it.
+  uint16_t ReserveFreePortPair(uint16_t offset);
   // Has no effect on a port that is being listened on.
   void ReservePort(uint16_t port);
   // Returns false if `port` is being listened on, or another reservation has it from this function.

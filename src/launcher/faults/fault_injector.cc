@@ -1,6 +1,7 @@
 #include "launcher/faults/fault_injector.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -13,6 +14,8 @@
 #include "base/files/file_system.h"
 #include "base/system/termination_signal.h"
 #include "launcher/config/host.h"
+#include "launcher/emulation/emulated_hosts.h"
+#include "launcher/takeover/holder_directory.h"
 #include "status/job_status.h"
 #include "wire/directory_layout.h"
 
@@ -62,7 +65,9 @@ class FaultInjector {
     UpdateSavedFraction();
     pending_faults_.remove_if([&](const Fault& fault) {
       if (fault.time > elapsed || fault.saved_fraction > saved_fraction_) return false;
-      if (fault.signal != 0) {
+      if (fault.processes.SelectsHosts()) {
+        ApplyHostFault(fault);
+      } else if (fault.signal != 0) {
         ApplyProcessFault(fault);
       } else {
         ApplyLinkFault(fault);
@@ -77,9 +82,63 @@ class FaultInjector {
   }
 
  private:
+  // After a takeover, that is a replica's.
+  const Path& GetSupervisorDirectory() {
+    if (GetMonotonicTime() < directory_expiry_time_) return supervisor_directory_;
+    directory_expiry_time_ = GetMonotonicTime() + 200ms;
+    const std::vector<Path> holders = ListLocalHolders(output_directory_);
+    const auto active = std::ranges::find_if(holders, [](const Path& directory) {
+      const HolderState state = ReadHolderState(directory);
+      return state.has_live_master && !state.IsStandby() && IsHolderLive(directory);
+    });
+    return supervisor_directory_ =
+               active == holders.end() ? ResolveOutputDirectory(output_directory_, false) : *active;
+  }
+
+  std::vector<ProcessStatus> ReadProcesses() {
+    return ConvertOrDefault<ProcessTable>(ReadJsonFile(GetSupervisorDirectory() / kProcessesFile)).processes;
+  }
+
+  std::vector<std::string> SelectHosts(const EmulatedHosts& hosts, const ProcessSelector& selector) {
+    const std::vector<ProcessStatus> processes = ReadProcesses();
+    const auto master = std::ranges::find(processes, "master", &ProcessStatus::role);
+    std::vector<std::string> names;
+    for (const EmulatedHost& host : hosts.hosts()) {
+      if (hosts.IsDown(host.name) || (!selector.site.empty() && host.site != selector.site)) continue;
+      const bool is_selected_host =
+          selector.role == "host" && host.kind == EmulatedHost::Kind::kCompute &&
+          (!selector.index || host.name == fmt::format("{}-{}", host.site, *selector.index));
+      const bool is_master_host =
+          selector.role == "master_host" && master != processes.end() && host.name == master->host;
+      if (selector.role == "site" || is_selected_host || is_master_host) names.push_back(host.name);
+    }
+    if (selector.role != "host") return names;
+    std::ranges::shuffle(names, random_);
+    names.resize(std::min<size_t>(names.size(), selector.count));
+    return names;
+  }
+
+  void ApplyHostFault(const Fault& fault) {
+    const EmulatedHosts hosts(output_directory_);
+    const std::vector<std::string> names = SelectHosts(hosts, fault.processes);
+    if (names.empty())
+      return RecordError(fault.action, fmt::format("no {} with emulate_hosts matches", fault.processes.role));
+    const auto record_event = [this, names, role = fault.processes.role](const char* action) {
+      RecordEvent({{"action", action}, {"time", GetUnixTime()}, {"role", role}, {"hosts", names}},
+                  fmt::format("{} {}", role, fmt::join(names, ", ")));
+    };
+    hosts.StopHosts(names, fault.erases_disks);
+    record_event("kill");
+    if (!fault.duration) return;
+    undo_actions_.emplace(GetMonotonicTime() + *fault.duration, [=] {
+      hosts.RestoreHosts(names);
+      record_event("restore");
+    });
+  }
+
   // Parsing the status of 640 workers takes a tenth of the poll interval.
   void UpdateSavedFraction() {
-    std::string text = ReadFileIfExists(output_directory_ + "/" + kMasterStatusFile).value_or("");
+    std::string text = ReadFileIfExists(GetSupervisorDirectory() / kMasterStatusFile).value_or("");
     if (text == status_text_) return;
     status_text_ = std::move(text);
     const Json status = Json::parse(status_text_, nullptr, /*allow_exceptions=*/false);
@@ -96,8 +155,7 @@ class FaultInjector {
   std::vector<Process> SelectProcesses(const Fault& fault) {
     const ProcessSelector& selector = fault.processes;
     std::vector<Process> candidates;
-    const auto table = ConvertOrDefault<ProcessTable>(ReadJsonFile(output_directory_ + "/" + kProcessesFile));
-    for (const ProcessStatus& entry : table.processes) {
+    for (const ProcessStatus& entry : ReadProcesses()) {
       const Process process{entry.role, entry.site, entry.rank.value_or(entry.index.value_or(0)), entry.pid,
                             entry.incarnation};
       if (process.role == selector.role && (selector.site.empty() || process.site == selector.site) &&
@@ -191,6 +249,8 @@ class FaultInjector {
   std::set<Process> paused_processes_;
   std::mt19937_64 random_;
   std::ofstream events_;
+  Path supervisor_directory_;
+  TimePoint directory_expiry_time_;
   std::string status_text_;
   double saved_fraction_ = 0;
 };

@@ -35,10 +35,14 @@ void RequireKey(const ConfigTable& table, std::string_view key) {
 
 ProcessSelector ParseProcessSelector(const ConfigTable& table, std::vector<std::string_view>& keys) {
   RequireKey(table, "role");
-  ProcessSelector selector{table.GetChoice("role", {"worker", "gateway", "master", "replica"}),
-                           table.GetString("site")};
+  ProcessSelector selector{
+      table.GetChoice("role", {"worker", "gateway", "master", "replica", "host", "master_host", "site"}),
+      table.GetString("site")};
+  if (selector.role == "site") RequireKey(table, "site");
+  keys.emplace_back("role");
+  if (selector.role == "site" || selector.role == "master_host") return selector;
   const char* index_key = selector.role == "worker" ? "rank" : "index";
-  keys.insert(keys.end(), {"role", "count", index_key});
+  keys.insert(keys.end(), {"count", index_key});
   if (table.Contains(index_key)) selector.index = table.GetInteger(index_key, 0, 0, UINT32_MAX);
   const bool selects_all = table.ContainsString("count") && table.GetString("count") == "all";
   selector.count = selects_all ? ProcessSelector::kAll : table.GetInteger("count", 1, 1, UINT32_MAX);
@@ -78,7 +82,12 @@ void AppendFaults(const ConfigTable& table, std::vector<Fault>& faults) {
   }
   if (fault.action == "pause" || fault.action == "cut" || fault.action == "shape")
     keys.emplace_back("duration");
+  if (fault.processes.SelectsHosts()) {
+    if (fault.signal != SIGKILL) table.RejectKey("action", R"(a host or site takes only "kill")");
+    keys.insert(keys.end(), {"duration", "erase"});
+  }
   table.CheckKeys(keys);
+  fault.erases_disks = table.GetBoolean("erase", false);
   fault.duration = table.GetParsed("duration", std::optional<Duration>(), ParseDuration);
 
   const Offset start = table.GetParsed("at", Offset(), ParseOffset);
@@ -106,7 +115,7 @@ FaultSchedule ParseFaultSchedule(std::string_view text, const std::string& path)
   FaultSchedule schedule{.seed = static_cast<uint64_t>(seed.value_or(1))};
   for (const ConfigTable& table :
        root.GetTables("fault", {"action", "at", "site", "repeat", "interval", "duration", "role", "count",
-                                "rank", "index", "peer", "direction", "bandwidth", "delay"})) {
+                                "rank", "index", "peer", "direction", "bandwidth", "delay", "erase"})) {
     AppendFaults(table, schedule.faults);
   }
   return schedule;

@@ -14,8 +14,11 @@ struct ProcessSelector {
   static constexpr uint32_t kAll = UINT32_MAX;
   std::string role;
   std::string site;               // Empty matches any site.
-  std::optional<uint32_t> index;  // The rank of a worker, or the index of a gateway or replica.
+  std::optional<uint32_t> index;  // The rank of a worker, or the index of a gateway, replica or host.
   uint32_t count = 1;
+
+  // These roles select emulated hosts, with all their processes.
+  bool SelectsHosts() const { return role == "host" || role == "master_host" || role == "site"; }
 };
 
 struct Fault {
@@ -27,7 +30,8 @@ struct Fault {
   int signal = 0;  // Sent to `processes`; 0 for a link fault.
   ProcessSelector processes;
   LinkCommand link_command;
-  std::optional<Duration> duration;  // After which a pause, cut or shape is undone.
+  std::optional<Duration> duration;  // After which a pause, cut, shape or kill of hosts is undone.
+  bool erases_disks = false;
 };
 
 struct FaultSchedule {

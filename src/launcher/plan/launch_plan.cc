@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/system/emulated_host.h"
+#include "launcher/config/emulated_site.h"
+#include "launcher/emulation/emulated_batch.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "wire/directory_layout.h"
@@ -54,6 +57,21 @@ std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t 
   return shares;
 }
 
+ProcessRange PlanAllocation(const SiteConfig& site, const AllocationShare& share, uint32_t index,
+                            const CommandLine& rank_command) {
+  ProcessRange range{.role = ProcessRole::kAllocation, .first_index = index};
+  if (site.emulation) {
+    range.command = MakeEmulatedAllocationCommand(site, share, rank_command);
+    range.allocation = {MakeEmulatedReleaseCommand(site, share), MakeEmulatedReasonQuery()};
+  } else {
+    range.command = MakeAllocationCommand(site, share, rank_command);
+    range.allocation = {MakeReleaseCommand(site, share), MakePendingReasonQuery(site, share)};
+  }
+  range.allocation.worker_count = share.worker_count;
+  range.allocation.idle_timeout = site.slurm.idle_timeout;
+  return range;
+}
+
 // Plans the agents of one site. An empty host is the host of `metacomm run`.
 class SitePlanner {
  public:
@@ -65,9 +83,12 @@ class SitePlanner {
     for (uint32_t index = 0; index < site_.gateway_count; ++index) {
       AddRange(GetHost(site_.gateway_hosts, index), MakeServiceRange(ProcessRole::kGateway, index));
     }
-    const auto& gateways = job_.sites[index_].gateways;
-    for (uint32_t index = site_.gateway_count; index < gateways.size(); ++index)
-      AddRange(gateways[index].site_address.host, MakeServiceRange(ProcessRole::kGateway, index));
+    const SiteDescription& description = job_.sites[index_];
+    for (uint32_t index = site_.gateway_count; index < description.gateways.size(); ++index) {
+      AddRange(
+          site_.emulation ? description.gateway_hosts[index] : description.gateways[index].site_address.host,
+          MakeServiceRange(ProcessRole::kGateway, index));
+    }
     if (index_ == config.master_site) {
       for (uint32_t index = 0; index < config.replica_count; ++index) {
         if (job_.IsRetiredHolder(index + 1)) continue;
@@ -130,14 +151,7 @@ class SitePlanner {
     uint32_t index = first_part_;
     for (const auto& share :
          DivideAllocations(site_, GetRemoteId(request_), workers.first_index, workers.count)) {
-      AddRange(host,
-               {ProcessRole::kAllocation,
-                index++,
-                1,
-                MakeAllocationCommand(site_, share, rank_command),
-                {MakeReleaseCommand(site_, share), MakePendingReasonQuery(site_, share), share.worker_count,
-                 site_.slurm.idle_timeout}},
-               moves ? 1 : 0);
+      AddRange(host, PlanAllocation(site_, share, index++, rank_command), moves ? 1 : 0);
     }
     AgentPlan& agent = AddRange(host, workers, moves ? 1 : 0);
     if (moves) agent.placement = AgentPlacement::kSupervisorHost;
@@ -183,9 +197,14 @@ class SitePlanner {
 AgentPlan PlanTestbedAgent(const LaunchRequest& request, const std::string& name) {
   const Path& directory = request.output_directory;
   AgentPlan agent{.name = name, .host = GetHostName(), .placement = AgentPlacement::kOrigin};
-  agent.relay_command = MakeRelayCommand(request, {}, "", agent);
-  if (std::ranges::any_of(request.config.links,
-                          [](const auto& link) { return link.emulation.has_value(); })) {
+  SiteConfig site;
+  const bool has_emulated_hosts = HasEmulatedHosts(request.config);
+  // It belongs to no emulated host, and so survives their faults.
+  if (has_emulated_hosts) site.command_prefix = {"env", fmt::format("{}=", kEmulatedHostVariable)};
+  agent.relay_command = MakeRelayCommand(request, site, "", agent);
+  if (has_emulated_hosts || std::ranges::any_of(request.config.links, [](const auto& link) {
+        return link.emulation.has_value();
+      })) {
     agent.ranges.push_back(
         {ProcessRole::kLinkEmulator, 0, 1, {kMetacommCommand, "testbed", "emulate", directory}});
   }

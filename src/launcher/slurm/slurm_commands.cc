@@ -80,6 +80,22 @@ std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank
   return fmt::format("{}-{:016x}-{}", prefix, run_id, first_rank);
 }
 
+CommandLine MakeTaskCommand(const SiteConfig& site, const AllocationShare& share,
+                            const CommandLine& rank_command) {
+  CommandLine task_command = MakeSiteCommand(
+      site, /*is_remote=*/true,
+      {"allocation-task", "--job-name=" + share.job_name, fmt::format("--first-rank={}", share.first_rank),
+       fmt::format("--count={}", share.worker_count),
+       fmt::format("--additional-workers={}", site.has_automatic_workers)});
+  // The nodes may have a directory that the submit host lacks. srun passes on a relative one that it has.
+  if (site.working_directory.starts_with('/'))
+    task_command.push_back("--working-directory=" + site.working_directory);
+  task_command.emplace_back("--");
+  for (const std::string& word : rank_command)
+    task_command.push_back(HasOnlyColons(word) ? word + ':' : word);
+  return task_command;
+}
+
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
                                   const CommandLine& rank_command) {
   const uint32_t workers_per_node = (share.worker_count + share.node_count - 1) / share.node_count;
@@ -101,15 +117,7 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
   if (!site.has_automatic_workers)
     command.push_back(fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker));
   const CommandLine name_option = {"--job-name=" + share.job_name};
-  CommandLine task_command =
-      MakeSiteCommand(site, /*is_remote=*/true,
-                      {"allocation-task", name_option[0], fmt::format("--first-rank={}", share.first_rank),
-                       fmt::format("--count={}", share.worker_count),
-                       fmt::format("--additional-workers={}", site.has_automatic_workers)});
-  // The nodes may have a directory that the submit host lacks. srun passes on a relative one that it has.
-  if (site.working_directory.starts_with('/'))
-    task_command.push_back("--working-directory=" + site.working_directory);
-  task_command.emplace_back("--");
+  const CommandLine task_command = MakeTaskCommand(site, share, rank_command);
   std::vector<CommandLine> parts = {command, site.slurm.options, name_option, task_command};
   const bool takes_whole_nodes =
       site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task");
@@ -123,7 +131,6 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
   }
   command.clear();
   for (const CommandLine& words : parts) AppendWords(command, words);
-  for (const std::string& word : rank_command) command.push_back(HasOnlyColons(word) ? word + ':' : word);
   return command;
 }
 

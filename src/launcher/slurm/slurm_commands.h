@@ -30,6 +30,9 @@ constexpr const char* kNoStepKillAssignment = "SLURM_OOM_KILL_STEP=0";
 // The srun that requests a job for `share` and runs `rank_command` there.
 CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare& share,
                                   const CommandLine& rank_command);
+// The part of that command that runs on each node.
+CommandLine MakeTaskCommand(const SiteConfig& site, const AllocationShare& share,
+                            const CommandLine& rank_command);
 // Adds the names of `assignments` to an --export of slurm.options in a result of MakeAllocationCommand.
 void ExportTaskVariables(CommandLine& allocation_command, const std::vector<std::string>& assignments);
 // Adds `nodes` to the --exclude of such a command, which may name a file relative to `working_directory`.

@@ -201,6 +201,7 @@ class SiteDeployment {
 
 // Returns none for a site that is not reached with ssh.
 std::vector<std::string> ChooseHosts(const SiteConfig& site) {
+  if (site.emulation) return {};
   const std::string& submit_host = site.slurm.submit_host;
   if (site.launcher == LauncherKind::kSlurm && !submit_host.empty() && submit_host != GetHostName())
     return {submit_host};

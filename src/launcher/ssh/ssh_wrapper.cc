@@ -71,7 +71,7 @@ std::string FormatShellCommand(const CommandLine& command) {
 }
 
 CommandLine SshWrapper::WrapCommand(CommandLine command) {
-  if (!IsSshCommand(command)) return command;
+  if (!IsSshCommand(command) || command.front() == GetExecutablePath()) return command;
   // A script of that name would find this wrapper as its own ssh.
   const auto given = FindExecutable(command.front());
   std::string magic(2, '\0');

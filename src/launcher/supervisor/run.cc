@@ -12,7 +12,9 @@
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/agent/agent_daemon.h"
+#include "launcher/config/emulated_site.h"
 #include "launcher/config/job_directory.h"
+#include "launcher/emulation/emulated_hosts.h"
 #include "launcher/faults/fault_schedule.h"
 #include "launcher/ownership/job_continuity.h"
 #include "launcher/ownership/output_directory.h"
@@ -96,7 +98,8 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
   } else if (std::filesystem::exists(directory / kTakeoverFile)) {
     WriteStatusFile(directory / kTakeoverFile, TakeoverStatus{.reason = "no master has opened the log"});
   }
-  if (!prepared.emulated_links.empty()) WriteEmulatorConfiguration(directory, prepared.emulated_links);
+  if (!prepared.emulated_links.empty() || HasEmulatedHosts(options.config))
+    WriteEmulatorConfiguration(directory, prepared.emulated_links);
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
   options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
@@ -418,6 +421,10 @@ int RunJob(RunOptions options) {
   options.config.settings.origin_alias =
       (GetLogicalWorkingDirectory() / options.output_directory).lexically_normal();
   options.output_directory = directory.path();
+  if (HasEmulatedHosts(options.config)) {
+    BindEmulatedSites(directory.path(), options.config);
+    EmulatedHosts::WriteHostTable(directory.path(), options.config);
+  }
   return Launcher(options, directory.lock()).Run(is_additional ? live_plan : FindLivePlan(directory.path()));
 }
 

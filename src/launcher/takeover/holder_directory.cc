@@ -72,6 +72,8 @@ std::optional<Candidate> FindHolder(const Path& path) {
 
 }  // namespace
 
+bool IsHolderLive(const Path& holder_directory) { return InspectDirectory(holder_directory).is_live; }
+
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory) {
   return ReadSerializedFile<MasterCommand>(holder_directory / kMasterCommandFile);
 }

@@ -46,6 +46,8 @@ struct HolderState {
   bool IsStandby() const { return master_index.value_or(kOriginHolder) != index; }
 };
 
+// Whether the directory has a supervisor, and an agent that runs.
+bool IsHolderLive(const Path& holder_directory);
 // Returns nullopt if the file is missing or invalid.
 std::optional<MasterCommand> ReadMasterCommand(const Path& holder_directory);
 // Returns the output directory of the latest launch that a holder's directory knows of, or an empty path.

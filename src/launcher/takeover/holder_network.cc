@@ -24,8 +24,10 @@ Credentials MakeHolderCredentials(ProcessContext context, HolderIndex index) {
 bool HasTakeoverPorts(const JobDescription& job) {
   const GatewayDescription& gateway = job.sites[job.master_site].gateways.front();
   const int first_port = gateway.link_address.port - kLinkPortOffset;
-  return !job.replicas.empty() && gateway.site_address.port == first_port + kSitePortOffset &&
-         job.replicas.front().port == first_port + kReplicaPortOffset;
+  if (job.replicas.empty()) return false;
+  // Free ports are reserved for that only if the replicas have hosts.
+  return !job.replica_hosts.empty() || (gateway.site_address.port == first_port + kSitePortOffset &&
+                                        job.replicas.front().port == first_port + kReplicaPortOffset);
 }
 
 HolderNetwork::HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index,

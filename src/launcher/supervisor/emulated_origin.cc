@@ -1,0 +1,110 @@
+#include "launcher/supervisor/emulated_origin.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "base/system/emulated_host.h"
+#include "base/system/termination_signal.h"
+#include "launcher/agent/agent_daemon.h"
+#include "launcher/emulation/emulated_hosts.h"
+#include "launcher/process/child_process.h"
+#include "launcher/supervisor/job_monitor.h"
+#include "launcher/supervisor/status_reader.h"
+#include "launcher/supervisor/supervisor.h"
+#include "result_log/reader/log_location.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr int kOriginPollMilliseconds = 50;
+constexpr Duration kTestbedStopTimeout = 20s, kCancelTimeout = 1min;
+
+// Returns the number of a termination signal that arrives within the poll interval, or 0.
+int PollSignal(const FileDescriptor& signals) {
+  pollfd request{.fd = signals.get(), .events = POLLIN};
+  signalfd_siginfo information{};
+  if (poll(&request, 1, kOriginPollMilliseconds) > 0)
+    std::ignore = read(signals.get(), &information, sizeof information);
+  return static_cast<int>(information.ssi_signo);
+}
+
+// Returns the launcher's exit status, or nullopt if its host has gone down.
+std::optional<int> AwaitLauncher(pid_t pid, const EmulatedHosts& hosts, const FileDescriptor& signals) {
+  int status = 0;
+  while (!hosts.IsDown(GetHostName())) {
+    if (waitpid(pid, &status, WNOHANG) == pid)
+      return WIFEXITED(status) ? WEXITSTATUS(status) : kExitInterrupted;
+    if (const int signal = PollSignal(signals)) kill(pid, signal);
+  }
+  kill(pid, SIGKILL);
+  waitpid(pid, &status, 0);
+  return std::nullopt;
+}
+
+// Returns the exit status with which the job has ended at the replicas.
+std::optional<int> FindReplicaOutcome(const Path& output_directory) {
+  std::optional<int> exit_status;
+  for (const Path& directory : ListLocalHolders(output_directory)) {
+    const std::optional<int> holder_status = ReadRunStatus(directory).exit_status;
+    if (holder_status) exit_status = std::min(*holder_status, exit_status.value_or(*holder_status));
+  }
+  return exit_status;
+}
+
+// Returns the job's exit status if it has ended meanwhile.
+std::optional<int> AwaitOrigin(const Path& output_directory, const EmulatedHosts& hosts,
+                               const FileDescriptor& signals) {
+  LogMessage("the emulated host of this command is down; `metacomm status` shows the job meanwhile");
+  std::optional<int> exit_status = FindReplicaOutcome(output_directory);
+  for (; !exit_status && hosts.IsDown(GetHostName()); exit_status = FindReplicaOutcome(output_directory)) {
+    if (PollSignal(signals) == 0) continue;
+    RunCommand({GetExecutablePath(), "cancel", output_directory}, "", kCancelTimeout);
+    exit_status = kExitInterrupted;
+    break;
+  }
+  if (!exit_status) return std::nullopt;
+  // Only the origin's supervisor would have stopped the agents of its host.
+  for (const AgentPlan& agent : ReadLaunchPlan(output_directory).value_or(LaunchPlan()).agents) {
+    if (!agent.is_remote) TerminateAgent(output_directory, agent.name);
+  }
+  hosts.RestoreAllHosts();
+  WaitUntil(kTestbedStopTimeout, [&] { return !FindLivePlan(output_directory); });
+  return exit_status;
+}
+
+}  // namespace
+
+int RunJobOnEmulatedOrigin(RunOptions options) {
+  const Path directory =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(options.output_directory));
+  const EmulatedHosts hosts(directory);
+  if (!FindLivePlan(directory)) hosts.RestoreAllHosts();
+  sigset_t original_mask;
+  sigprocmask(SIG_SETMASK, nullptr, &original_mask);
+  const FileDescriptor signals = OpenTerminationSignal();
+  while (true) {
+    const pid_t pid = fork();
+    if (pid < 0) ThrowSystemError("cannot create a process for the launcher");
+    if (pid == 0) {
+      setpgid(0, 0);  // The terminal's signals would otherwise arrive twice.
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      sigprocmask(SIG_SETMASK, &original_mask, nullptr);
+      setenv(kEmulatedHostVariable, hosts.GetHostDirectory(GetHostName()).c_str(), 1);
+      return RunJob(options);
+    }
+    if (const std::optional<int> exit_status = AwaitLauncher(pid, hosts, signals)) return *exit_status;
+    const std::optional<int> exit_status = AwaitOrigin(directory, EmulatedHosts(directory), signals);
+    if (exit_status > kExitFailure) {
+      LogMessage("the job has stopped; the same command resumes it");
+      return *exit_status;
+    }
+    options.fault_schedule.clear();
+    options.accepts_changes = options.recomputes = options.adopts_run = false;
+  }
+}
+
+}  // namespace metacomm
