@@ -8,12 +8,14 @@ PYTHON ?= /usr/bin/python3
 JOB_COUNT ?= $(shell nproc)
 # An end-to-end test runs many processes, so each pytest worker gets two cores.
 PYTEST_WORKER_COUNT ?= $(shell echo $$(($(JOB_COUNT) < 4 ? 2 : $(JOB_COUNT) / 2)))
+# A bug case mostly waits.
+CASE_WORKER_COUNT ?= $(shell echo $$((2 * $(PYTEST_WORKER_COUNT))))
 
 STAGE_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/stage
 S390X_GATEWAY := $(abspath $(BUILD_DIRECTORY))/s390x/bin/metacomm
 OLD_COMPILERS := $(abspath $(BUILD_DIRECTORY))/portable/old-compilers
 PYTEST := METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX=$(STAGE_DIRECTORY) \
-  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT)
+  $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --durations 10
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
 .PHONY: all-end-to-end-tests bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
@@ -62,7 +64,7 @@ end-to-end-tests: build-tests build-cross
 	$(PYTEST)
 
 bug-cases: build-tests
-	$(PYTEST) tests/cases/test_bug_cases.py
+	$(PYTEST) --numprocesses $(CASE_WORKER_COUNT) tests/cases/test_bug_cases.py
 
 # Includes the tests of test-s390x and test-portable.
 all-end-to-end-tests: build-tests build-cross build-s390x build-portable
@@ -85,7 +87,7 @@ build-portable:
 test-portable: build-tests build-portable
 	METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTEST) tests/test_portable.py
 
-lint: build-tests
+lint: dependencies
 	scripts/install_dependencies.sh lint
 	JOB_COUNT=$(JOB_COUNT) scripts/lint.sh $(BUILD_DIRECTORY)
 

@@ -1,9 +1,9 @@
 #!/bin/bash
 # Checks the format of all sources and runs the static analysers. Reports every finding before it fails.
-# Usage: scripts/lint.sh BUILD_DIRECTORY    (configured with METACOMM_BUILD_TESTS=ON, and built)
+# Usage: scripts/lint.sh BUILD_DIRECTORY    (it configures BUILD_DIRECTORY/lint)
 set -uo pipefail
 
-build_directory=$(realpath "${1:?usage: scripts/lint.sh BUILD_DIRECTORY}")
+build_directory=$(realpath -m "${1:?usage: scripts/lint.sh BUILD_DIRECTORY}/lint")
 cd "$(dirname "$0")/.." || exit
 PATH=$PATH:${XDG_CACHE_HOME:-$HOME/.cache}/metacomm/tools/bin
 job_count=${JOB_COUNT:-$(nproc)}
@@ -23,8 +23,10 @@ check_cpp_format() {
   list_files '*.c' '*.cc' '*.h' '*.hpp' | xargs -0 -P "$job_count" -n 32 clang-format-19 --dry-run --Werror
 }
 
-# The largest files start first, so that none is left to run alone at the end.
+# Each file is analysed by itself, which shows the missing includes that a unity build hides. The largest start first, so
+# that none is left to run alone at the end.
 analyze_cpp() {
+  cmake -S . -B "$build_directory" -G Ninja -DMETACOMM_BUILD_TESTS=ON -DMETACOMM_UNITY_BUILD=OFF >/dev/null || return
   list_files '*.cc' | xargs -0 ls --zero -S |
     xargs -0 -P "$job_count" -n 1 clang-tidy-19 --quiet -p "$build_directory" \
       --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/^[0-9]* warnings\? generated\.$/d'
