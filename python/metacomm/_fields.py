@@ -157,6 +157,11 @@ def annotate_labelled_array(name: str, path: str, value: Any) -> dict[str, Annot
         }
         if names:
             field.attributes["dimensions"] = "/".join(map(str, names))
+    # rioxarray keeps the reference system in a scalar coordinate.
+    for source, _ in sources.values():
+        attributes = getattr(source, "attrs", {})
+        if system := attributes.get("crs_wkt") or attributes.get("spatial_ref") or attributes.get("crs"):
+            fields[name].attributes["crs"] = str(system)
     return fields
 
 

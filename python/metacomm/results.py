@@ -403,12 +403,18 @@ class Results(Mapping[str, Field]):
         exceedance: Sequence[float] = (),
         unit_ids: Sequence[int] | None = None,
         by_position: bool = False,
+        missing_as: float | str | None = None,
+        weight: str | None = None,
+        return_periods: Sequence[float] = (),
     ) -> dict[str, numpy.ndarray]:
         """Returns the statistics of `metacomm summarize` for each element of `field`, over the saved units.
 
         The keys are count, mean, standard_deviation, minimum, maximum, quantile (for each of `quantiles`, in
-        percent) and exceedance (the share of the values above each threshold in `exceedance`). Members whose
-        units or coordinates differ are refused, unless `by_position` is true.
+        percent), exceedance and exceedance_count (the share and number of the values above each threshold in
+        `exceedance`). The column `weight` adds exceedance_weight, and return_level for `return_periods`.
+
+        Members whose units or coordinates differ are refused, unless `by_position` is true. So is an element
+        that is missing in only some members, unless `missing_as` is a number for it, or "omit".
         """
         import numpy
 
@@ -424,6 +430,9 @@ class Results(Mapping[str, Field]):
             thresholds=list(map(float, exceedance)),
             has_unit_ids=unit_ids is not None,
             by_position=bool(by_position),
+            missing_as="" if missing_as is None else str(missing_as),
+            weight=weight or "",
+            return_periods=list(map(float, return_periods)),
             temporary_directory=str(directory) if os.access(directory, os.W_OK) else tempfile.gettempdir(),
         )
         warn_of_results(reply["warnings"])

@@ -89,10 +89,10 @@ RunResults::RunResults(const std::string& output_directory, UnitScope scope)
     if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
       layouts_.emplace(type_id, type);
   }
-  const bool is_self_describing = is_table_run || job.attributes == python::kJobAttributes;
-  if (is_self_describing) UniteLayouts();
-  if (!is_self_describing || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
-  job_layout_ = is_self_describing ? &layouts_.begin()->second : &layouts_.at(job_type->id());
+  is_self_describing_ = is_table_run || job.attributes == python::kJobAttributes;
+  if (is_self_describing_) UniteLayouts();
+  if (!is_self_describing_ || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
+  job_layout_ = is_self_describing_ ? &layouts_.begin()->second : &layouts_.at(job_type->id());
   if (is_table_run) {
     if (std::optional<StoredTable> table = LoadLoggedTable(output_directory, job.attributes))
       table_job_ = std::move(table->job);
@@ -131,17 +131,25 @@ void RunResults::RestrictLayouts(const RangeSet& units) {
                               get_annotations);
   };
   const RangeSet saved_units = units.Intersect(state().saved_units);
-  if (saved_units.empty() || std::ranges::all_of(layouts_, has_job_annotations)) return;
+  // The layouts of such a run also differ in shapes, types and missing values.
+  const bool may_have_unused_layouts =
+      is_self_describing_ && layouts_.size() > 1 && saved_units.size() < state().saved_units.size();
+  if (saved_units.empty() || (!may_have_unused_layouts && std::ranges::all_of(layouts_, has_job_annotations)))
+    return;
   job_layout_ = &GetLayout(reader_->ReadResult(saved_units.front()).type_id);
   RemoveUnusedLayouts(saved_units);
 }
 
+bool RunResults::HasFlattenedVariables() const {
+  return std::ranges::any_of(job_layout_->variables(), [](const ResultVariable& variable) {
+    return variable.attributes.contains(kOwnShapeAttribute) ||
+           variable.attributes.contains(kOwnDimensionsAttribute);
+  });
+}
+
 void RunResults::RestoreShapes() {
-  const auto is_flattened = [](const ResultVariable& variable) {
-    return variable.attributes.contains(kOwnShapeAttribute);
-  };
+  if (!has_united_layouts_) return;
   std::vector<ResultVariable> variables = job_layout_->variables();
-  if (std::ranges::none_of(variables, is_flattened)) return;
   std::vector<ResultLayout> own_layouts;
   own_layouts.reserve(layouts_.size());
   for (const auto& [type_id, layout] : layouts_) own_layouts.emplace_back(layout.type());
@@ -167,6 +175,7 @@ void RunResults::UniteLayouts() {
            std::ranges::equal(entry.second.variables(), first.variables(), {}, get_structure, get_structure);
   };
   if (std::ranges::all_of(layouts_, is_like_first)) return;
+  has_united_layouts_ = true;
   // The type of a result that was discarded must not shape the export.
   const std::vector<uint64_t> ordered_ids = RemoveUnusedLayouts(state().saved_units);
   // The fields of a Python run have one meaning, although release 0.2.0 stored no units or dimension names.

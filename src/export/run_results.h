@@ -20,6 +20,7 @@ class RunResults {
   // Throws kInvalidArgument if the directory has no ensemble.
   explicit RunResults(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
 
+  const std::string& output_directory() const { return output_directory_; }
   ResultReader& reader() { return *reader_; }
   const LogState& state() const { return reader_->state(); }
   uint64_t unit_count() const { return state().job->unit_count; }
@@ -44,8 +45,10 @@ class RunResults {
   // Removes the layouts that no result of `units` has, if their annotations could otherwise describe those
   // results. Other results cannot be read afterwards, and references to layouts become invalid.
   void RestrictLayouts(const RangeSet& units);
-  // After RestrictLayouts, undoes the flattening that only the removed layouts needed. Variables keep their
-  // indices.
+  // Whether a variable has lost its shape or its dimensions' names, because the layouts disagreed about them.
+  bool HasFlattenedVariables() const;
+  // After RestrictLayouts, undoes the flattening and the padding that only the removed layouts needed.
+  // Variables keep their indices.
   void RestoreShapes();
   const std::vector<std::string>& site_names() const { return site_names_; }
   // Returns the index as text if the job description is not readable.
@@ -61,6 +64,8 @@ class RunResults {
   std::optional<TableJob> table_job_;
   std::map<uint64_t, ResultLayout> layouts_;
   const ResultLayout* job_layout_ = nullptr;
+  bool is_self_describing_ = false;  // A table or Python run.
+  bool has_united_layouts_ = false;
   std::vector<std::string> site_names_;
   mutable std::once_flag call_rows_flag_, call_members_flag_;
   mutable std::optional<python::CallRows> call_rows_;

@@ -218,34 +218,37 @@ void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_si
 }
 
 RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {
-  const StatisticsOptions options{.probabilities = ConvertPercentiles(request.at("percentiles")),
-                                  .thresholds = request.at("thresholds"),
-                                  .temporary_directory = request.at("temporary_directory"),
-                                  .thread_count = GetProcessorCount(),
-                                  .is_by_position = request.at("by_position")};
+  const SummaryOptions options{{.probabilities = ConvertPercentiles(request.at("percentiles")),
+                                .thresholds = request.at("thresholds"),
+                                .temporary_directory = request.at("temporary_directory"),
+                                .thread_count = GetProcessorCount(),
+                                .return_periods = request.at("return_periods")},
+                               request.at("by_position"),
+                               ParseMissingValueRule(request.at("missing_as").get<std::string>()),
+                               request.at("weight")};
+  const RangeSet& saved_units = results_.state().saved_units;
+  const RangeSet selected_units = request.at("has_unit_ids") ? units.Intersect(saved_units) : saved_units;
+  // The layouts of other units must not shape the summary, and results_ must keep them.
+  std::optional<RunResults> selection;
+  if (results_.layouts().size() > 1 && selected_units.size() < saved_units.size()) {
+    selection.emplace(results_.output_directory()).RestrictLayouts(selected_units);
+    selection->RestoreShapes();
+  }
+  RunResults& results = selection ? *selection : results_;
   const FieldSummary summary =
-      SummarizeField(results_, request.at("has_unit_ids") ? units : results_.state().saved_units,
-                     FindNumericVariable(results_, request.at("field")), options);
+      SummarizeField(results, selected_units, FindNumericVariable(results, request.at("field")), options);
   Reply reply;
   reply.document["warnings"] =
       AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX))
           .ListWarnings();
-  const auto add_statistic = [&]<typename Number>(const char* name, const std::vector<Number>& values,
-                                                  std::vector<uint64_t> shape = {}) {
-    shape.insert(shape.end(), summary.shape.begin(), summary.shape.end());
+  for (const SummaryVariable& variable : summary.ListVariables(options)) {
+    std::vector<uint64_t> shape = summary.shape;
+    if (!variable.axis_name.empty()) shape.insert(shape.begin(), variable.axis_values.size());
     reply.document["statistics"].push_back(
-        Json::array({name, std::is_integral_v<Number> ? "int64" : "float64", shape}));
-    AppendBytes({reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(Number)},
-                reply.data);
-  };
-  const ElementStatistics& statistics = summary.statistics;
-  add_statistic("count", statistics.count);
-  add_statistic("mean", statistics.mean);
-  add_statistic("standard_deviation", statistics.standard_deviation);
-  add_statistic("minimum", statistics.minimum);
-  add_statistic("maximum", statistics.maximum);
-  add_statistic("quantile", statistics.quantiles, {options.probabilities.size()});
-  add_statistic("exceedance", summary.exceedance, {options.thresholds.size()});
+        Json::array({variable.name, variable.counts ? "int64" : "float64", shape}));
+    const auto bytes = variable.counts ? std::as_bytes(*variable.counts) : std::as_bytes(variable.values);
+    AppendBytes({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()}, reply.data);
+  }
   return reply;
 }
 

@@ -90,8 +90,9 @@ Json PlotSeries(const ElementStatistics& statistics, const PlotRequest& request)
 
 Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
   const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
-  const uint64_t layer_size = row_count * column_count, layer_count = summary.exceedance.size() / layer_size;
-  const auto layer = std::span(summary.exceedance)
+  const uint64_t layer_size = row_count * column_count,
+                 layer_count = summary.statistics.exceedance.size() / layer_size;
+  const auto layer = std::span(summary.statistics.exceedance)
                          .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
   Axis rows = ChooseAxis(request.rows, row_count, kMaxMapWidth);
   Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
@@ -105,17 +106,17 @@ Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
 
 // Returns the least and the greatest finite value of a scalar, or zeros if it has none.
 std::pair<double, double> FindFiniteRange(RunResults& results, const RangeSet& units,
-                                          const FieldSummary& summary, StatisticsOptions options) {
+                                          const FieldSummary& summary, SummaryOptions options) {
   const ElementStatistics& statistics = summary.statistics;
   std::vector<double> values = {statistics.minimum[0], statistics.maximum[0]};
   const uint64_t count = statistics.count[0];
   if (count > 2 && (std::isinf(values[0]) || std::isinf(values[1]))) {
     // These quantiles are the sorted values, apart from the rounding of their ranks.
-    options.probabilities.clear();
+    options.statistics.probabilities.clear();
     for (uint64_t rank = 0; rank < count; ++rank) {
       const double probability = static_cast<double>(rank) / static_cast<double>(count - 1);
-      options.probabilities.insert(
-          options.probabilities.end(),
+      options.statistics.probabilities.insert(
+          options.statistics.probabilities.end(),
           {std::nextafter(probability, 0.0), probability, std::nextafter(probability, 1.0)});
     }
     values = SummarizeField(results, units, summary.variable_index, options).statistics.quantiles;
@@ -177,11 +178,12 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   const ResultVariable& variable = results.job_layout().variables()[variable_index];
   const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
 
-  StatisticsOptions options{.temporary_directory = std::filesystem::temp_directory_path(),
-                            .thread_count = kPlotThreadCount,
-                            .is_by_position = true};
-  if (is_grid) options.thresholds = {request.threshold};
-  if (!is_grid) options.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
+  SummaryOptions options{
+      {.temporary_directory = std::filesystem::temp_directory_path(), .thread_count = kPlotThreadCount},
+      true,
+      {MissingValueRule::Kind::kOmit}};
+  if (is_grid) options.statistics.thresholds = {request.threshold};
+  if (!is_grid) options.statistics.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
   const RangeSet sample = SampleUnits(saved_units, sample_count);
@@ -197,9 +199,11 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
                {"unit_count", results.unit_count()},
                {"layer_count", 1}};
   if (!is_grid && summary.statistics.count.size() == 1) {
-    options.thresholds = ChooseBinEdges(FindFiniteRange(results, sample, summary, options), request.columns);
+    options.statistics.thresholds =
+        ChooseBinEdges(FindFiniteRange(results, sample, summary, options), request.columns);
     const FieldSummary bins = SummarizeField(results, sample, variable_index, options);
-    plot.update(PlotHistogram(summary.statistics, options.thresholds, bins.statistics.exceedance_counts));
+    plot.update(
+        PlotHistogram(summary.statistics, options.statistics.thresholds, bins.statistics.exceedance_counts));
   } else {
     plot.update(is_grid ? PlotMap(summary, request) : PlotSeries(summary.statistics, request));
   }

@@ -12,6 +12,7 @@
 #include "base/system/file_descriptor.h"
 #include "base/system/large_buffer.h"
 #include "summary/rank_selection.h"
+#include "summary/weighted_distribution.h"
 
 namespace metacomm {
 namespace {
@@ -107,7 +108,10 @@ class StatisticsBuilder {
     statistics_.maximum.resize(element_count_, -INFINITY);
     statistics_.quantiles.resize(element_count_ * options.probabilities.size(), NAN);
     statistics_.exceedance_counts.resize(element_count_ * options.thresholds.size());
-    if (!options.probabilities.empty() && source.member_count > block_capacity_) {
+    if (IsWeighted()) statistics_.exceedance_weights.resize(statistics_.exceedance_counts.size());
+    statistics_.return_levels.resize(element_count_ * options.return_periods.size(), NAN);
+    weight_sums_.resize(element_count_);
+    if (NeedsOrder() && source.member_count > block_capacity_) {
       while (files_.size() < part_count_) files_.emplace_back(options.temporary_directory);
     }
   }
@@ -117,10 +121,16 @@ class StatisticsBuilder {
     RunInParallel(files_.size(), options_.thread_count, [&](uint64_t part) { SelectFromFile(part); });
     for (uint64_t element = 0; element < element_count_; ++element) {
       double& deviation = statistics_.standard_deviation[element];
-      const uint64_t count = statistics_.count[element];
-      statistics_.mean[element] = count > 0 ? statistics_.mean[element] / count : NAN;
-      deviation = count > 0 ? std::sqrt(deviation / count) : NAN;
-      if (count == 0) statistics_.minimum[element] = statistics_.maximum[element] = NAN;
+      const double weight = weight_sums_[element];
+      statistics_.mean[element] = weight > 0 ? statistics_.mean[element] / weight : NAN;
+      deviation = weight > 0 ? std::sqrt(deviation / weight) : NAN;
+      if (statistics_.count[element] == 0) statistics_.minimum[element] = statistics_.maximum[element] = NAN;
+    }
+    for (size_t index = 0; index < statistics_.exceedance_counts.size(); ++index) {
+      const double weight = weight_sums_[index % element_count_];
+      const double weight_above = IsWeighted() ? statistics_.exceedance_weights[index]
+                                               : static_cast<double>(statistics_.exceedance_counts[index]);
+      statistics_.exceedance.push_back(weight > 0 ? weight_above / weight : NAN);
     }
     return std::move(statistics_);
   }
@@ -128,6 +138,8 @@ class StatisticsBuilder {
  private:
   using Selector = RankSelector<Real>;
 
+  bool IsWeighted() const { return !source_.weights.empty(); }
+  bool NeedsOrder() const { return !options_.probabilities.empty() || !options_.return_periods.empty(); }
   uint64_t GetPartEnd(uint64_t part) const { return std::min((part + 1) * part_size_, element_count_); }
 
   void AccumulateBlocks() {
@@ -144,11 +156,11 @@ class StatisticsBuilder {
         source_.read_members(first + row, std::min(task_size, row_count - row), rows + row * element_count_);
       });
       RunInParallel(part_count_, options_.thread_count,
-                    [&](uint64_t part) { AccumulatePart(part, rows, row_count); });
+                    [&](uint64_t part) { AccumulatePart(part, rows, first, row_count); });
     }
   }
 
-  void AccumulatePart(uint64_t part, const Real* rows, uint64_t row_count) {
+  void AccumulatePart(uint64_t part, const Real* rows, uint64_t first_member, uint64_t row_count) {
     // A tile is at least a cache line wide, if that stays within the memory limit.
     const uint64_t line_width = std::clamp<uint64_t>(thread_capacity_ / row_count, 1, 64 / sizeof(Real));
     const uint64_t tile_width =
@@ -165,31 +177,57 @@ class StatisticsBuilder {
       }
       for (uint64_t column = 0; column < width; ++column) {
         const std::span<const Real> values(&tile[column * row_count], row_count);
-        AccumulateValues(first + column, values);
+        AccumulateValues(first + column, first_member, values);
         if (files_.empty()) SelectQuantiles(first + column, [&](const auto& visit) { visit(values); });
       }
       if (!files_.empty()) files_[part].Append(std::as_bytes(std::span(tile.get(), width * row_count)));
     }
   }
 
-  // Until Build ends, `mean` has the sums, and `standard_deviation` the sums of squared deviations.
-  void AccumulateValues(uint64_t element, std::span<const Real> values) {
-    const uint64_t count = CountValues(values, [](Real value) { return !std::isnan(value); });
-    if (count == 0) return;
-    const auto sum_terms = [&](auto term) {
-      if (count == values.size()) return SumTerms(values, term);
-      return SumTerms(values, [&](Real value) { return std::isnan(value) ? 0.0 : term(value); });
-    };
+  // Adds a block's moments. Without weights, each value has the weight 1. Until Build ends, `mean` has the
+  // weighted sums, and `standard_deviation` those of the squared deviations.
+  void AccumulateMoments(uint64_t element, double weight, const auto& sum_terms) {
+    if (weight == 0) return;
     const double sum = sum_terms([](Real value) { return double{value}; });
-    const double mean = sum / count;
+    const double mean = sum / weight;
     double squares = sum_terms([=](Real value) { return (value - mean) * (value - mean); });
-    if (const double previous_count = statistics_.count[element]; previous_count > 0) {
-      const double difference = mean - statistics_.mean[element] / previous_count;
-      squares += difference * difference * previous_count * count / (previous_count + count);
+    if (const double previous_weight = weight_sums_[element]; previous_weight > 0) {
+      const double difference = mean - statistics_.mean[element] / previous_weight;
+      squares += difference * difference * previous_weight * weight / (previous_weight + weight);
     }
-    statistics_.count[element] += count;
+    weight_sums_[element] += weight;
     statistics_.mean[element] += sum;
     statistics_.standard_deviation[element] += squares;
+  }
+
+  void AccumulateWeights(uint64_t element, std::span<const Real> values, std::span<const double> weights) {
+    const auto sum_terms = [&](auto term) {
+      long double sum = 0;
+      for (size_t index = 0; index < values.size(); ++index) {
+        if (weights[index] > 0 && !std::isnan(values[index])) sum += weights[index] * term(values[index]);
+      }
+      return static_cast<double>(sum);
+    };
+    AccumulateMoments(element, sum_terms([](Real) { return 1.0; }), sum_terms);
+    for (size_t index = 0; index < options_.thresholds.size(); ++index) {
+      const auto threshold = static_cast<Real>(options_.thresholds[index]);
+      statistics_.exceedance_weights[index * element_count_ + element] +=
+          sum_terms([=](Real value) { return value > threshold ? 1.0 : 0.0; });
+    }
+  }
+
+  void AccumulateValues(uint64_t element, uint64_t first_member, std::span<const Real> values) {
+    const uint64_t count = CountValues(values, [](Real value) { return !std::isnan(value); });
+    if (count == 0) return;
+    statistics_.count[element] += count;
+    if (IsWeighted()) {
+      AccumulateWeights(element, values, source_.weights.subspan(first_member));
+    } else {
+      AccumulateMoments(element, static_cast<double>(count), [&](auto term) {
+        if (count == values.size()) return SumTerms(values, term);
+        return SumTerms(values, [&](Real value) { return std::isnan(value) ? 0.0 : term(value); });
+      });
+    }
 
     // Integer keys, because the compiler does not vectorize the minimum of floats.
     constexpr SortKey<Real> kLastKey = std::numeric_limits<SortKey<Real>>::max();
@@ -208,9 +246,26 @@ class StatisticsBuilder {
     }
   }
 
+  // `scan` passes the values in the order of the members.
+  void SelectWeightedQuantiles(uint64_t element, const typename Selector::Scan& scan) {
+    std::vector<WeightedValue> values;
+    uint64_t member = 0;
+    scan([&](std::span<const Real> chunk) {
+      for (const Real value : chunk) values.push_back({value, source_.weights[member++]});
+    });
+    const WeightedDistribution distribution(std::move(values));
+    for (size_t index = 0; index < options_.probabilities.size(); ++index)
+      statistics_.quantiles[index * element_count_ + element] =
+          distribution.GetQuantile(options_.probabilities[index]);
+    for (size_t index = 0; index < options_.return_periods.size(); ++index)
+      statistics_.return_levels[index * element_count_ + element] =
+          distribution.GetReturnLevel(options_.return_periods[index]);
+  }
+
   void SelectQuantiles(uint64_t element, const typename Selector::Scan& scan) {
     const uint64_t count = statistics_.count[element];
-    if (count == 0 || options_.probabilities.empty()) return;
+    if (count == 0 || !NeedsOrder()) return;
+    if (IsWeighted()) return SelectWeightedQuantiles(element, scan);
     std::vector<uint64_t> ranks;
     for (const double probability : options_.probabilities) {
       const double position = probability * static_cast<double>(count - 1);
@@ -279,6 +334,7 @@ class StatisticsBuilder {
   const uint64_t part_size_, part_count_;
   std::vector<TemporaryFile> files_;  // One for each part, unless one block has all members.
   ElementStatistics statistics_;
+  std::vector<double> weight_sums_;  // By element.
 };
 
 }  // namespace

@@ -94,5 +94,49 @@ TEST(ElementStatisticsTest, EqualsSortingWhateverTheMemoryLimit) {
   }
 }
 
+// A member with the weight n counts as n members, so sorting the repeated values gives the expected
+// statistics.
+TEST(ElementStatisticsTest, WeightsEqualRepetition) {
+  constexpr size_t kMemberCount = 300;
+  constexpr double kRate = 0.001;
+  std::mt19937_64 random(1);
+  std::vector<double> rows(kMemberCount * kElementCount), weights(kMemberCount);
+  for (size_t index = 0; index < rows.size(); ++index)
+    rows[index] = DrawValue<double>(index % kElementCount, random);
+  for (double& weight : weights) weight = static_cast<double>(random() % 4) * kRate;
+  const auto read_members = [&](uint64_t first, uint64_t count, double* output) {
+    std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
+  };
+  for (const size_t memory_limit : {1 << 26, 30'000, 2'000}) {
+    const StatisticsOptions options{{0, 0.05, 0.5, 1}, {0.1}, testing::TempDir(), memory_limit, 3, {100}};
+    const ElementStatistics statistics = ComputeElementStatistics<double>(
+        {kMemberCount, kElementCount, 1 << 18, read_members, weights}, options);
+    for (size_t element = 0; element < kElementCount; ++element) {
+      SCOPED_TRACE(testing::Message() << "element " << element << ", memory_limit " << memory_limit);
+      std::vector<double> values;
+      for (size_t member = 0; member < kMemberCount; ++member) {
+        const double value = rows[member * kElementCount + element];
+        if (!std::isnan(value)) values.insert(values.end(), std::lround(weights[member] / kRate), value);
+      }
+      if (values.empty()) continue;
+      std::ranges::sort(values);
+      const size_t count = values.size();
+      const long double mean = std::accumulate(values.begin(), values.end(), 0.0L) / count;
+      long double squares = 0;
+      for (const double value : values) squares += (value - mean) * (value - mean);
+      const double deviation = std::sqrt(squares / count);
+      EXPECT_NEAR(statistics.mean[element], mean, 1e-12 * (std::abs(mean) + deviation));
+      EXPECT_NEAR(statistics.standard_deviation[element], deviation, 1e-7 * deviation + 1e-13);
+      const double count_above = static_cast<double>(values.end() - std::ranges::upper_bound(values, 0.1));
+      EXPECT_NEAR(statistics.exceedance_weights[element], count_above * kRate, 1e-12);
+      EXPECT_NEAR(statistics.exceedance[element], count_above / count, 1e-12);
+      const std::vector<size_t> ranks = {0, (count + 19) / 20 - 1, (count + 1) / 2 - 1, count - 1};
+      for (size_t index = 0; index < ranks.size(); ++index)
+        EXPECT_EQ(statistics.quantiles[index * kElementCount + element], values[ranks[index]]);
+      EXPECT_EQ(statistics.return_levels[element], values[count - 11]);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace metacomm

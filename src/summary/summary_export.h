@@ -1,11 +1,21 @@
+// Writes summaries as files (docs/results.md).
 #pragma once
 
+#include "export/netcdf/netcdf_export.h"
 #include "summary/field_summary.h"
 
 namespace metacomm {
 
-// Summarizes each of the fields over `units`, and writes the statistics as a NetCDF-4 file (docs/results.md).
-void ExportSummaries(RunResults& results, const RangeSet& units, const std::vector<size_t>& variable_indices,
-                     const StatisticsOptions& options, const std::string& path);
+struct SummarySet {
+  RangeSet units;  // Each is saved.
+  SummaryOptions options;
+  std::vector<FieldSummary> fields;
+};
+
+void WriteNetcdfSummaries(RunResults& results, const SummarySet& summaries,
+                          const NetcdfOptions& netcdf_options, const std::string& path);
+
+// Each map is a band of doubles. Throws kInvalidArgument unless all fields are maps on one regular grid.
+void WriteGeotiffSummaries(RunResults& results, const SummarySet& summaries, const std::string& path);
 
 }  // namespace metacomm

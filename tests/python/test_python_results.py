@@ -77,6 +77,8 @@ def test_summary_equals_numpy(run_script):
 
     options = "--field depth,events,steps --quantiles 5,50,95 --exceedance 0.1,-1 --where index>=2"
     command = ["metacomm", "summarize", "output", "--output", "summary.nc", *options.split()]
+    assert "depth[0][0] is missing in some members" in subprocess.run(command, stderr=-1, text=True).stderr
+    command += ["--missing-as", "omit"]
     assert "1 failed units are left out" in subprocess.run(command, stderr=-1, text=True, check=True).stderr
     summary, depth = xarray.load_dataset("summary.nc"), depth[2:]
     count = (~numpy.isnan(depth)).sum(0)
@@ -90,8 +92,11 @@ def test_summary_equals_numpy(run_script):
         "exceedance": [(depth > numpy.float32(threshold)).sum(0) / count for threshold in (0.1, -1)],
     }
     in_python = results.summarize(
-        "depth", quantiles=[5, 50, 95], exceedance=[0.1, -1], unit_ids=range(2, 200)
+        "depth", quantiles=[5, 50, 95], exceedance=[0.1, -1], unit_ids=range(2, 200), missing_as="omit"
     )
+    weighted = results.summarize("depth", unit_ids=range(4, 200), missing_as=0, weight="index")
+    filled = numpy.nan_to_num(depth[2:])
+    numpy.testing.assert_allclose(weighted["mean"], numpy.average(filled, 0, range(4, 200)))
     with pytest.raises(ValueError, match="more than once"):
         results.summarize("depth", unit_ids=[2, 2, 3])
     for name, values in expected.items():

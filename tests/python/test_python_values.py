@@ -154,7 +154,9 @@ def test_fields_keep_masks_times_and_coordinates(workspace, run_script):
         assert results["basin.flow"].coordinates["time"][1].tolist() == days.tolist()
         assert results["gauges"].coordinates["index"][:].tolist() == [[101, 102], [102, 103]]
         assert (results["depth"].dimensions, results["depth"].units) == (("y", "x"), "m")
-        assert results.summarize("stage")["count"].tolist() == [1, 0, 0]
+        with pytest.raises(metacomm.RefusedError, match="missing in some members"):
+            results.summarize("stage")
+        assert results.summarize("stage", missing_as="omit")["count"].tolist() == [1, 0, 0]
         with pytest.raises(metacomm.RefusedError, match="differ in the coordinate"):
             results.summarize("gauges")
         dataset = results.to_xarray()

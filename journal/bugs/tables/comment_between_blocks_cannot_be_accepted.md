@@ -16,8 +16,8 @@ Such a line may also be a row whose first value was too wide, and no key declare
 
 ## Fix
 
-Open. Reading it as a row, and ignoring it with `ragged=yes`, were tried, and each saved wrong values. To avoid it:
-start the comment with one `#`.
+The key `comment=###`, which the message names. Reading the line as a row, and ignoring it with `ragged=yes`, were tried, and
+each saved wrong values.
 
 ## Cost
 

@@ -14,10 +14,8 @@ with those rows, with status 0. With `null` in place of `inf`, the members fail.
 
 ## Fix
 
-Open. Counting each `inf` after the first line as a value failed all members of an ordinary model
-(tables/header_with_infiltration_column_is_refused).
-
-To avoid it: remove old outputs from the staged directory.
+The declared reader decides whether the old file has values (../../one-reader-for-values.md). Counting each `inf` after the
+first line as a value had failed all members of an ordinary model (tables/header_with_infiltration_column_is_refused).
 
 ## Cost
 

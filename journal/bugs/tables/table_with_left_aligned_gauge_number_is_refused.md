@@ -17,8 +17,8 @@ After the first column, only names may be left-aligned beside right-aligned numb
 
 ## Fix
 
-Open. Allowing any value there was tried, and saved the rain for the stage
-(../tables/one_aligned_row_selects_other_column.md). To avoid it: select the column by number, as the message says.
+The message names `delimiter=space`, which reads the table. Allowing any left-aligned value was tried, and saved the rain for
+the stage (../tables/one_aligned_row_selects_other_column.md).
 
 ## Cost
 

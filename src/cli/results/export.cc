@@ -4,10 +4,10 @@
 #include <fstream>
 #include <iostream>
 
-#include "base/quantity.h"
+#include "cli/results/output_options.h"
 #include "cli/results/unit_filter_options.h"
 #include "export/csv_export.h"
-#include "export/netcdf/netcdf_export.h"
+#include "export/geotiff/geotiff_export.h"
 #include "export/output_file.h"
 
 namespace metacomm {
@@ -15,42 +15,37 @@ namespace {
 
 struct ExportOptions {
   std::string output_directory;
-  std::string format = "csv";
-  std::string output_path;
+  OutputFileOptions file{{OutputFormat::kCsv, OutputFormat::kNetcdf, OutputFormat::kGeotiff}};
   UnitFilter filter;
   std::vector<std::string> field_names;
   CsvOptions csv;
-  NetcdfOptions netcdf;
-  std::string time_step;
 };
 
 int RunExport(ExportOptions options) {
-  const bool is_csv = options.format == "csv";
-  const bool uses_standard_output = options.output_path.empty() || options.output_path == "-";
-  if (!is_csv && uses_standard_output)
-    throw Error(ErrorCode::kInvalidArgument, "NetCDF export needs --output FILE");
-  if (!options.netcdf.time_series.empty()) {
-    if (is_csv) throw Error(ErrorCode::kInvalidArgument, "--time-series needs --format netcdf");
-    options.netcdf.time_step = ParseDuration(options.time_step);
-    if (options.netcdf.time_step <= 0s)
-      throw Error(ErrorCode::kInvalidArgument, "--time-step must be positive");
-  }
+  const OutputFormat format = options.file.ResolveFormat();
+  const bool uses_standard_output = options.file.path.empty() || options.file.path == "-";
+  if (format != OutputFormat::kCsv && uses_standard_output)
+    throw Error(ErrorCode::kInvalidArgument, format == OutputFormat::kNetcdf
+                                                 ? "NetCDF export needs --output FILE"
+                                                 : "GeoTIFF export needs --output FILE");
   RunResults results(options.output_directory);
-  results.CheckOutputPath(options.output_path);
+  results.CheckOutputPath(options.file.path);
   const ExportContents contents{SelectUnits(results, options.filter),
                                 SelectVariables(results, options.field_names)};
   const Completeness completeness = AssessSelection(results, options.filter);
   results.RestrictLayouts(contents.units);
-  if (!options.netcdf.time_series.empty()) results.RestoreShapes();
+  // The columns of CSV, and the padding of NetCDF, do not depend on the selection.
+  if (format != OutputFormat::kCsv && results.HasFlattenedVariables()) results.RestoreShapes();
   if (uses_standard_output) {
     ExportCsv(results, contents, options.csv, std::cout);
   } else {
-    WriteFileAtomically(options.output_path, [&](const std::string& path) {
-      if (!is_csv) return ExportNetcdf(results, contents, options.netcdf, path);
+    WriteFileAtomically(options.file.path, [&](const std::string& path) {
+      if (format == OutputFormat::kNetcdf) return ExportNetcdf(results, contents, options.file.netcdf, path);
+      if (format == OutputFormat::kGeotiff) return ExportGeotiff(results, contents, path);
       std::ofstream file(path, std::ios::binary);
       ExportCsv(results, contents, options.csv, file);
       file.close();
-      if (!file) ThrowSystemError("close " + options.output_path);
+      if (!file) ThrowSystemError("close " + options.file.path);
     });
   }
   const uint64_t pending_count = completeness.missing_units.size();
@@ -58,17 +53,15 @@ int RunExport(ExportOptions options) {
              contents.units.Intersect(completeness.failed_units).size(),
              pending_count > 0 ? fmt::format("; {} have no outcome yet", pending_count) : "");
   PrintWarnings(completeness.ListResultWarnings());
+  if (format == OutputFormat::kGeotiff && !contents.units.Intersect(completeness.failed_units).empty())
+    PrintWarnings({"failed units have no band"});
   return 0;
 }
 
 CommandAction DefineExport(CLI::App& command) {
   auto options = std::make_shared<ExportOptions>();
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
-  auto* format =
-      command.add_option("--format", options->format, "Default: netcdf for a .nc file, otherwise csv")
-          ->check(CLI::IsMember({"csv", "netcdf"}));
-  command.add_option("--output", options->output_path, "The file to write; default: standard output")
-      ->type_name("FILE");
+  options->file.AddOptions(command, "The .csv, .nc or .tif file to write; default: standard output");
   AddFieldOption(command, options->field_names);
   command.add_option("--status", options->filter.status, "Only units with this outcome")
       ->check(CLI::IsMember({"saved", "failed"}));
@@ -83,28 +76,15 @@ CommandAction DefineExport(CLI::App& command) {
       .add_option_function<std::string>(
           "--ragged",
           [options, storages](const std::string& name) {
-            options->netcdf.ragged_storage = storages.at(name);
+            options->file.netcdf.ragged_storage = storages.at(name);
           },
           "NetCDF: how arrays of different lengths are stored; default: padded unless that wastes much space")
       ->check(CLI::IsMember({"padded", "contiguous"}));
-  auto* series = command.add_option("--time-series", options->netcdf.time_series,
-                                    "NetCDF: the fields whose first dimension is time");
-  auto* start = command.add_option("--time-start", options->netcdf.time_start,
-                                   "NetCDF: the time of their first element, such as 2020-10-01");
-  auto* step =
-      command.add_option("--time-step", options->time_step, "NetCDF: their time step, such as 15m or 1d");
-  series->type_name("NAME,...")->delimiter(',')->allow_extra_args(false)->needs(start, step);
-  start->type_name("DATE")->needs(series);
-  step->type_name("DURATION")->needs(series);
-  return [options, format] {
-    if (format->empty() && options->output_path.ends_with(".nc")) options->format = "netcdf";
-    return RunExport(*options);
-  };
+  return [options] { return RunExport(*options); };
 }
 
-const CommandRegistration kExportCommand("export",
-                                         "Write the results as CSV or NetCDF, exactly and in unit order",
-                                         DefineExport);
+const CommandRegistration kExportCommand(
+    "export", "Write the results as CSV, NetCDF or GeoTIFF, exactly and in unit order", DefineExport);
 
 }  // namespace
 }  // namespace metacomm

@@ -2,6 +2,7 @@
 
 #include "base/system/allocator_tuning.h"
 #include "base/system/processor_count.h"
+#include "cli/results/output_options.h"
 #include "cli/results/unit_filter_options.h"
 #include "export/output_file.h"
 #include "launcher/config/host.h"
@@ -11,22 +12,25 @@ namespace metacomm {
 namespace {
 
 struct SummarizeOptions {
-  std::string output_directory, output_path;
+  std::string output_directory, missing_as;
+  OutputFileOptions file{{OutputFormat::kNetcdf, OutputFormat::kGeotiff}};
   std::vector<std::string> field_names;
   std::vector<double> percentiles;
   UnitFilter filter;
-  StatisticsOptions statistics;
+  SummaryOptions summary;
 };
 
 int RunSummarize(SummarizeOptions options) {
   RetainFreedBuffers();
-  StatisticsOptions& statistics = options.statistics;
+  options.summary.missing_values = ParseMissingValueRule(options.missing_as);
+  StatisticsOptions& statistics = options.summary.statistics;
   statistics.probabilities = ConvertPercentiles(options.percentiles);
   statistics.thread_count = GetProcessorCount();
   if (statistics.temporary_directory.empty())
-    statistics.temporary_directory = GetParentDirectory(options.output_path);
+    statistics.temporary_directory = GetParentDirectory(options.file.path);
   RunResults results(options.output_directory);
-  results.CheckOutputPath(options.output_path);
+  results.CheckOutputPath(options.file.path);
+  const OutputFormat format = options.file.ResolveFormat();
   const LogState& state = results.state();
   const RangeSet units = SelectUnits(results, options.filter).Intersect(state.saved_units);
   if (units.empty()) {
@@ -35,12 +39,17 @@ int RunSummarize(SummarizeOptions options) {
   }
   const Completeness completeness = AssessSelection(results, options.filter);
   results.RestrictLayouts(units);
+  results.RestoreShapes();
   std::vector<size_t> variable_indices;
   variable_indices.reserve(options.field_names.size());
   for (const std::string& name : options.field_names)
     variable_indices.push_back(FindNumericVariable(results, name));
-  WriteFileAtomically(options.output_path, [&](const std::string& path) {
-    ExportSummaries(results, units, variable_indices, statistics, path);
+  WriteFileAtomically(options.file.path, [&](const std::string& path) {
+    SummarySet summaries{units, options.summary};
+    for (const size_t index : variable_indices)
+      summaries.fields.push_back(SummarizeField(results, units, index, options.summary));
+    if (format == OutputFormat::kGeotiff) return WriteGeotiffSummaries(results, summaries, path);
+    WriteNetcdfSummaries(results, summaries, options.file.netcdf, path);
   });
   fmt::print(stderr, "Summarized {} of {} units.\n", units.size(), results.unit_count());
   PrintWarnings(completeness.ListWarnings());
@@ -59,26 +68,33 @@ CommandAction DefineSummarize(CLI::App& command) {
   add_list("--field,--fields", options->field_names, "The result fields to summarize", "NAME,...")
       ->required();
   add_list("--quantiles", options->percentiles, "Quantiles in percent, such as 5,50,95", "PERCENT,...");
-  add_list("--exceedance", options->statistics.thresholds, "The share of members above each value",
+  add_list("--exceedance", options->summary.statistics.thresholds, "The share of members above each value",
            "VALUE,...");
-  command.add_option("--output", options->output_path, "The NetCDF file to write")
-      ->type_name("FILE")
-      ->required();
+  command
+      .add_option("--missing-as", options->missing_as,
+                  "What a missing value counts as, such as 0 for a dry cell; omit leaves it out")
+      ->type_name("VALUE");
+  command
+      .add_option("--weight", options->summary.weight_column,
+                  "The table column with each member's weight or annual rate")
+      ->type_name("COLUMN");
+  add_list("--return-periods", options->summary.statistics.return_periods,
+           "The level that is exceeded once in so many years; needs --weight", "YEARS,...");
+  options->file.AddOptions(command, "The .nc or .tif file to write")->required();
   command.add_option("--status", options->filter.status, "Only saved units are summarized")
       ->check(CLI::IsMember({"saved"}));
   AddUnitFilterOptions(command, options->filter);
-  command.add_flag("--by-position", options->statistics.is_by_position,
+  command.add_flag("--by-position", options->summary.is_by_position,
                    "Combine the elements of members whose coordinates or units differ");
   command
-      .add_option("--temporary-directory", options->statistics.temporary_directory,
+      .add_option("--temporary-directory", options->summary.statistics.temporary_directory,
                   "For the copy of a large field that quantiles need; default: that of --output")
       ->type_name("DIR");
   return [options] { return RunSummarize(*options); };
 }
 
-const CommandRegistration kSummarizeCommand("summarize",
-                                            "Write statistics of each element over the members as NetCDF",
-                                            DefineSummarize);
+const CommandRegistration kSummarizeCommand(
+    "summarize", "Write statistics of each element over the members as NetCDF or GeoTIFF", DefineSummarize);
 
 }  // namespace
 }  // namespace metacomm

@@ -139,6 +139,7 @@ std::vector<VariablePlan> DimensionPlanner::PlanVariable(size_t variable_index,
     plan.dimension_ids.push_back(dimension.id);
     if (!names.empty()) dimensions.try_emplace({names[index], lengths[index]}, dimension);
   }
+  plan.has_constant_map_axes = HasConstantMapAxes(layout_, variable_index, surveys_);
   std::vector<VariablePlan> plans(1);
   for (const size_t index : layout_.ListCoordinates(variable_index)) {
     if (auto coordinate = PlanCoordinate(index, dimensions, plan)) plans.push_back(std::move(*coordinate));

@@ -25,6 +25,7 @@ struct VariablePlan {
   std::string coordinate_names;  // The value of CF's attribute `coordinates`.
   VariableSurvey survey;
   bool is_dimension_coordinate = false;
+  bool has_constant_map_axes = true;
 };
 
 // Replaces what CF does not allow in a name.

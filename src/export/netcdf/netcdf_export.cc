@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "export/netcdf/grid_mapping.h"
 #include "export/netcdf/netcdf_file.h"
 #include "export/netcdf/netcdf_parameters.h"
 #include "export/selection.h"
@@ -18,19 +19,6 @@ constexpr size_t kChunkElementCount = 1 << 18;
 constexpr size_t kMinChunkLength = 16;
 
 using Rows = VariablePlan::Rows;
-
-void CheckTimeStart(const std::string& text) {
-  for (const char* format : {"%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%d %T", "%Y-%m-%dT%H:%M", "%Y-%m-%dT%T"}) {
-    std::tm time{};
-    const char* end = strptime(text.c_str(), format, &time);
-    const std::chrono::year_month_day date(std::chrono::year(time.tm_year + 1900),
-                                           std::chrono::month(time.tm_mon + 1),
-                                           std::chrono::day(time.tm_mday));
-    if (end != nullptr && *end == '\0' && date.ok() && text.find('-') == 4) return;
-  }
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("--time-start: '{}' is not a date such as 2020-10-01 or '2020-10-01 06:00'", text));
-}
 
 class NetcdfExporter {
  public:
@@ -51,6 +39,8 @@ class NetcdfExporter {
     if (const MemberTable* members = results_.GetMembers()) DefineParameters(*members);
     for (const VariablePlan& plan : plans) DefineResultVariables(plan);
     for (NetcdfVariable& variable : DescribeCostVariables()) DefineVariable(std::move(variable), {});
+    // Last, so that a column or field keeps the name "crs".
+    DefineGridMappings(plans);
     WriteConstants();
   }
 
@@ -78,9 +68,10 @@ class NetcdfExporter {
   std::vector<VariablePlan> DefineSharedCoordinates() {
     WriteGlobalAttributes();
     DimensionPlanner planner(results_, contents_, options_.ragged_storage, file_, names_);
+    const TimeAxis time_axis = PlanTimeAxis(planner);
     std::vector<VariablePlan> field_plans;
     for (const size_t index : contents_.variable_indices) {
-      const std::vector<VariablePlan> plans = planner.PlanVariable(index, std::nullopt);
+      const std::vector<VariablePlan> plans = planner.PlanVariable(index, time_axis.FindDimension(index));
       VariablePlan& field_plan = field_plans.emplace_back(plans.front());
       std::vector<std::string_view> coordinate_names = SplitText(plans.front().coordinate_names, ' ');
       for (const VariablePlan& plan : std::span(plans).subspan(1)) {
@@ -105,6 +96,17 @@ class NetcdfExporter {
     uint64_t written_length = 0;  // Of the first dimension.
     bool has_fill_values = false;
     bool is_maskable = true;
+  };
+
+  // That of --time-series.
+  struct TimeAxis {
+    std::set<size_t> variable_indices;
+    uint64_t length = 0;
+    int dimension_id = 0;
+
+    std::optional<int> FindDimension(size_t variable_index) const {
+      return variable_indices.contains(variable_index) ? std::optional(dimension_id) : std::nullopt;
+    }
   };
 
   // A slab and the lengths of its dimensions.
@@ -139,7 +141,6 @@ class NetcdfExporter {
   // Returns the indices of the exported variables that are time series.
   std::set<size_t> ListTimeSeries() const {
     if (options_.time_series.empty()) return {};
-    CheckTimeStart(options_.time_start);
     std::set<size_t> indices;
     std::optional<uint64_t> length;
     for (const size_t index : SelectVariables(results_, options_.time_series)) {
@@ -166,6 +167,14 @@ class NetcdfExporter {
     return indices;
   }
 
+  TimeAxis PlanTimeAxis(const DimensionPlanner& planner) {
+    TimeAxis axis{ListTimeSeries()};
+    for (const size_t index : axis.variable_indices)
+      axis.length = std::max(axis.length, planner.GetFirstLength(index));
+    if (!axis.variable_indices.empty()) axis.dimension_id = DefineTimeAxis(axis.length);
+    return axis;
+  }
+
   int DefineTimeAxis(uint64_t length) {
     const int dimension_id = file_.DefineDimension(names_.AllocateName("time", ""), length);
     const int id = file_.DefineVariable("time", NC_DOUBLE, {dimension_id}, {});
@@ -181,21 +190,17 @@ class NetcdfExporter {
   }
 
   std::vector<VariablePlan> PlanResultVariables() {
-    const std::set<size_t> time_series = ListTimeSeries();
     ExportContents contents = contents_;
     if (const auto index = FindExecutableDigestVariable(results_))
       contents.variable_indices.push_back(*index);
     DimensionPlanner planner(results_, contents, options_.ragged_storage, file_, names_);
-    uint64_t time_length = 0;
-    for (const size_t index : time_series) time_length = std::max(time_length, planner.GetFirstLength(index));
-    const int time_dimension = time_series.empty() ? 0 : DefineTimeAxis(time_length);
+    const TimeAxis time_axis = PlanTimeAxis(planner);
     std::vector<VariablePlan> plans;
     for (const size_t index : contents.variable_indices) {
       const size_t first_index = plans.size();
-      const bool is_series = time_series.contains(index);
-      std::ranges::move(planner.PlanVariable(index, is_series ? std::optional(time_dimension) : std::nullopt),
+      std::ranges::move(planner.PlanVariable(index, time_axis.FindDimension(index)),
                         std::back_inserter(plans));
-      if (is_series) plans[first_index].survey.maximum_length = time_length;
+      if (time_axis.FindDimension(index)) plans[first_index].survey.maximum_length = time_axis.length;
     }
     return plans;
   }
@@ -270,11 +275,20 @@ class NetcdfExporter {
            HasDefaultFillValue(results_, contents_.units, plan.variable_index);
   }
 
+  // Without it, GDAL ignores the coordinates, and shows the last row at the top.
+  void DeclareMapAxis(NetcdfVariable& variable) const {
+    const ResultVariable& source = results_.job_layout().variables()[variable.result_variable_index.value()];
+    const MapAxis axis = ClassifyMapAxis(source);
+    if (axis == MapAxis::kNone || source.attributes.contains("axis")) return;
+    variable.attributes.emplace_back("axis", axis == MapAxis::kX ? "X" : "Y");
+  }
+
   void DefineResultVariables(VariablePlan plan) {
     const bool is_coordinate = !plan.name.empty();
     for (NetcdfVariable& variable :
          DescribeResultVariables(results_, plan.variable_index, NeedsWiderType(plan))) {
       if (variable.result_variable_index) {
+        if (plan.is_dimension_coordinate) DeclareMapAxis(variable);
         if (!plan.coordinate_names.empty())
           variable.attributes.emplace_back("coordinates", plan.coordinate_names);
         DefineVariable(std::move(variable), plan);
@@ -285,6 +299,20 @@ class NetcdfExporter {
           variable.attributes.emplace_back("comment",
                                            "consecutive parts of the dimension " + plan.sample_dimension);
         DefineVariable(std::move(variable), {});
+      }
+    }
+  }
+
+  void DefineGridMappings(const std::vector<VariablePlan>& plans) {
+    GridMappingWriter mappings(file_, names_);
+    for (const VariablePlan& plan : plans) {
+      if (plan.rows != Rows::kPerUnit) continue;
+      const Georeference georeference =
+          FindGeoreference(results_, contents_.units, plan.variable_index, plan.has_constant_map_axes);
+      if (georeference == Georeference{}) continue;
+      for (const DefinedVariable& variable : variables_) {
+        if (variable.description.result_variable_index == plan.variable_index)
+          mappings.AttachMapping(variable.id, georeference);
       }
     }
   }
@@ -368,6 +396,19 @@ class NetcdfExporter {
 
 }  // namespace
 
+void CheckTimeStart(const std::string& text) {
+  for (const char* format : {"%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%d %T", "%Y-%m-%dT%H:%M", "%Y-%m-%dT%T"}) {
+    std::tm time{};
+    const char* end = strptime(text.c_str(), format, &time);
+    const std::chrono::year_month_day date(std::chrono::year(time.tm_year + 1900),
+                                           std::chrono::month(time.tm_mon + 1),
+                                           std::chrono::day(time.tm_mday));
+    if (end != nullptr && *end == '\0' && date.ok() && text.find('-') == 4) return;
+  }
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("--time-start: '{}' is not a date such as 2020-10-01 or '2020-10-01 06:00'", text));
+}
+
 void ExportNetcdf(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
                   const std::string& path) {
   NetcdfFile file(path);
@@ -388,8 +429,9 @@ std::vector<DeferredVariable> DefineDataset(RunResults& results, const ExportCon
 }
 
 std::vector<VariablePlan> DefineSharedCoordinates(RunResults& results, const ExportContents& contents,
-                                                  DatasetWriter& writer, NameAllocator& names) {
-  const NetcdfOptions options{.ragged_storage = RaggedStorage::kPadded};
+                                                  NetcdfOptions options, DatasetWriter& writer,
+                                                  NameAllocator& names) {
+  options.ragged_storage = RaggedStorage::kPadded;
   return NetcdfExporter(results, contents, options, writer, names).DefineSharedCoordinates();
 }
 

@@ -13,6 +13,9 @@ struct NetcdfOptions {
   RaggedStorage ragged_storage = RaggedStorage::kAutomatic;
 };
 
+// Throws kInvalidArgument unless `text` has the form of NetcdfOptions::time_start.
+void CheckTimeStart(const std::string& text);
+
 // Writes a NetCDF-4 file that follows the CF conventions (docs/results.md).
 void ExportNetcdf(RunResults& results, const ExportContents& contents, const NetcdfOptions& options,
                   const std::string& path);
@@ -31,6 +34,7 @@ std::vector<DeferredVariable> DefineDataset(RunResults& results, const ExportCon
 // Writes the global attributes, the fields' dimensions, and the coordinates that all units have in common.
 // Returns a plan for each field.
 std::vector<VariablePlan> DefineSharedCoordinates(RunResults& results, const ExportContents& contents,
-                                                  DatasetWriter& writer, NameAllocator& names);
+                                                  NetcdfOptions options, DatasetWriter& writer,
+                                                  NameAllocator& names);
 
 }  // namespace metacomm

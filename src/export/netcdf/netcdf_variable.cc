@@ -414,4 +414,11 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
   return variables;
 }
 
+NetcdfVariable DescribeNumericVariable(const RunResults& results, size_t variable_index) {
+  std::vector<NetcdfVariable> variables = DescribeResultVariables(results, variable_index);
+  return std::move(*std::ranges::find_if(variables, [](const NetcdfVariable& variable) {
+    return variable.result_variable_index && variable.type != NC_STRING && variable.type != NC_CHAR;
+  }));
+}
+
 }  // namespace metacomm

@@ -106,5 +106,7 @@ std::vector<NetcdfVariable> DescribeCostVariables();
 // type.
 std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, size_t variable_index,
                                                     bool widens_integers = false);
+// The one of those variables that has the values of a numeric result variable as numbers.
+NetcdfVariable DescribeNumericVariable(const RunResults& results, size_t variable_index);
 
 }  // namespace metacomm

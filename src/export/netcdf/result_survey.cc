@@ -54,7 +54,7 @@ std::optional<uint64_t> ExtendSequence(uint64_t unit_id, Bytes sequence,
 
 std::string DescribeElements(const ResultVariable& variable) {
   std::string description = fmt::format("the units \"{}\"", variable.units);
-  for (const char* key : {kOwnDimensionsAttribute, "crs", "GeoTransform"}) {
+  for (const char* key : {kOwnDimensionsAttribute, kReferenceSystemAttribute, kGridTransformAttribute}) {
     if (variable.attributes.contains(key))
       description += fmt::format(", {} {}", key, variable.GetAttribute(key));
   }
@@ -74,13 +74,14 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
   if (scanned_indices.empty()) return surveys;
   VariableParts parts;
   bool is_first = true;
-  results.reader().ScanResults(contents.units, [&](uint64_t, const StoredResult& result) {
+  results.reader().ScanResults(contents.units, [&](uint64_t unit_id, const StoredResult& result) {
     const ResultLayout& layout = results.GetLayout(result.type_id);
     layout.SplitResult(result.bytes, parts);
     for (const size_t index : scanned_indices) {
       const ResultVariable& variable = layout.variables()[index];
       VariableSurvey& survey = surveys[index];
       const uint64_t length = variable.is_ragged ? variable.GetRaggedLength(parts[index]) : 0;
+      if (length > survey.maximum_length) survey.longest_unit_id = unit_id;
       survey.maximum_length = std::max(survey.maximum_length, length);
       survey.total_length += length;
       if (!variable.IsCoordinate() || (!is_first && !survey.constant_checksum)) continue;
@@ -93,6 +94,22 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
     is_first = false;
   });
   return surveys;
+}
+
+bool HasConstantMapAxes(const ResultLayout& layout, size_t variable_index,
+                        const std::map<size_t, VariableSurvey>& surveys) {
+  return std::ranges::all_of(layout.ListCoordinates(variable_index), [&](size_t index) {
+    return ClassifyMapAxis(layout.variables()[index]) == MapAxis::kNone ||
+           surveys.at(index).constant_checksum;
+  });
+}
+
+Georeference FindGeoreference(RunResults& results, const RangeSet& units, size_t variable_index,
+                              bool has_constant_map_axes) {
+  const RangeSet saved_units = units.Intersect(results.state().saved_units);
+  if (saved_units.empty() || !has_constant_map_axes)
+    return {GetCommonAttribute(results, variable_index, kReferenceSystemAttribute)};
+  return ReadGeoreference(results, saved_units.front(), variable_index);
 }
 
 bool HasDefaultFillValue(RunResults& results, const RangeSet& units, size_t variable_index) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "export/georeference.h"
 #include "export/unit_blocks.h"
 
 namespace metacomm {
@@ -17,6 +18,7 @@ bool IsStrictlyMonotonic(const std::vector<Number>& values) {
 struct VariableSurvey {
   // Of the ragged dimension, over the saved units.
   uint64_t maximum_length = 0, total_length = 0;
+  std::optional<uint64_t> longest_unit_id;  // The first with the maximum length, unless that is 0.
   // For a coordinate whose values and attributes are the same in all saved units: a checksum of both.
   std::optional<uint64_t> constant_checksum;
   // For such a coordinate: it has strictly monotonic numbers, as CF requires of a dimension's coordinate.
@@ -26,6 +28,14 @@ struct VariableSurvey {
 // Returns an entry for each of `contents.variable_indices`. Reads the results only if a variable is ragged or
 // is a coordinate.
 std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const ExportContents& contents);
+
+// Whether the surveyed units agree in those coordinates of a variable that are x or y.
+bool HasConstantMapAxes(const ResultLayout& layout, size_t variable_index,
+                        const std::map<size_t, VariableSurvey>& surveys);
+
+// What the saved `units` have in common of the georeference of a variable.
+Georeference FindGeoreference(RunResults& results, const RangeSet& units, size_t variable_index,
+                              bool has_constant_map_axes);
 
 // Whether a saved unit has NetCDF's default fill value in a variable of integers of up to 32 bits that
 // declares no missing value.

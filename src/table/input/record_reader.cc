@@ -134,6 +134,28 @@ TableLayout ResolveCommentedHeader(const HeaderCandidate& comment,
   return layout;
 }
 
+// A width, which is optional, and a type, such as "15s", "10d" or "14N".
+bool IsRdbFormat(std::string_view cell) {
+  cell.remove_prefix(std::min(cell.find_first_not_of("0123456789"), cell.size()));
+  return cell.size() == 1 && cell.find_first_of("sdnSDN") == 0;
+}
+
+// An RDB file starts with comments, and has tabs. Its rows tell the formats from durations such as "10d".
+std::optional<size_t> FindRdbFormatLine(std::string_view text, const TableLayout& layout) {
+  if (layout.delimiter != '\t' || layout.is_comment || !text.starts_with('#')) return std::nullopt;
+  RecordReader reader(text, layout.delimiter);
+  while (reader.line_number() <= layout.header_line) {
+    if (!reader.ReadRecord()) return std::nullopt;
+  }
+  const size_t line_number = reader.line_number();
+  const auto is_format_row = [&] {
+    return reader.filled_count() == layout.column_names.size() &&
+           std::ranges::all_of(std::span(reader.cells()).first(reader.filled_count()), IsRdbFormat);
+  };
+  if (!is_format_row() || (reader.ReadRecord() && is_format_row())) return std::nullopt;
+  return line_number;
+}
+
 }  // namespace
 
 std::string_view TakeLine(std::string_view& text) {
@@ -231,6 +253,7 @@ std::optional<TableLayout> DetectLayout(std::string_view text, const std::vector
     best_layout = best->layout.is_comment ? ResolveCommentedHeader(*best, candidates) : best->layout;
     best_score = best->score;
   }
+  if (best_layout) best_layout->format_line = FindRdbFormatLine(text, *best_layout);
   return best_layout;
 }
 

@@ -63,6 +63,8 @@ struct TableLayout {
   bool is_comment = false;
   // Another line that may be the header, and gives other columns.
   std::optional<size_t> alternative_line;
+  // In an RDB file of the USGS, the line below the header, which has the formats of the columns.
+  std::optional<size_t> format_line;
 };
 
 // Chooses the delimiter and the header that give, in order of priority, the most `expected_names`, more than

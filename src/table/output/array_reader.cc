@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/files/file_system.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
+#include "table/input/record_reader.h"
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
 #include "table/output/text/text_reader.h"
@@ -221,6 +223,16 @@ TypedArray ReadUndescribedArray(const OutputDeclaration& declaration, std::strin
                   file.records.size()));
 }
 
+TypedArray ApplyDeclaredType(const OutputDeclaration& declaration, const char* description,
+                             TypedArray array) {
+  if (!declaration.has_declared_type) return array;
+  if (!HaveSameBits(array.format, GetScalarFormat(declaration.c_type, GetNativeAbi())))
+    throw InvalidOutput(fmt::format("is {} with the type {}, not {}; remove type", description,
+                                    GetCTypeName(array.c_type), GetCTypeName(declaration.c_type)));
+  array.c_type = declaration.c_type;
+  return array;
+}
+
 TypedArray ReadDescribedArray(const DescribedFormat& format, const OutputDeclaration& declaration,
                               std::string_view contents) {
   TypedArray array = format.read_array(declaration, contents);
@@ -232,16 +244,58 @@ TypedArray ReadDescribedArray(const DescribedFormat& format, const OutputDeclara
                       format.description));
     array = {array.c_type, array.format, std::move(array.elements), {CountElements(array.shape)}, true};
   }
-  if (!declaration.has_declared_type) return array;
-  if (!HaveSameBits(array.format, GetScalarFormat(declaration.c_type, GetNativeAbi())))
-    throw InvalidOutput(fmt::format("is {} with the type {}, not {}; remove type", format.description,
-                                    GetCTypeName(array.c_type), GetCTypeName(declaration.c_type)));
-  array.c_type = declaration.c_type;
-  return array;
+  return ApplyDeclaredType(declaration, format.description, std::move(array));
+}
+
+// Returns nullopt if no header file describes `contents`.
+std::optional<TypedArray> ReadByHeaderFile(const OutputDeclaration& declaration, std::string_view contents,
+                                           const CompanionFiles& companions) {
+  const std::optional<std::string> header =
+      declaration.format ? std::nullopt : companions.ReadCompanion(".hdr");
+  if (!header) return std::nullopt;
+  if (header->starts_with("ENVI")) {
+    throw InvalidOutput(
+        "has a header file (.hdr) of ENVI, which is not read; declare format=raw with type, shape and "
+        "missing");
+  }
+  const std::string extension = ToLowerCase(companions.output_path.extension().string());
+  if (std::ranges::count(std::array{".flt", ".bil", ".bip", ".bsq"}, extension) == 0) return std::nullopt;
+  if (declaration.header_size + declaration.trailer_size > 0)
+    throw InvalidOutput(
+        "is read by its header file (.hdr); remove offset and trailer, or declare format=raw");
+  return ApplyDeclaredType(declaration, "a grid with a header file (.hdr)",
+                           ReadEsriBinaryGrid(declaration, contents, *header, extension == ".flt"));
+}
+
+// A world file has the steps per column and per row, and then the center of the first cell.
+void ApplyWorldFile(std::string_view text, TypedArray& grid) {
+  std::vector<double> values;
+  for (RecordReader reader(text, kWhitespaceDelimiter); reader.ReadRecord();)
+    values.push_back(ParseNumber<double>(reader.cells()[0]).value_or(NAN));
+  if (values.size() != 6 || !std::ranges::all_of(values, [](double value) { return std::isfinite(value); }))
+    throw InvalidOutput(
+        "has a world file (.tfw) that is not six numbers; correct it, or declare coordinates=no");
+  grid.SetGridTransform({values[4] - (values[0] + values[2]) / 2, values[0], values[2],
+                         values[5] - (values[1] + values[3]) / 2, values[1], values[3]});
+}
+
+// Takes what the grid's own file lacks from the files beside it.
+void AddCompanionGeoreference(const OutputDeclaration& declaration, std::string_view contents,
+                              const CompanionFiles& companions, TypedArray& grid) {
+  if (grid.dimension_names.size() < 2 || IsNetcdfFile(contents) || grid.dimension_names.back() != "x") return;
+  if (IsTiffFile(contents) && declaration.saves_coordinates && grid.coordinates.empty() &&
+      !grid.attributes.contains(kGridTransformAttribute)) {
+    if (const std::optional<std::string> text = companions.ReadCompanion(".tfw")) ApplyWorldFile(*text, grid);
+  }
+  if (declaration.reference_system || grid.attributes.contains(kReferenceSystemAttribute)) return;
+  const std::string text(TrimWhitespace(RemoveFileMarks(companions.ReadCompanion(".prj").value_or(""))));
+  // SWMM and HEC-RAS have project files with that extension.
+  if (text.ends_with(']') && text.find("UNIT[") != std::string::npos)
+    grid.attributes[kReferenceSystemAttribute] = text;
 }
 
 TypedArray ReadAnyFormat(const OutputDeclaration& declaration, std::string_view contents,
-                         const GetAbi& get_abi) {
+                         const GetAbi& get_abi, const CompanionFiles& companions) {
   if (declaration.kind == OutputKind::kColumn) {
     const bool is_grid = declaration.column.empty() && IsEsriAsciiGrid(contents);
     return is_grid ? ReadEsriAsciiGrid(declaration, contents) : ReadTextArray(declaration, contents);
@@ -253,6 +307,8 @@ TypedArray ReadAnyFormat(const OutputDeclaration& declaration, std::string_view 
       throw InvalidOutput(contents.empty() ? "is empty" : fmt::format("is not {}", format.description));
   }
   if (contents.empty()) throw InvalidOutput("has no values");
+  if (std::optional<TypedArray> grid = ReadByHeaderFile(declaration, contents, companions))
+    return std::move(*grid);
   return ReadUndescribedArray(declaration, contents, get_abi);
 }
 
@@ -272,6 +328,7 @@ void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array)
           fmt::format("has the shape {}; expected {}", fmt::join(array.shape, "x"), fmt::join(shape, "x")));
     array.dimension_names.clear();
     array.coordinates.clear();
+    array.attributes.erase(kGridTransformAttribute);
   }
   array.shape = std::move(shape);
   array.has_variable_length = declaration.has_variable_length;
@@ -279,10 +336,23 @@ void ApplyDeclaredShape(const OutputDeclaration& declaration, TypedArray& array)
 
 }  // namespace
 
+std::optional<std::string> CompanionFiles::ReadCompanion(std::string extension) const {
+  for (int attempt = 0; attempt < 2 && !output_path.empty(); ++attempt) {
+    const std::filesystem::path path = std::filesystem::path(output_path).replace_extension(extension);
+    if (std::error_code is_absent; is_regular_file(path, is_absent)) return ReadFile(path);
+    for (char& byte : extension) byte = static_cast<char>(std::toupper(byte));
+  }
+  return std::nullopt;
+}
+
 TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_view contents,
-                           const GetAbi& get_producer_abi) {
-  TypedArray array = ReadAnyFormat(declaration, contents, get_producer_abi);
+                           const GetAbi& get_producer_abi, const CompanionFiles& companions) {
+  TypedArray array = ReadAnyFormat(declaration, contents, get_producer_abi, companions);
   if (array.elements.empty()) throw InvalidOutput("has no values");
+  AddCompanionGeoreference(declaration, contents, companions, array);
+  if (declaration.reference_system)
+    array.attributes[kReferenceSystemAttribute] = *declaration.reference_system;
+  if (declaration.reference_system == "") array.attributes.erase(kReferenceSystemAttribute);
   if (declaration.has_declared_shape || declaration.kind == OutputKind::kColumn)
     ApplyDeclaredShape(declaration, array);
   if (array.shape.size() > kMaxDimensionCount)
@@ -300,6 +370,21 @@ TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_vie
     throw InvalidOutput(
         fmt::format("has the type {}; precision needs float or double", GetCTypeName(array.c_type)));
   return array;
+}
+
+bool MayHaveValues(OutputDeclaration declaration, std::string_view contents) {
+  // The last lines or bytes are not the last ones any more once the model has appended others.
+  declaration.trailer_size = 0;
+  try {
+    return !ReadAnyFormat(declaration, contents, GetNativeAbi, {}).elements.empty();
+  } catch (const MissingHeader&) {
+    return false;
+  } catch (const InvalidOutput&) {
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return true;
+  }
 }
 
 void CheckFiniteValues(const OutputDeclaration& declaration, const TypedArray& array) {

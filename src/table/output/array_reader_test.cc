@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "datatype/scalar.h"
 #include "table/output/formats/reader_process.h"
 
@@ -139,6 +141,36 @@ TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
   EXPECT_THAT(ReadToText("", header + "1.25 2.25\n3.25 4.2"), HasSubstr("without a final line end"));
   EXPECT_EQ(ReadToText("", header + "1.25 2.25\n3.25 4.2 "), "2x2: 1.25 2.25 3.25 4.2");
+}
+
+// The invariant of staged outputs: if MayHaveValues is false, a model that appends its rows gets only those
+// saved.
+TEST(ArrayReaderTest, StartWithoutValuesAddsNoneToAnOutput) {
+  const std::vector<std::string> lines = {"gauge,flow", "# 2 gauges", "upper,inf", "upper,NaN", "upper,NA",
+                                          "upper,7",    "Run 12",     "",          "inf,inf",   "Total,7"};
+  const std::vector<std::string> settings = {",column=flow",          ",column=flow,missing=-1",
+                                             ",column=2,skip=1",      ",column=2,skip=2",
+                                             ",column=flow,footer=1", ",column=flow,shape=3"};
+  std::mt19937 random(1);
+  int header_count = 0;
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    const std::string& keys = settings[random() % settings.size()];
+    const OutputDeclaration declaration =
+        ParseOutputDeclarations({{OutputKind::kColumn, "f" + keys}}).front();
+    std::string start;
+    for (uint32_t count = 1 + random() % 3; count > 0; --count)
+      start += lines[random() % lines.size()] + '\n';
+    if (MayHaveValues(declaration, start)) continue;
+    try {
+      const TypedArray array = ReadOutputArray(declaration, start + "a,1\nb,1\nc,1\n", GetNativeAbi);
+      ++header_count;
+      for (size_t offset = 0; offset < array.elements.size(); offset += sizeof(double))
+        ASSERT_EQ(ReadDouble(array.format, &array.elements[offset]), 1) << keys << ": " << start;
+    } catch (const InvalidOutput&) {
+      continue;
+    }
+  }
+  EXPECT_GT(header_count, 100);
 }
 
 }  // namespace

@@ -93,17 +93,14 @@ std::vector<std::string> OutputCollector::ListPaths(uint64_t unit_id,
   return paths;
 }
 
-std::vector<std::pair<std::string, uint64_t>> OutputCollector::ListValuePaths(
+std::vector<std::pair<std::string, const OutputDeclaration*>> OutputCollector::ListValuePaths(
     uint64_t unit_id, std::span<const std::string_view> cells) const {
-  std::vector<std::pair<std::string, uint64_t>> paths;
+  std::vector<std::pair<std::string, const OutputDeclaration*>> paths;
   for (size_t index = 0; index < declarations_.size(); ++index) {
     const OutputDeclaration& declaration = declarations_[index];
     if (declaration.file == OutputDeclaration::kStandardOutputFile || declaration.kind == OutputKind::kFile)
       continue;
-    const bool has_column_name = declaration.column.find_first_not_of("0123456789") != std::string::npos;
-    paths.emplace_back(
-        RenderPath(index, unit_id, cells),
-        declaration.kind == OutputKind::kColumn ? declaration.header_size + (has_column_name ? 1 : 0) : 0);
+    paths.emplace_back(RenderPath(index, unit_id, cells), &declaration);
   }
   return paths;
 }
@@ -112,6 +109,7 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
                                     const FinishedAttempt& attempt, std::vector<Field>& fields,
                                     Bytes& output) {
   std::string file_contents;
+  CompanionFiles companions;
   std::string_view contents = attempt.standard_output;
   if (declaration.file != OutputDeclaration::kStandardOutputFile) {
     std::vector<std::string> paths = ListMatchingFiles(attempt.scratch_path, path);
@@ -132,18 +130,20 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
       return PackFileSet(attempt.scratch_path, paths, output);
     }
     if (paths.size() > 1) throw InvalidOutput(fmt::format("matches {} files; expected one", paths.size()));
-    contents = file_contents = ReadFile(attempt.scratch_path / paths[0]);
+    companions.output_path = attempt.scratch_path / paths[0];
+    contents = file_contents = ReadFile(companions.output_path);
   }
   if (declaration.kind == OutputKind::kFile) {
     CheckFileSize(declaration, contents.size());
     fields.push_back(declaration.MakeField());
     return PackVariableArray(contents.size(), AsBytes(contents), output);
   }
-  const TypedArray array = ReadOutputArray(declaration, contents, [&] {
+  const auto get_producer_abi = [&] {
     if (!producer_abi_)
       producer_abi_ = FindProducerAbi(attempt.scratch_path, attempt.executable, attempt.arguments);
     return *producer_abi_;
-  });
+  };
+  const TypedArray array = ReadOutputArray(declaration, contents, get_producer_abi, companions);
   if (requires_finite_values_) CheckFiniteValues(declaration, array);
   fields.emplace_back(PackArray(declaration.name, array, output)).precision = declaration.precision;
   for (const TypedArray& coordinate : array.coordinates) {

@@ -41,9 +41,9 @@ class OutputCollector {
   // The paths or globs of a member's outputs, relative to its scratch directory. Throws kInvalidArgument if a
   // cell leads out of that directory.
   std::vector<std::string> ListPaths(uint64_t unit_id, std::span<const std::string_view> cells) const;
-  // Those that are parsed for values, each with the number of its first lines that cannot have any.
-  std::vector<std::pair<std::string, uint64_t>> ListValuePaths(uint64_t unit_id,
-                                                               std::span<const std::string_view> cells) const;
+  // Those that are parsed for values, each with its declaration.
+  std::vector<std::pair<std::string, const OutputDeclaration*>> ListValuePaths(
+      uint64_t unit_id, std::span<const std::string_view> cells) const;
 
   // On success, appends the packed result to `output`, and returns its type. Otherwise the outcome has a
   // message of one line, and the appended bytes are unspecified. Throws if the file system fails.

@@ -9,6 +9,7 @@
 
 #include "datatype/precision.h"
 #include "table/input/text.h"
+#include "table/output/formats/reference_system.h"
 #include "table/output/typed_array.h"
 
 namespace metacomm {
@@ -19,10 +20,34 @@ constexpr const char* kOptionNames[] = {"--output-file", "--output-array", "--ou
 std::vector<std::string_view> ListKeys(OutputKind kind) {
   if (kind == OutputKind::kFile) return {"size"};
   if (kind == OutputKind::kArray)
-    return {"format",    "variable",    "type",    "shape",  "units",   "missing",
-            "precision", "coordinates", "records", "offset", "trailer", "row_header"};
-  return {"column", "type",   "shape",     "units",   "missing", "precision",
-          "skip",   "footer", "delimiter", "decimal", "widths",  "ragged"};
+    return {"format",      "variable", "type",    "shape",  "units",   "missing",   "precision",
+            "coordinates", "crs",      "records", "offset", "trailer", "row_header"};
+  return {"column", "type",      "shape",   "units",  "missing", "precision", "skip",
+          "footer", "delimiter", "decimal", "widths", "ragged",  "comment"};
+}
+
+// Splits at commas, except after a backslash, or in double quotes that enclose a whole part or its value.
+std::vector<std::string> SplitDeclaration(std::string_view text) {
+  std::vector<std::string> parts(1);
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    std::string& part = parts.back();
+    size_t closing_offset = std::string_view::npos;
+    if (text[offset] == '"' && (part.empty() || part.find('=') == part.size() - 1)) {
+      closing_offset = text.find("\",", offset + 1);
+      if (text.ends_with('"') && offset + 1 < text.size())
+        closing_offset = std::min(closing_offset, text.size() - 1);
+    }
+    if (closing_offset != std::string_view::npos) {
+      part += text.substr(offset + 1, closing_offset - offset - 1);
+      offset = closing_offset;
+    } else if (text[offset] == ',') {
+      parts.emplace_back();
+    } else {
+      if (text.substr(offset).starts_with("\\,")) ++offset;
+      part += text[offset];
+    }
+  }
+  return parts;
 }
 
 class DeclarationParser {
@@ -30,7 +55,8 @@ class DeclarationParser {
   explicit DeclarationParser(const OutputOption& option) : option_(option) {}
 
   OutputDeclaration ParseDeclaration() {
-    const std::vector<std::string_view> parts = SplitText(option_.text, ',');
+    const std::vector<std::string> part_texts = SplitDeclaration(option_.text);
+    const std::vector<std::string_view> parts(part_texts.begin(), part_texts.end());
     const size_t equals = parts[0].find('=');
     std::string_view file = parts[0].substr(equals + 1);
     if (file.size() > 1 && file.ends_with('/')) file.remove_suffix(1);
@@ -80,8 +106,11 @@ class DeclarationParser {
     const std::string_view value = setting.substr(equals + 1);
     const std::vector<std::string_view> keys = ListKeys(option_.kind);
     if (equals == std::string_view::npos || value.empty() || std::ranges::count(keys, key) == 0) {
-      ThrowInvalidArgument(fmt::format("expected KEY=VALUE instead of '{}', with one of the keys {}", setting,
-                                       fmt::join(keys, ", ")));
+      ThrowInvalidArgument(fmt::format(
+          "expected KEY=VALUE instead of '{}', with one of the keys {}{}", setting, fmt::join(keys, ", "),
+          equals == std::string_view::npos
+              ? R"(; a value with a comma needs double quotes, as in column="Flow, cfs")"
+              : ""));
     }
     if (key == "size" || key == "shape") ParseShape(value);
     if (key == "type") ParseElementType(value);
@@ -112,6 +141,11 @@ class DeclarationParser {
     if (key == "variable") declaration_.variable = value;
     if (key == "coordinates")
       declaration_.saves_coordinates = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
+    if (key == "crs") {
+      if (value != "none" && !ParseEpsgCodes(value))
+        ThrowInvalidArgument(fmt::format("crs={} is not EPSG:CODE, EPSG:HORIZONTAL+VERTICAL or none", value));
+      declaration_.reference_system = value == "none" ? "" : value;
+    }
     if (key == "row_header") declaration_.row_header_size = ParseCount(value, 1);
     if (key != "records") return;
     const std::vector<std::string_view> bounds = SplitText(value, ':');
@@ -154,6 +188,7 @@ class DeclarationParser {
   void ParseTextSetting(std::string_view key, std::string_view value) {
     if (key == "column") declaration_.column = value;
     if (key == "column" && ParseNumber<int64_t>(value)) ParseCount(value, 1);
+    if (key == "comment") declaration_.comment_prefix = value;
     if (key == "ragged")
       declaration_.allows_ragged_rows = ParseChoice<bool>(key, value, {{"yes", true}, {"no", false}});
     if (key == "decimal")
@@ -230,10 +265,14 @@ std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputO
   return declarations;
 }
 
+std::string QuoteSettingValue(const std::string& value) {
+  return value.find(',') == std::string::npos ? value : '"' + value + '"';
+}
+
 std::string DescribeOutputOption(OutputKind kind) {
   constexpr const char* kDescriptions[] = {
       "Save a file, a directory or the matches of a glob as they are",
-      "Save an array from NetCDF, .npy, ESRI ASCII, GeoTIFF, MODFLOW, Fortran records or raw numbers",
+      "Save an array from NetCDF, HDF5, .npy, ESRI grids, GeoTIFF, MODFLOW, Fortran records or raw numbers",
       "Save numbers from text (- is the standard output)"};
   return fmt::format("{}; keys: {}", kDescriptions[static_cast<size_t>(kind)],
                      fmt::join(ListKeys(kind), ", "));

@@ -38,11 +38,13 @@ struct OutputDeclaration {
   RecordSelection records;
   uint64_t row_header_size = 0;
   bool saves_coordinates = true;
+  std::optional<std::string> reference_system;  // Replaces that of the file; empty for none.
 
   // kColumn. An absent value is detected.
   std::optional<char> delimiter, decimal_mark;
   std::vector<uint64_t> field_widths;  // They repeat to the end of each line.
   bool allows_ragged_rows = false;
+  std::string comment_prefix;  // Starts a comment, as "#" does.
 
   static constexpr std::string_view kStandardOutputFile = "-";
 
@@ -52,6 +54,9 @@ struct OutputDeclaration {
 
 // Parses every "[NAME=]FILE[,KEY=VALUE...]". Throws kInvalidArgument.
 std::vector<OutputDeclaration> ParseOutputDeclarations(const std::vector<OutputOption>& options);
+
+// Returns `value` as a declaration must spell it: in double quotes if it has a comma.
+std::string QuoteSettingValue(const std::string& value);
 
 // The help text of the option.
 std::string DescribeOutputOption(OutputKind kind);

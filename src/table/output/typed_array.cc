@@ -95,6 +95,23 @@ void TypedArray::AddCoordinate(const std::string& dimension_name, const std::vec
   AddNumberCoordinate(dimension_name, CType::kInt32, values, *this);
 }
 
+void TypedArray::SetGridTransform(const GridTransform& transform) {
+  const uint64_t row_count = shape.end()[-2], column_count = shape.back();
+  const bool is_rotated = transform[2] != 0 || transform[4] != 0;
+  // One coordinate does not give the size of a cell.
+  if (is_rotated || row_count == 1 || column_count == 1)
+    attributes[kGridTransformAttribute] = fmt::format("{}", fmt::join(transform, " "));
+  if (is_rotated) return;
+  const auto add_axis = [&](const char* axis_name, uint64_t length, double edge, double step) {
+    std::vector<double> centers(length);
+    for (size_t index = 0; index < length; ++index)
+      centers[index] = edge + (static_cast<double>(index) + 0.5) * step;
+    AddCoordinate(axis_name, centers);
+  };
+  add_axis("y", row_count, transform[3], transform[5]);
+  add_axis("x", column_count, transform[0], transform[1]);
+}
+
 void TypedArray::AddMissingValue(const Bytes& marker) {
   const Bytes previous = std::exchange(missing_value, marker);
   if (previous.empty() || previous == marker || std::isnan(ReadDouble(format, previous.data()).value_or(0)))

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -10,9 +11,22 @@
 
 namespace metacomm {
 
+// Attributes of a grid. Its reference system is in a form of formats/reference_system.h. It has a
+// GridTransform, as six numbers between spaces, only if coordinates cannot describe its cells.
+constexpr const char* kReferenceSystemAttribute = "crs";
+constexpr const char* kGridTransformAttribute = "GeoTransform";
+
+// As in GDAL, for x and then for y: the outer corner of the first cell, and the steps per column and per row.
+using GridTransform = std::array<double, 6>;
+
 // The fault of a member's output. The message continues a sentence whose subject is the file: "has 3 bytes".
 struct InvalidOutput : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+// No line names the declared column, so no line has one of its values.
+struct MissingHeader : InvalidOutput {
+  using InvalidOutput::InvalidOutput;
 };
 
 struct TypedArray {
@@ -45,6 +59,8 @@ struct TypedArray {
   // Adds the coordinate of one of dimension_names.
   void AddCoordinate(const std::string& dimension_name, const std::vector<double>& values);
   void AddCoordinate(const std::string& dimension_name, const std::vector<int32_t>& values);
+  // Locates the last two dimensions, "y" and "x".
+  void SetGridTransform(const GridTransform& transform);
   // Makes `marker` the missing value. It replaces the elements that have the previous one, unless that is
   // NaN.
   void AddMissingValue(const Bytes& marker);

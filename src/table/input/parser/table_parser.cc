@@ -184,7 +184,8 @@ class TableParser {
     RecordReader reader(text, layout_.delimiter);
     while (reader.ReadRecord()) {
       const std::vector<std::string_view>& cells = reader.cells();
-      if (reader.line_number() <= layout_.header_line || IsComment(reader)) continue;
+      if (reader.line_number() <= layout_.format_line.value_or(layout_.header_line) || IsComment(reader))
+        continue;
       // In a table of one column, "" is a member with an empty cell.
       if (reader.filled_count() == 0 && column_count > 1) continue;
       const uint64_t row = table_.line_numbers.size();

@@ -3,12 +3,9 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <cctype>
 
 #include "base/checksum.h"
-#include "base/text.h"
-#include "table/input/number_text.h"
-#include "table/input/text.h"
+#include "table/output/array_reader.h"
 
 namespace metacomm {
 namespace {
@@ -17,46 +14,6 @@ namespace fs = std::filesystem;
 
 // A write within this time of a file's date may leave that unchanged.
 constexpr Duration kMaxTimeResolution = 2s;
-
-bool IsNameCharacter(unsigned char character) {
-  return std::isalnum(character) != 0 || character == '_' || character == '^';
-}
-
-// Whether a word starts with a digit, or marks a missing value. "Na" or "inf" is a column's name in a first
-// line, or beside other names.
-bool HasValue(std::string_view line, bool is_first_line) {
-  if (!is_first_line && ToLowerCase(line).find("n/a") != std::string::npos) return true;
-  bool has_marker = false, has_name = false;
-  for (auto begin = std::ranges::find_if(line, IsNameCharacter); begin != line.end();) {
-    const auto end = std::find_if_not(begin, line.end(), IsNameCharacter);
-    const std::string_view word(begin, end);
-    if (std::isdigit(static_cast<unsigned char>(word[0])) != 0 || ToLowerCase(word) == "nan" ||
-        (!is_first_line && word == "NA"))
-      return true;
-    (IsMissingValueMarker(word) ? has_marker : has_name) = true;
-    begin = std::find_if(end, line.end(), IsNameCharacter);
-  }
-  return has_marker && !has_name && !is_first_line;
-}
-
-// Whether `contents` are text without values, other than in comments and the first `header_line_count` lines.
-bool IsHeaderOnly(std::string_view contents, uint64_t header_line_count) {
-  uint64_t line_count = 0;
-  for (bool is_first_line = true; !contents.empty();) {
-    const std::string_view line = contents.substr(0, contents.find_first_of("\r\n"));
-    contents.remove_prefix(line.size());
-    contents.remove_prefix(contents.starts_with("\r\n") ? 2 : contents.empty() ? 0 : 1);
-    if (std::ranges::any_of(line, [](unsigned char character) {
-          return std::iscntrl(character) != 0 && std::isspace(character) == 0;
-        }))
-      return false;
-    const bool is_header = ++line_count <= header_line_count;
-    if (line.empty() || line.starts_with("# ")) continue;
-    if (!is_header && HasValue(line, is_first_line)) return false;
-    is_first_line = false;
-  }
-  return true;
-}
 
 Duration GetUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -118,7 +75,7 @@ void ScratchDirectory::RecordOutputMatch(const std::string& target) {
   const FileVersion& version = output_matches_[target] = ReadFileVersion(path);
   const auto has_values = [&](const auto& output) {
     return fnmatch(output.first.c_str(), target.c_str(), FNM_PATHNAME) == 0 &&
-           !IsHeaderOnly(AsText(MapFile(path)), output.second);
+           MayHaveValues(*output.second, AsText(MapFile(path)));
   };
   if (version.size > 0 && (is_declared || std::ranges::any_of(value_outputs_, has_values)))
     old_output_checksums_[target] = ComputeChecksum(MapFile(path));

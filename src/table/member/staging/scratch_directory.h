@@ -9,6 +9,8 @@
 
 namespace metacomm {
 
+struct OutputDeclaration;
+
 // Fills an empty directory as `cp -a` would. Every `target` is relative to it, and its parent directories are
 // created. Of two files with one target, the first is used. Failures throw kSystem or
 // std::filesystem::filesystem_error.
@@ -20,10 +22,10 @@ class ScratchDirectory {
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
   // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
-  // The reserved `target` is one file with the member's values, after `header_line_count` lines. Old values
-  // must not remain in it.
-  void MarkValueOutput(const std::string& target, uint64_t header_line_count) {
-    value_outputs_.emplace_back(target, header_line_count);
+  // The reserved `target` is one file with the member's values. Those that `declaration` finds in an old
+  // version must not remain in it. `declaration` must outlive this object.
+  void MarkValueOutput(const std::string& target, const OutputDeclaration* declaration) {
+    value_outputs_.emplace_back(target, declaration);
   }
   // Makes AddLinks keep a link in the name of an output that has an old version. That version is then added
   // by its real name, and is subject to ListUnchangedOutputs and ListExtendedOutputs.
@@ -116,7 +118,7 @@ class ScratchDirectory {
   std::map<std::string, OutputAlias> output_aliases_;  // By the real name of an output with an old version.
   bool keeps_output_links_ = false;
   std::vector<std::string> output_globs_;
-  std::vector<std::pair<std::string, uint64_t>> value_outputs_;  // See MarkValueOutput.
+  std::vector<std::pair<std::string, const OutputDeclaration*>> value_outputs_;  // See MarkValueOutput.
   std::vector<SharedInode> shared_inodes_;
   std::map<std::string, FileVersion> output_matches_;  // By target.
   Duration newest_time_{};                             // Of the files that are not the member's own.

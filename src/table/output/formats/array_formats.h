@@ -12,6 +12,9 @@ TypedArray ReadNpyArray(const OutputDeclaration& declaration, std::string_view c
 
 bool IsEsriAsciiGrid(std::string_view contents);
 TypedArray ReadEsriAsciiGrid(const OutputDeclaration& declaration, std::string_view contents);
+// A .flt, .bil, .bip or .bsq file, which `header_text` describes.
+TypedArray ReadEsriBinaryGrid(const OutputDeclaration& declaration, std::string_view contents,
+                              std::string_view header_text, bool is_float_file);
 
 // Heads, drawdowns and concentrations of MODFLOW, without record markers.
 bool IsModflowFile(std::string_view contents);

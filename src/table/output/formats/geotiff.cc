@@ -11,17 +11,13 @@
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
 #include "table/output/formats/reader_process.h"
+#include "table/output/formats/reference_system.h"
 #include "table/output/formats/shared_library.h"
 
 namespace metacomm {
 namespace {
 
-constexpr uint32_t kPixelScaleTag = 33550, kTiePointTag = 33922, kTransformationTag = 34264,
-                   kGeoKeyTag = 34735, kGeoTextTag = 34737;
-constexpr uint32_t kGdalMetadataTag = 42112, kGdalNoDataTag = 42113;
-constexpr uint16_t kModelTypeKey = 1024, kRasterTypeKey = 1025, kGeographicSystemKey = 2048,
-                   kProjectedSystemKey = 3072;
-constexpr uint16_t kGeographicModel = 2, kPixelIsPoint = 2, kUserDefinedCode = 32767;
+using namespace geotiff;
 
 thread_local std::array<char, 256> latest_error;
 
@@ -79,7 +75,7 @@ class GeotiffReader {
       image.SetNoDataValue(marker, declaration.missing_value);
     ReadPixels(image);
     image.UnifyMissingValues();
-    AddGeoreference(image);
+    AddGeoreference(declaration, image);
     const auto get_number = [&](std::string_view role, double default_value) {
       const std::string text = GetBandItem(role, image.shape[0]);
       if (const auto number = text.empty() ? default_value : ParseNumber<double>(TrimWhitespace(text)))
@@ -218,9 +214,9 @@ class GeotiffReader {
     const uint32_t block_count =
         (is_tiled ? TIFF_FUNCTION(TIFFNumberOfTiles) : TIFF_FUNCTION(TIFFNumberOfStrips))(file_.get());
     if (byte_counts == nullptr || index >= block_count) RefuseDamagedFile();
-    // GDAL omits a block without data, but a writer that stopped early leaves the same mark. Only a missing
-    // value is right for both.
-    if (byte_counts[index] == 0 && !image.missing_value.empty()) {
+    // GDAL omits a block that has only the nodata value or, without one, only zeros.
+    if (byte_counts[index] == 0) {
+      std::ranges::fill(block, 0);
       for (size_t offset = 0; offset < block.size(); offset += image.format.size)
         std::ranges::copy(image.missing_value, &block[offset]);
       return;
@@ -232,37 +228,32 @@ class GeotiffReader {
       RefuseDamagedFile();
   }
 
-  // Zero if the key is absent.
-  uint16_t GetGeoKey(uint16_t key) const {
+  // An entry has the key, the tag that holds its values or else 0, their count, and their offset or the
+  // value.
+  GeoKeys ReadGeoKeys() const {
     const std::span<const uint16_t> entries = GetArray<uint16_t>(kGeoKeyTag, TIFF_SHORT);
+    const std::span<const double> doubles = GetArray<double>(kGeoDoubleTag, TIFF_DOUBLE);
+    const std::string_view text = GetText(kGeoTextTag);
+    GeoKeys keys;
     for (size_t index = 4; index + 4 <= entries.size(); index += 4) {
-      if (entries[index] == key && entries[index + 1] == 0) return entries[index + 3];
+      const uint16_t key = entries[index], tag = entries[index + 1];
+      const size_t count = entries[index + 2], offset = entries[index + 3];
+      if (tag == 0) keys.numbers[key] = {static_cast<double>(offset)};
+      if (tag == kGeoDoubleTag && count > 0 && offset + count <= doubles.size())
+        keys.numbers[key].assign(&doubles[offset], &doubles[offset] + count);
+      if (tag == kGeoTextTag && offset < text.size()) keys.texts[key] = text.substr(offset, count);
     }
-    return 0;
+    return keys;
   }
 
-  // Returns an EPSG code, ESRI's WKT, or an empty string. In a projected file, the geographic system is only
-  // the projection's base.
-  std::string DescribeReferenceSystem() const {
-    const uint16_t model = GetGeoKey(kModelTypeKey), projected_code = GetGeoKey(kProjectedSystemKey);
-    const bool is_geographic = model == kGeographicModel || (model == 0 && projected_code == 0);
-    const uint16_t code = is_geographic ? GetGeoKey(kGeographicSystemKey) : projected_code;
-    if (code != 0 && code != kUserDefinedCode) return fmt::format("EPSG:{}", code);
-    constexpr std::string_view kPrefix = "ESRI PE String = ";
-    for (const std::string_view citation : SplitText(GetText(kGeoTextTag), '|')) {
-      if (citation.starts_with(kPrefix)) return std::string(citation.substr(kPrefix.size()));
-    }
-    return "";
-  }
-
-  void AddGeoreference(TypedArray& image) const {
-    if (std::string system = DescribeReferenceSystem(); !system.empty())
-      image.attributes["crs"] = std::move(system);
+  void AddGeoreference(const OutputDeclaration& declaration, TypedArray& image) const {
+    const GeoKeys keys = ReadGeoKeys();
+    if (std::string system = declaration.reference_system ? "" : DescribeGeoKeys(keys); !system.empty())
+      image.attributes[kReferenceSystemAttribute] = std::move(system);
     const auto scale = GetArray<double>(kPixelScaleTag, TIFF_DOUBLE),
                point = GetArray<double>(kTiePointTag, TIFF_DOUBLE);
     const auto matrix = GetArray<double>(kTransformationTag, TIFF_DOUBLE);
-    // For x and y: the position of raster point (0, 0), and its steps per column and per row.
-    std::array<double, 6> transform{};
+    GridTransform transform{};
     if (scale.size() >= 2 && point.size() == 6) {
       transform = {point[3] - point[0] * scale[0], scale[0], 0, point[4] + point[1] * scale[1], 0, -scale[1]};
     } else if (matrix.size() == 16) {
@@ -270,22 +261,11 @@ class GeotiffReader {
     } else {
       return;
     }
-    if (GetGeoKey(kRasterTypeKey) == kPixelIsPoint) {
+    if (keys.GetCode(kRasterTypeKey) == kPixelIsPoint) {
       transform[0] -= (transform[1] + transform[2]) / 2;
       transform[3] -= (transform[4] + transform[5]) / 2;
     }
-    if (transform[2] != 0 || transform[4] != 0) {
-      image.attributes["GeoTransform"] = fmt::format("{}", fmt::join(transform, " "));
-      return;
-    }
-    const auto add_axis = [&](const char* name, uint64_t length, double edge, double step) {
-      std::vector<double> centers(length);
-      for (size_t index = 0; index < length; ++index)
-        centers[index] = edge + (static_cast<double>(index) + 0.5) * step;
-      image.AddCoordinate(name, centers);
-    };
-    add_axis("y", image.shape[1], transform[3], transform[5]);
-    add_axis("x", image.shape[2], transform[0], transform[1]);
+    image.SetGridTransform(transform);
   }
 
   MemoryFile memory_file_;

@@ -11,6 +11,7 @@
 #include "table/input/text.h"
 #include "table/output/formats/array_formats.h"
 #include "table/output/formats/reader_process.h"
+#include "table/output/formats/reference_system.h"
 #include "table/output/formats/shared_library.h"
 
 namespace metacomm {
@@ -168,12 +169,8 @@ class NetcdfReader {
       throw InvalidOutput(fmt::format("has a NetCDF variable {} that does not hold numbers",
                                       QuoteText(declaration.variable)));
     TypedArray array = ReadArray(variable);
-    if (const auto mapping = FindVariable(variable.group_id, variable.ReadText("grid_mapping"))) {
-      for (const char* name : {"spatial_ref", "crs_wkt"}) {
-        if (const std::string text = mapping->ReadText(name); !text.empty()) array.attributes["crs"] = text;
-      }
-    }
     if (declaration.saves_coordinates) AddCoordinates(variable, array);
+    AddGridMapping(variable, array);
     return array;
   }
 
@@ -233,39 +230,74 @@ class NetcdfReader {
     return false;
   }
 
+  // Appends the paths of the variables of a group and of the groups in it.
+  static void ListVariablePaths(int group_id, const std::string& prefix, std::vector<std::string>& paths) {
+    int count = 0;
+    Name name{};
+    CheckStatus(NETCDF_FUNCTION(nc_inq_nvars)(group_id, &count));
+    for (int id = 0; id < count; ++id) {
+      CheckStatus(NETCDF_FUNCTION(nc_inq_varname)(group_id, id, name.data()));
+      paths.push_back(QuoteSettingValue(prefix + name.data()));
+    }
+    CheckStatus(NETCDF_FUNCTION(nc_inq_grps)(group_id, &count, nullptr));
+    std::vector<int> child_ids(count);
+    CheckStatus(NETCDF_FUNCTION(nc_inq_grps)(group_id, &count, child_ids.data()));
+    for (const int child_id : child_ids) {
+      CheckStatus(NETCDF_FUNCTION(nc_inq_grpname)(child_id, name.data()));
+      ListVariablePaths(child_id, prefix + name.data() + '/', paths);
+    }
+  }
+
+  // Lists the variables in and below the group `group_id`, those whose path has `name` first.
+  [[noreturn]] static void RefuseVariable(const std::string& problem, int group_id, const std::string& prefix,
+                                          const std::string& name) {
+    constexpr size_t kMaxListedCount = 50;
+    std::vector<std::string> paths;
+    ListVariablePaths(group_id, prefix, paths);
+    std::ranges::stable_partition(paths,
+                                  [&](const std::string& path) { return path.find(name) != path.npos; });
+    if (paths.size() > kMaxListedCount) {
+      paths[kMaxListedCount] = fmt::format("and {} more", paths.size() - kMaxListedCount);
+      paths.resize(kMaxListedCount + 1);
+    }
+    throw InvalidOutput(EscapeUnprintable(
+        paths.empty()
+            ? problem + ", and no other; save the file with --output-file"
+            : fmt::format("{}; declare variable=NAME with one of: {}", problem, fmt::join(paths, ", "))));
+  }
+
   // An empty `path` selects the only variable with dimensions that is not the coordinate of one.
   Variable SelectVariable(const std::string& path) const {
     Variable variable{file_id_};
     std::vector<std::string_view> parts = SplitText(path, '/');
     const std::string name(parts.back());
+    std::string prefix;
     for (const std::string_view group : std::span(parts).first(parts.size() - 1)) {
-      if (!group.empty() && NETCDF_FUNCTION(nc_inq_grp_ncid)(variable.group_id, std::string(group).c_str(),
-                                                             &variable.group_id) != NC_NOERR)
-        throw InvalidOutput("has no NetCDF group " + QuoteText(group));
+      if (group.empty()) continue;
+      const int parent_id = variable.group_id;
+      if (NETCDF_FUNCTION(nc_inq_grp_ncid)(parent_id, std::string(group).c_str(), &variable.group_id) !=
+          NC_NOERR)
+        RefuseVariable("has no NetCDF group " + QuoteText(group), parent_id, prefix, name);
+      prefix.append(group).append("/");
     }
     if (!name.empty() &&
         NETCDF_FUNCTION(nc_inq_varid)(variable.group_id, name.c_str(), &variable.id) == NC_NOERR)
       return variable;
     int count = 0;
     CheckStatus(NETCDF_FUNCTION(nc_inq_nvars)(variable.group_id, &count));
-    std::vector<std::string> names;
     std::vector<int> data_ids;
     for (variable.id = 0; variable.id < count; ++variable.id) {
       Name buffer{};
       CheckStatus(NETCDF_FUNCTION(nc_inq_varname)(variable.group_id, variable.id, buffer.data()));
-      names.emplace_back(buffer.data());
       const std::vector<int> dimensions = variable.ListDimensions();
       const bool is_coordinate =
-          dimensions.size() == 1 && GetDimensionName(variable.group_id, dimensions[0]) == names.back();
+          dimensions.size() == 1 && GetDimensionName(variable.group_id, dimensions[0]) == buffer.data();
       if (!is_coordinate && variable.ReadText("grid_mapping_name").empty()) data_ids.push_back(variable.id);
     }
     if (name.empty() && data_ids.size() == 1) return {variable.group_id, data_ids[0]};
-    names.resize(std::min<size_t>(names.size(), 50));
-    throw InvalidOutput(
-        EscapeUnprintable(fmt::format("{}; declare variable=NAME with one of: {}",
-                                      name.empty() ? "is a NetCDF file with several variables"
-                                                   : "has no NetCDF variable " + QuoteText(name),
-                                      fmt::join(names, ", "))));
+    RefuseVariable(name.empty() ? "is a NetCDF file with several variables"
+                                : "has no NetCDF variable " + QuoteText(name),
+                   variable.group_id, prefix, name);
   }
 
   // The library does not notice that a classic file is too short, so the values must not depend on the
@@ -364,7 +396,8 @@ class NetcdfReader {
     if (const auto bounds = read_bounds("valid_max", 1); !bounds.empty()) range.maximum = bounds[0];
     if (const auto bounds = read_bounds("valid_range", 2); bounds.size() == 2)
       std::tie(range.minimum, range.maximum) = std::pair(bounds[0], bounds[1]);
-    return range;
+    // No value can lie in such a range, as after an overflow of its maximum.
+    return range.minimum <= range.maximum ? range : ValidRange{};
   }
 
   static void DeclareMissingValues(const Variable& variable, TypedArray& array) {
@@ -402,6 +435,34 @@ class NetcdfReader {
           (coordinate.c_type != CType::kChar || is_text_list))
         array.coordinates.push_back(std::move(coordinate));
     }
+  }
+
+  // SFINCS names the mapping only in the coordinates. CF's extended form is "NAME: COORDINATE...".
+  static std::optional<Variable> FindGridMapping(const Variable& variable, const TypedArray& array) {
+    std::string name = variable.ReadText("grid_mapping");
+    for (const TypedArray& coordinate : array.coordinates) {
+      if (name.empty())
+        name = FindVariable(variable.group_id, coordinate.name).value().ReadText("grid_mapping");
+    }
+    return FindVariable(variable.group_id, name.substr(0, name.find(':')));
+  }
+
+  static void AddGridMapping(const Variable& variable, TypedArray& array) {
+    const std::optional<Variable> mapping = FindGridMapping(variable, array);
+    const Variable source = mapping.value_or(variable);
+    const auto x_axis = array.dimension_names.empty()
+                            ? std::nullopt
+                            : FindVariable(variable.group_id, array.dimension_names.back());
+    const std::string system = DescribeGridMapping(
+        {[&](const char* name) { return source.ReadText(name); },
+         [&](const char* name) { return source.ReadDoubles(name).value_or(std::vector<double>()); },
+         x_axis ? x_axis->ReadText("units") : ""});
+    if (!system.empty()) array.attributes[kReferenceSystemAttribute] = system;
+    // GDAL and rioxarray write it beside coordinates too, where it is out of date after any slicing.
+    const auto transform = source.ReadDoubles(kGridTransformAttribute).value_or(std::vector<double>());
+    if (transform.size() != std::tuple_size_v<GridTransform> || array.shape.size() < 2) return;
+    if (!x_axis || transform[2] != 0 || transform[4] != 0)
+      array.attributes[kGridTransformAttribute] = fmt::format("{}", fmt::join(transform, " "));
   }
 
   decltype(&nc_close) close_file_ = NETCDF_FUNCTION(nc_close);

@@ -48,4 +48,9 @@ void* FindTiffFunction(const char* name) {
   return FindFunction(library, name);
 }
 
+void* FindProjFunction(const char* name) {
+  static void* const library = LoadLibrary({"libproj", 15, 30, "libproj25", "METACOMM_PROJ_LIBRARY"});
+  return FindFunction(library, name);
+}
+
 }  // namespace metacomm

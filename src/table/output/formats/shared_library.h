@@ -5,9 +5,10 @@
 
 namespace metacomm {
 
-// Both throw kNotFound if the library or the function is absent.
+// Each throws kNotFound if the library or the function is absent.
 void* FindNetcdfFunction(const char* name);
 void* FindTiffFunction(const char* name);
+void* FindProjFunction(const char* name);
 
 }  // namespace metacomm
 

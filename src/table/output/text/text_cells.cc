@@ -240,15 +240,16 @@ void CheckSpacedFields(const OutputDeclaration& declaration, const TableLayout& 
     }
   }
   if (are_rows_aligned) return;
-  throw InvalidOutput(fmt::format(
-      "has names and values with spaces, so the column {} is ambiguous; select it by number, with skip={}",
-      QuoteText(declaration.column), declaration.header_size + header.header_line));
+  throw InvalidOutput(
+      fmt::format("has names and values with spaces, so the column {} is ambiguous; declare delimiter=space "
+                  "if every space ends a cell, or select it by number, with skip={}",
+                  QuoteText(declaration.column), declaration.header_size + header.header_line));
 }
 
 TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_view text) {
   const std::optional<TableLayout> layout = DetectLayout(text, {declaration.column}, declaration.delimiter);
   if (!layout || !layout->has_expected_name)
-    throw InvalidOutput("has no column " + QuoteText(declaration.column));
+    throw MissingHeader("has no column " + QuoteText(declaration.column));
   if (layout->alternative_line) {
     const auto [first_line, last_line] = std::minmax(layout->header_line, *layout->alternative_line);
     throw InvalidOutput(
@@ -269,7 +270,7 @@ TextLayout LocateNamedColumn(const OutputDeclaration& declaration, std::string_v
     CheckSpacedFields(declaration, *layout, matches[0], text);
   size_t cell_count = layout->column_names.size();
   while (layout->column_names[cell_count - 1].empty()) --cell_count;
-  return {layout->delimiter, layout->header_line, matches[0], cell_count};
+  return {layout->delimiter, layout->format_line.value_or(layout->header_line), matches[0], cell_count};
 }
 
 }  // namespace
@@ -324,12 +325,11 @@ CellReader::CellReader(const OutputDeclaration& declaration, const TextLayout& l
 bool CellReader::ReadRow() {
   while (records_.ReadRecord()) {
     if (records_.line_number() <= layout_.header_line) continue;
-    // Above the first row, two "#" are a usual mark of a comment.
-    if (MayStartWithOverflow(records_, layout_.delimiter, cells_.empty() ? "###" : "##")) {
+    if (const std::optional<std::string_view> overflow = FindLeadingOverflow()) {
       throw InvalidOutput(
           fmt::format("has {} on line {}, which may be a value that is too wide; if that line is a comment, "
-                      "omit it with skip or footer, or start it with one #",
-                      QuoteText(records_.cells()[0]), line_number()));
+                      "declare comment={}, or omit it with skip or footer",
+                      QuoteText(*overflow), line_number(), *overflow));
     }
     if (IsComment(records_)) continue;
     cells_.clear();
@@ -347,6 +347,26 @@ bool CellReader::ReadRow() {
 }
 
 size_t CellReader::line_size() const { return records_.line().find_last_not_of(" \t") + 1; }
+
+std::optional<std::string_view> CellReader::FindLeadingOverflow() const {
+  // Above the first row, two "#" are a usual mark of a comment.
+  if (MayStartWithOverflow(records_, layout_.delimiter, cells_.empty() ? "###" : "##"))
+    return records_.cells()[0];
+  const std::vector<uint64_t>& widths = declaration_.field_widths;
+  std::string_view line = records_.line();
+  for (size_t index = 0; !widths.empty() && !line.empty(); ++index) {
+    const uint64_t width = widths[index % widths.size()];
+    const std::string_view field = TrimWhitespace(line.substr(0, width));
+    // One "#" before a space starts a comment, whatever the widths.
+    if (!field.empty()) {
+      const bool is_comment_mark = field == "#" && (width > 1 || line.size() == 1 || line[1] == ' ');
+      return field.find_first_not_of('#') == kNotFound && !is_comment_mark ? std::optional(field)
+                                                                           : std::nullopt;
+    }
+    line.remove_prefix(std::min<size_t>(width, line.size()));
+  }
+  return std::nullopt;
+}
 
 void CellReader::CutFixedFields() {
   std::string_view line = records_.line().substr(0, line_size());

@@ -11,7 +11,7 @@ inline constexpr size_t kNotFound = std::string_view::npos;
 // What holds for a whole file.
 struct TextLayout {
   char delimiter = kWhitespaceDelimiter;
-  size_t header_line = 0;
+  size_t header_line = 0;  // The last line above the rows.
   std::optional<size_t> column_index;
   size_t header_cell_count = 0;  // Without trailing empty cells. Zero unless the column is named.
 };
@@ -43,6 +43,8 @@ class CellReader {
   bool has_repeat_counts() const { return has_repeat_counts_; }  // In any row so far.
 
  private:
+  // Returns the first cell of the latest record if it has only "#", and may be a value.
+  std::optional<std::string_view> FindLeadingOverflow() const;
   void CutFixedFields();
   void AppendCell(std::string_view cell);
   bool AppendTouchingNumbers(std::string_view cell);

@@ -376,6 +376,20 @@ std::string_view RemoveFooter(std::string_view text, uint64_t line_count, bool c
                      line_count < line_offsets.size() ? line_offsets[line_offsets.size() - line_count] : 0);
 }
 
+// Gives each line that starts with `prefix`, after any blanks, the usual mark of a comment instead.
+std::string ReplaceCommentPrefix(std::string_view text, std::string_view prefix) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view start = text;
+    const std::string_view line = TakeLine(text);
+    const size_t offset = std::min(line.find_first_not_of(" \t"), line.size());
+    const bool is_comment = line.substr(offset).starts_with(prefix);
+    if (is_comment) result += "# ";
+    result += start.substr(0, start.size() - text.size()).substr(is_comment ? offset + prefix.size() : 0);
+  }
+  return result;
+}
+
 // Tabs may be delimiters, or whitespace that aligns columns.
 TypedArray ReadTabbedText(const OutputDeclaration& declaration, const TextLayout& tab_layout,
                           const TextLayout& whitespace_layout, std::string_view text) {
@@ -408,6 +422,8 @@ TypedArray ReadTextArray(const OutputDeclaration& declaration, std::string_view 
   text = RemoveFileMarks(text);
   for (uint64_t count = declaration.header_size; count > 0 && !text.empty(); --count) TakeLine(text);
   text = RemoveFooter(text, declaration.trailer_size, declaration.counts_empty_footer_lines);
+  if (!declaration.comment_prefix.empty())
+    text = converted = ReplaceCommentPrefix(text, declaration.comment_prefix);
   if (!declaration.allows_ragged_rows && EndsWithinNumber(text))
     throw InvalidOutput(
         "is incomplete: it has no final line end, and its last number has fewer digits than those above");

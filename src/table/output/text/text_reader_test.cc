@@ -86,6 +86,37 @@ TEST(TextReaderTest, LabelsAndCommentsDoNotChangeValues) {
                   {",column=1,shape=2", "2.5-100\n2.5-100\n", "ambiguous"}});
 }
 
+TEST(TextReaderTest, OverflowedFixedFieldIsNoComment) {
+  ExpectProblems({{",widths=4", "  12  13\n####  14\n  15  16\n", "'####' on line 2, which may be a value"},
+                  {",widths=4,column=2", "####1400\n  15  16\n", "'####' on line 1"},
+                  {",widths=4:5", "  12   13\n    #####\n", "'#####' on line 2"},
+                  {",widths=1", "12\n#3\n", "'#' on line 2"}});
+  ExpectValues({{",widths=4", "# flows\n#\n  12  13\n#   dry\n", "12 13"},
+                {",widths=4,comment=####", "#### 2020\n  12  13\n", "12 13"},
+                {",widths=1", "# flows\n12\n", "1 2"}});
+}
+
+TEST(TextReaderTest, ReadsDeclaredComments) {
+  ExpectValues({{",column=Q,comment=%", "% t Q\n1 2\n  % dry\n3 4\n", "2 4"},
+                {",comment=!", "1\r\n! 2\r\n3\r\n", "1 3"},
+                {",column=2,comment=###", "1,1.5\n###,2021\n2,2.5\n", "1.5 2.5"}});
+  ExpectProblems({{",comment=!", "! a\n1\nx\n", "'x' on line 3"}});
+}
+
+TEST(TextReaderTest, SelectsColumnWithCommaInItsName) {
+  ExpectValues({{R"(,column="Flow, cfs",type=float)", "t,\"Flow, cfs\"\n1,2.5\n", "2.5"},
+                {R"(,column=Flow\, cfs)", "t;Flow, cfs\n1;2.5\n", "2.5"},
+                {R"(,column=Pipe 12",type=float)", "t;Pipe 12\"\n1;2.5\n", "2.5"}});
+}
+
+TEST(TextReaderTest, OmitsTheFormatRowOfAnRdbFile) {
+  ExpectValues({{",column=peak_va",
+                 "#\n# U.S. Geological Survey\n#  peak_va    Annual peak streamflow value in cfs\n#\n"
+                 "agency_cd\tpeak_va\tpeak_cd\n5s\t8s\t33s\nUSGS\t4120\t\nUSGS\t980\t2,C\n",
+                 "4120 980"}});
+  ExpectProblems({{",column=b", "a\tb\n5s\t8s\n1\t2\n", "'8s' on line 2"}});
+}
+
 TEST(TextReaderTest, RowsMustFitTheShape) {
   ExpectValues({{",shape=2x3", "1,2,3,4,5,6\n", "1 2 3 4 5 6"},
                 {",shape=2x4", "1\n2\n3\n4\n5\n6\n7\n8\n", "1 2 3 4 5 6 7 8"},

@@ -2,9 +2,8 @@
 # Promise: a grid's coordinates reach the NetCDF export (docs/table-outputs.md), which follows CF 1.9 (docs/results.md).
 # Trigger: the grid comes from a GeoTIFF. GDAL, and so QGIS and rasterio, then read the export and the summary mirrored
 # from north to south, at the origin 0,0 and with cells of size 1. An ESRI ASCII grid (FORMAT=asc) is affected too.
-# Likely cause: the x and y that src/table/output/formats/geotiff.cc creates have neither `axis` nor `standard_name`.
+# Cause: the x and y that src/table/output/formats/geotiff.cc creates have neither `axis` nor `standard_name`.
 # With CONTROL=1, the member writes NetCDF, whose coordinates have these attributes.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 command -v gdal_translate > /dev/null || report_setup_error "gdal_translate is not in PATH"
 

@@ -2,10 +2,8 @@
 # Promise: `summarize` computes flood probabilities (docs/results.md).
 # Trigger: the table is a set of events with unequal probabilities, as stratified and importance sampling give.
 # Expected: an option whose name starts with --weight takes the column, and gives the weighted mean and exceedance.
-# Likely cause: `summarize` has no weights, so the rare event counts as one of four.
+# Cause: `summarize` has no weights, so the rare event counts as one of four.
 # CONTROL=1 has equal weights.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncdump
 

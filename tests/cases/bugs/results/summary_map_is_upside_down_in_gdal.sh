@@ -2,10 +2,8 @@
 # Promise: a grid's coordinates reach the NetCDF file, which follows CF 1.9 (docs/table-outputs.md, docs/results.md).
 # Trigger: the members write GeoTIFF files, and the summary is opened with GDAL, as QGIS does.
 # Expected: GDAL finds the same origin and the same north-western cell as in a member's file.
-# Likely cause: x and y get no `axis` or `standard_name`, and there is no `grid_mapping` variable.
+# Cause: x and y get no `axis` or `standard_name`, and there is no `grid_mapping` variable.
 # CONTROL=1 has the members write the same grid as NetCDF.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands gdal_translate gdalinfo gdallocationinfo
 

@@ -2,10 +2,8 @@
 # Promise: `summarize` computes flood probabilities (docs/results.md).
 # Trigger: a dry cell has the grid's missing value, as SFINCS and TUFLOW write it. One of four members floods it.
 # Expected: its probability of a depth above 0.1 is 0.25, or `summarize` refuses and names the missing values.
-# Likely cause: the share is divided by the cell's count of values, so a cell that floods once has probability 1.
+# Cause: the share is divided by the cell's count of values, so a cell that floods once has probability 1.
 # CONTROL=1 writes 0 in dry cells.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncdump
 

@@ -3,8 +3,7 @@
 # (docs/results.md).
 # Trigger: one member that --where leaves out has a grid of another size, such as the 1 x 1 grid of a dry event. All
 # selected grids are 2 x 3, but the summary is a vector along depth_index, without x and y.
-# Likely cause: the dimensions come from all saved units instead of the selected ones.
-# Expected failure: open
+# Cause: the dimensions come from all saved units instead of the selected ones.
 source "$(dirname "$0")/../../lib/common.sh"
 command -v ncdump > /dev/null || report_setup_error "ncdump is not in PATH"
 header='xllcorner 100\nyllcorner 200\ncellsize 10'

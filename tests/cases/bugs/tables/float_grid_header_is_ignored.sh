@@ -3,10 +3,8 @@
 # format=raw (docs/table-outputs.md, docs/internals/tables.md).
 # Trigger: the output is an ESRI float grid, as TUFLOW writes it: depth.flt, described by depth.hdr beside it.
 # Expected: the NODATA cell is missing, as in GDAL, or the member fails with a message that names the header.
-# Likely cause: the file is read as raw numbers, so -999 enters the statistics as a depth.
+# Cause: the file is read as raw numbers, so -999 enters the statistics as a depth.
 # CONTROL=1 declares missing=-999.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncdump gdalinfo
 

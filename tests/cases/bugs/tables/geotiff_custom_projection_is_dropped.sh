@@ -2,10 +2,8 @@
 # Promise: a grid's coordinates reach the NetCDF export (docs/table-outputs.md).
 # Trigger: the projection has no EPSG code, as the Albers projection in feet of US flood studies with HEC-RAS.
 # Expected: the export describes the projection. Its x and y cannot be located otherwise, and the files are gone.
-# Likely cause: only an EPSG code or ESRI's WKT is read from the GeoTIFF keys, not the projection's parameters.
+# Cause: only an EPSG code or ESRI's WKT is read from the GeoTIFF keys, not the projection's parameters.
 # CONTROL=1 uses the same projection in metres, which is EPSG:5070.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands gdal_translate ncdump
 

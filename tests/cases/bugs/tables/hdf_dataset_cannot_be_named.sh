@@ -3,10 +3,8 @@
 # Trigger: as in a plan file of HEC-RAS, all variables are in groups, and a group is named "RIVER, REACH".
 # Expected: the message for an omitted variable lists its path, and that path can be declared: as it is, in quotes, or
 # with a backslash before the comma.
-# Likely cause: the list has only the root group's variables, and the declaration is split at every comma.
+# Cause: the list has only the root group's variables, and the declaration is split at every comma.
 # CONTROL=1 has one more variable of that name in the root group, and no comma.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncgen
 
@@ -16,7 +14,7 @@ netcdf plan {
 dimensions: time = 2;
 $(select_variant "" "variables: float Stage(time); float Flow(time);")
 group: Results {
-  group: $(sed 's/[ ,]/\\&/g' <<< "$group") { variables: float Stage(time); float Flow(time); data: Stage = 1.5, 2.5; Flow = 10, 30; }
+  group: $(select_variant 'Mill\ Creek\,\ Lower' 'Mill\ Creek\ Lower') { variables: float Stage(time); float Flow(time); data: Stage = 1.5, 2.5; Flow = 10, 30; }
 }
 }
 CDL

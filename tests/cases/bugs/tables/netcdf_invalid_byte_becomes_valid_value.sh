@@ -13,7 +13,9 @@ done
 printf '%s\n' x 0 "$class" > table.csv
 run_table --workers 1 --discard-stdout --output-array v=result.nc -- cp "$PWD/{x}.nc" result.nc
 require_success "the run"
-metacomm summarize out --field v --output summary.nc 2> stderr || add_finding "summarize: $(tail -n 1 stderr)"
+metacomm summarize out --field v --output summary.nc 2>&1 | grep -qF 'v[0] is missing in some members' ||
+  add_finding "summarize does not name the missing element"
+metacomm summarize out --field v --missing-as omit --output summary.nc 2> stderr || add_finding "summarize: $(tail -n 1 stderr)"
 if metacomm export out --output export.nc 2> stderr; then
   values=$(read_netcdf_values export.nc v)
   [ "$values" = "_ 5 7 $class 5 7" ] || add_finding "the export has $values"

@@ -2,10 +2,8 @@
 # Promise: a member gets the right value, or fails with a message that names the cause.
 # Trigger: the upper end of `valid_range` has overflowed to -2^31, as in channel outputs of WRF-Hydro.
 # Expected: the scaled values, or a failed member whose message names the range. No value can lie in such a range.
-# Likely cause: the bounds are applied without a test of their order, so every value is saved as missing, with status 0.
+# Cause: the bounds are applied without a test of their order, so every value is saved as missing, with status 0.
 # CONTROL=1 has the range 0 to 2^31 - 1.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncgen ncdump
 

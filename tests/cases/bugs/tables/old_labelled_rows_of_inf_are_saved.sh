@@ -2,7 +2,6 @@
 # An earlier run has left rows with a label and inf in an output that a wildcard declares. The model appends to it.
 # Expected: no saved result has the old rows.
 # CONTROL=1 has NaN in the old rows.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 mkdir model

@@ -2,10 +2,8 @@
 # Promise: where the input has one clear meaning, only the right value passes (tests/cases/tables.sh).
 # Trigger: a USGS RDB file. Its row below the header has the column formats, such as 5s, 10d and 16N.
 # Expected: that row is skipped, in a member table and in an output that selects a column by its name.
-# Likely cause: no rule or key skips a row below the header; `skip` removes the header too.
+# Cause: no rule or key skips a row below the header; `skip` removes the header too.
 # CONTROL=1 leaves out that row.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 
 text='# Annual peaks\n#\nagency_cd\tsite_no\tpeak_dt\tpeak_tm\tpeak_va\tgage_ht\n'

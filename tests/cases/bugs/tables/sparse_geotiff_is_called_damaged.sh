@@ -3,10 +3,8 @@
 # Trigger: GDAL's SPARSE_OK omits the blocks of a depth map that are all 0, and the map has no nodata value.
 # Expected: those cells are 0, as in GDAL. docs/internals/tables.md lists the refusal, but the message says that the
 # file is "incomplete, damaged or unsupported", and only a member with a wholly dry block fails.
-# Likely cause: an omitted block is filled only from a nodata value.
+# Cause: an omitted block is filled only from a nodata value.
 # CONTROL=1 writes all blocks.
-# Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands gdal_translate
 

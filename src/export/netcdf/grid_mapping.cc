@@ -1,0 +1,77 @@
+#include "export/netcdf/grid_mapping.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "table/input/text.h"
+#include "table/output/formats/reference_system.h"
+#include "table/output/formats/shared_library.h"
+
+namespace metacomm {
+namespace {
+
+// Returns nullopt if this host lacks PROJ, or if its database lacks the code.
+std::optional<std::string> LookUpWkt(const std::string& epsg_text) {
+  constexpr int kGdalWkt1 = 4;
+  try {
+    const auto create = reinterpret_cast<void* (*)(void*, const char*)>(FindProjFunction("proj_create"));
+    const auto format_wkt = reinterpret_cast<const char* (*)(void*, void*, int, const char* const*)>(
+        FindProjFunction("proj_as_wkt"));
+    const std::unique_ptr<void, void* (*)(void*)> system(
+        create(nullptr, epsg_text.c_str()),
+        reinterpret_cast<void* (*)(void*)>(FindProjFunction("proj_destroy")));
+    constexpr const char* kOptions[] = {"MULTILINE=NO", nullptr};
+    const char* wkt = system ? format_wkt(nullptr, system.get(), kGdalWkt1, kOptions) : nullptr;
+    return wkt != nullptr ? std::optional<std::string>(wkt) : std::nullopt;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+    return std::nullopt;
+  }
+}
+
+// GDAL reads an EPSG code only from `srid`, and only without WKT. It reads a transform only beside WKT.
+std::map<std::string, std::string> ListMappingAttributes(const Georeference& georeference) {
+  std::map<std::string, std::string> attributes;
+  std::string wkt = georeference.reference_system;
+  const std::optional<EpsgCodes> codes = ParseEpsgCodes(wkt);
+  if (codes) {
+    attributes["epsg_code"] = std::exchange(wkt, "");
+    attributes["srid"] = codes->vertical == 0 ? fmt::format("urn:ogc:def:crs:EPSG::{}", codes->horizontal)
+                                              : fmt::format("urn:ogc:def:crs,crs:EPSG::{},crs:EPSG::{}",
+                                                            codes->horizontal, codes->vertical);
+  }
+  if (georeference.transform && !georeference.has_axes) {
+    attributes[kGridTransformAttribute] = fmt::format("{}", fmt::join(*georeference.transform, " "));
+    if (codes) wkt = LookUpWkt(georeference.reference_system).value_or("");
+    if (codes && wkt.empty()) {
+      fmt::print(
+          stderr,
+          "metacomm: warning: GDAL will not find {} in the NetCDF file of a rotated or one-cell-wide grid, "
+          "because this host has no PROJ that knows it; install libproj, or write a .tif file\n",
+          georeference.reference_system);
+    }
+    if (wkt.empty()) wkt = R"(LOCAL_CS["unknown",UNIT["unknown",1]])";
+  }
+  if (!wkt.empty()) attributes["crs_wkt"] = attributes["spatial_ref"] = wkt;
+  return attributes;
+}
+
+}  // namespace
+
+void GridMappingWriter::AttachMapping(int variable_id, const Georeference& georeference) {
+  const Attributes attributes = ListMappingAttributes(georeference);
+  if (attributes.empty()) return;
+  std::string& name = mapping_names_[attributes];
+  if (name.empty()) {
+    name = names_.AllocateName("crs", "grid_");
+    const int id = file_.DefineVariable(name, NC_INT, {}, {});
+    file_.SetText(id, "long_name", "coordinate reference system");
+    for (const auto& [key, text] : attributes) file_.SetText(id, key.c_str(), EscapeUnprintable(text));
+    constexpr int32_t kValue = 0;
+    file_.WriteValues(id, {}, {}, &kValue);
+  }
+  file_.SetText(variable_id, "grid_mapping", name);
+}
+
+}  // namespace metacomm
