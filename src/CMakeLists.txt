@@ -15,7 +15,9 @@ find_package(Threads REQUIRED)
 find_sources(rank_sources ${rank_directories})
 add_library(metacomm STATIC ${rank_sources})
 # A statically linked program must get these objects only if it refers to them itself.
-set_source_files_properties(bindings/ensemble_api.cc ensemble/worker/signal_interposition.cc PROPERTIES
+# The metacomm executable needs stored_call.cc, whose directory refers to ensemble_api.cc.
+set_source_files_properties(bindings/ensemble_api.cc bindings/python/stored_call.cc
+                            ensemble/worker/signal_interposition.cc PROPERTIES
                             SKIP_UNITY_BUILD_INCLUSION ON)
 target_include_directories(metacomm PUBLIC ${PROJECT_SOURCE_DIR}/include ${CMAKE_CURRENT_SOURCE_DIR})
 # Position-independent code otherwise inlines no external function, not even within one file.
