@@ -7,14 +7,17 @@ import enum
 import functools
 import inspect
 import io
+import json
 import numbers
 import operator
 import pickle
 import sys
 import types
+from collections.abc import Container
 from pathlib import PurePath
 from typing import Any
 
+from ._function import loading
 from ._function.definitions import WorkerObject
 from ._function.digests import (
     DEFINITION_TYPES,
@@ -26,10 +29,10 @@ from ._function.digests import (
 from ._function.loading import load_pickle
 from ._function.modules import collect_modules, source_finder
 from ._function.pickler import DefinitionPickler
-from ._function.unit_variables import is_module_function, list_unit_variables
+from ._function.unit_variables import UnitVariable, is_module_function, list_methods, list_unit_variables
 from ._function.unpacking import get_global_generator
 from ._values import BYTES
-from .errors import RemoteTraceback
+from .errors import RefusedError, RemoteTraceback
 
 PICKLED_SCHEMA = ("pickled", BYTES)
 EXCEPTION_PREFIX = "\npickled exception: "
@@ -50,7 +53,13 @@ class ValuePickler(DefinitionPickler):
 
     sends_script_variables = False
 
+    def __init__(self, file: Any, module_names: Container[str] = ()) -> None:
+        super().__init__(file, module_names)
+        self.classes: list[type] = []  # Those that have gone by reference.
+
     def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, type) and "<" not in value.__qualname__:
+            self.classes.append(value)
         if isinstance(value, DEFINITION_TYPES) and is_script_definition(value):
             return NotImplemented
         return super().reducer_override(value)
@@ -136,10 +145,34 @@ def pickle_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
     return data, tuple(pickler.definitions.values())
 
 
-def pickle_value(value: Any) -> bytes:
+def refuse_changed_variables(variables: list[UnitVariable], reader: str, may_send: bool = False) -> None:
+    if names := sorted(variable.declared_name for variable in variables if variable.has_changed()):
+        raise RefusedError(
+            f"{reader} reads {', '.join(names)}, which a unit has changed, and the script would use its own "
+            f"value. Keep the value in the result; or add per_process={json.dumps(names)} for a cache or flag"
+            + (f", or send={json.dumps(names)} to return a copy" if may_send else "")
+        )
+
+
+def check_result_code(pickler: ValuePickler, variables: list[UnitVariable]) -> None:
+    """`variables` are those of the result's functions. Only these can take copies along."""
+    if methods := list(list_methods(pickler.classes)):
+        refuse_changed_variables(list_unit_variables((), methods), "a method of the result")
+    refuse_changed_variables([item for item in variables if item.is_attribute], "a function in the result")
+    undeclared_variables = [
+        item
+        for item in variables
+        if not (item.is_direct or item.declared_name in loading.call_declarations.send)
+    ]
+    refuse_changed_variables(undeclared_variables, "a helper of a function in the result", may_send=True)
+
+
+def pickle_value(value: Any, is_result: bool = False) -> bytes:
     """On a worker. load_pickle is the inverse."""
     (pickler := ValuePickler(file := io.BytesIO(), source_finder.sources)).dump(value)
-    variables = list_unit_variables(pickler.functions) if pickler.functions else ()
+    variables = list_unit_variables(pickler.functions) if pickler.functions else []
+    if is_result and loading.call_digests:
+        check_result_code(pickler, variables)
     if names := {variable.name for variable in variables if variable.digest != variable.get_call_digest()}:
         CopyingPickler(file := io.BytesIO(), names).dump(value)
     return file.getvalue()

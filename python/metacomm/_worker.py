@@ -7,6 +7,7 @@ import sys
 import traceback
 from typing import Any, NoReturn
 
+from ._checkpoints import loaded_digests
 from ._fields import choose_stored_schema, prepare_result
 from ._function import command_line, loading
 from ._function.unpacking import unpack_function
@@ -83,7 +84,7 @@ class Call:
         except (TypeError, OverflowError, UnicodeError, RecursionError):
             if self.is_table or is_declared:
                 raise
-        return self.encode_result(PICKLED_SCHEMA, pickle_value(result))
+        return self.encode_result(PICKLED_SCHEMA, pickle_value(result, is_result=True))
 
     def encode_result(self, schema: Schema, value: Any) -> tuple[Any, bytes]:
         if (result_type := self.result_types.get(schema)) is None:
@@ -114,6 +115,7 @@ class Worker:
                 function = unpack_function(packed_function, header["file_change_count"])
                 call = self.call = Call(header, function, shared_inputs, register_result_type)
                 call.observe_command_line()
+            loaded_digests.clear()
             result = call.run_function(ctypes.string_at(address, size))
             type_index, packed = call.pack_result(result)
             check_status(library.mc_python_set_result(type_index, packed, len(packed)))

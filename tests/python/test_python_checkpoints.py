@@ -68,25 +68,37 @@ def simulate(hold_path):
         os.mkdir("has_continued")
     return state["total"]
 
-results = metacomm.map(simulate, {{"hold_path": ["."]}}, output="output", config=sys.argv[1])
-assert results["value"][0] == simulate("missing")
+options = dict(output="output", config=sys.argv[1], per_process=sys.argv[2:])
+assert metacomm.map(simulate, {{"hold_path": ["."]}}, **options)["value"][0] == simulate("missing")
 """
 
 
-@pytest.mark.parametrize(
-    ("statement", "setup"),
-    [
-        ("cache.setdefault(0, numpy.full(2, day))", ""),
-        ("cache[0] = cache.get(0, 0) + day", ""),
-        ("cache[0] = cache.get(0) or configure_library()", ""),
-        ("pass", "cache[0] = cache.get(0) or configure_library()"),
-    ],
-    ids=["cache", "accumulator", "setup_in_helper", "setup_in_unit"],
-)
-def test_checkpoint_whose_function_uses_a_changed_dict_is_not_continued(workspace, python, statement, setup):
-    script_path = write_script(workspace, CACHE_SCRIPT.format(statement=statement, setup=setup))
-    process = workspace.start_command(python, script_path, write_configuration(workspace))
+CACHE_CHANGES = {
+    "cache": ("cache.setdefault(0, numpy.full(2, 5))", ""),
+    "setup_in_helper": ("cache[0] = cache.get(0) or configure_library()", ""),
+    "setup_in_unit": ("pass", "cache[0] = cache.get(0) or configure_library()"),
+    "first_day": ("cache.setdefault(0, numpy.full(2, day))", ""),
+    "accumulator": ("cache[0] = cache.get(0, 0) + day", ""),
+}
+
+
+def write_cache_script(workspace, change):
+    statement, setup = CACHE_CHANGES[change]
+    return write_script(workspace, CACHE_SCRIPT.format(statement=statement, setup=setup))
+
+
+@pytest.mark.parametrize("change", CACHE_CHANGES)
+def test_checkpoint_whose_function_uses_a_changed_dict_is_refused(workspace, python, change):
+    command = python, write_cache_script(workspace, change), write_configuration(workspace)
+    errors = workspace.run_command(*command, expected_status=1).stderr
+    assert "a function in the checkpoint reads cache, which the unit has changed" in errors
+
+
+@pytest.mark.parametrize("change", ["cache", "setup_in_helper", "setup_in_unit"])
+def test_checkpoint_whose_function_uses_a_declared_cache_is_continued(workspace, python, change):
+    script_path = write_cache_script(workspace, change)
+    process = workspace.start_command(python, script_path, write_configuration(workspace), "cache")
     wait_for_checkpoint(workspace)
     (workspace.directory / "may_die").mkdir()
     Job(workspace, workspace.directory / "output", process).wait_for_exit()
-    assert not (workspace.directory / "has_continued").exists()
+    assert (workspace.directory / "has_continued").exists()

@@ -47,50 +47,112 @@ def test_returned_function_keeps_the_variables_that_its_unit_has_set(workspace, 
     """)
 
 
-def test_checkpoint_whose_functions_use_changed_variables_is_not_continued(workspace, python):
+def test_checkpoint_whose_functions_use_changed_variables_is_refused(workspace, run_script):
     workspace.write_file("basin.py", MODULE)
     workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
     script = """
         import basin
-        from basin import SETTINGS
 
-        GRID, day = numpy.zeros(2), 0
-        OUTLET = GRID[1:]
+        GRID, day, SLOPE = numpy.zeros(2), 0, [1]
 
         def get_inflow():
-            return SETTINGS["rain"] + GRID[0] + day
+            return basin.get_rain() + GRID[0] + day + basin.offset + SLOPE[0]
 
-        def simulate(rate, dies=True):
+        def simulate(rate):
             global day
-            if (state := metacomm.load_checkpoint()) is None:
-                GRID[:], day = rate, 0
-                state = {"total": 0, "settings": SETTINGS, "get_inflow": lambda: get_inflow()}
-            first_day = day
-            while day < 20:
-                time.sleep(0.15 * (dies and rate == 2))
-                day += 1
-                state["settings"]["rain"] = rate * day
-                state["total"] += state["get_inflow"]() + basin.get_rain() + OUTLET[0]
-                metacomm.save_checkpoint(state)
-                if dies and day == 18 and not os.path.isdir("has_died"):
-                    while not os.path.isdir("may_die"):
-                        time.sleep(0.01)
-                        metacomm.save_checkpoint(state)
+            SLOPE[0] = rate
+            metacomm.load_checkpoint()
+            GRID[:] = day = basin.SETTINGS["rain"] = basin.offset = rate
+            while True:
+                time.sleep(0.01)
+                metacomm.save_checkpoint(lambda: get_inflow())
+
+        metacomm.map(simulate, {"rate": [2]}, output="output", config="job.toml")
+    """
+    assert (
+        "reads GRID, basin.SETTINGS, basin.offset, day, which" in run_script(script, expected_status=1).stderr
+    )
+
+
+def test_checkpoint_whose_functions_find_other_variables_is_not_continued(workspace, python):
+    workspace.write_file("job.toml", 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n')
+    script = """
+        process_ids = []
+
+        def simulate(rate):
+            process_ids[:] = [os.getpid()]
+            get_process_id = metacomm.load_checkpoint()
+            while not os.path.isdir("has_died"):
+                time.sleep(0.01)
+                metacomm.save_checkpoint(lambda: process_ids[0])
+                if os.path.isdir("may_die"):
                     os.mkdir("has_died")
                     os.kill(os.getpid(), 9)
-            if first_day:
-                os.mkdir("has_continued")
-            return state["total"]
+            return get_process_id is None
 
-        results = metacomm.map(simulate, {"rate": [2, 3]}, output="output", config="job.toml")
-        assert results["value"][:].tolist() == [simulate(rate, False) for rate in (2, 3)]
-        assert os.path.isdir("has_died") and not os.path.isdir("has_continued")
+        assert metacomm.map(simulate, {"rate": [2]}, output="output", config="job.toml")["value"][0]
     """
     process = workspace.start_command(python, write_script(workspace, script))
     wait_for_checkpoint(workspace)
     (workspace.directory / "may_die").mkdir()
     Job(workspace, workspace.directory / "output", process).wait_for_exit()
     assert "the unit starts again" in (workspace.directory / "output/logs/lab.log").read_text()
+
+
+RESULT_MODULE = """
+import functools, pandas
+
+rate, RATES, SERIES = 1, {"rain": 1}, pandas.Series(range(3), pandas.date_range("2020", periods=3))
+
+@functools.cache
+def get_rain():
+    return RATES["rain"]
+
+class Curve:
+    def __init__(self):
+        self.rate = rate
+
+    @functools.cached_property
+    def rain(self):
+        return get_rain() + SERIES["2020-01-01"]
+"""
+
+
+@pytest.mark.parametrize(
+    ("statement", "result", "expected_name"),
+    [
+        ("basin.RATES['rain'] = 3", "basin.Curve()", "basin.RATES"),
+        ("basin.RATES['rain'] = 3", "[Reach()]", "basin.RATES"),
+        ("basin.RATES['rain'] = 3", "lambda: basin.RATES", "basin.RATES"),
+        ("length = 3", "Reach()", "length"),
+        ("basin.rate = 3; Reach().rain", "Reach()", None),
+    ],
+)
+def test_result_whose_code_reads_a_changed_variable_is_refused(
+    workspace, run_script, statement, result, expected_name
+):
+    workspace.write_file("basin.py", RESULT_MODULE)
+    script = f"""
+        import basin
+
+        length = 1
+
+        class Reach(basin.Curve):
+            def get_length(self):
+                return super().__sizeof__() * length
+
+        def simulate(item):
+            global length
+            {statement}
+            return {result}
+
+        metacomm.Pool(workers=1, per_process=sys.argv[1:]).submit(simulate, 0).result()
+    """
+    if expected_name:
+        assert (
+            f"reads {expected_name}, which a unit has changed" in run_script(script, expected_status=1).stderr
+        )
+    run_script(script, *filter(None, [expected_name]))
 
 
 def test_checkpoint_whose_functions_find_the_same_variables_is_continued(workspace, run_script):
@@ -196,9 +258,14 @@ def make_function(item):
     return lambda: get_process_id()
 """
     workspace.write_file("basin.py", source)
-    run_script(
-        "import basin\nassert metacomm.Pool(workers=1).map(basin.make_function, [1])[0]() == os.getpid()"
-    )
+    script = """
+        import basin
+
+        pool = metacomm.Pool(workers=1, per_process=sys.argv[1:])
+        assert pool.map(basin.make_function, [1])[0]() == os.getpid()
+    """
+    assert 'per_process=["basin.process_id"]' in run_script(script, expected_status=1).stderr
+    run_script(script, "basin.process_id")
 
 
 def test_generic_function_and_attribute_of_a_cached_one_reach_the_workers(run_script):

@@ -244,3 +244,13 @@ class DigestPickler(cloudpickle.CloudPickler):
         for name in sorted(variables & value.__globals__.keys()):
             self.references.variables[id(value.__globals__), name] = value.__globals__[name]
         return value.__code__, value.__defaults__, value.__kwdefaults__, value.__closure__, vars(value)
+
+
+def compute_value_digest(
+    value: Any, references: References, pickler_type: type[DigestPickler] = DigestPickler
+) -> str | None:
+    """Returns None for a random generator, or a value that cannot be pickled."""
+    try:
+        return pickler_type(references, allows_iterators=True).compute_digest(value)
+    except Exception:
+        return None

@@ -3,8 +3,7 @@
 import functools
 from typing import Any
 
-from .digests import PICKLE_PROTOCOL, DigestPickler, References
-from .unit_variables import compute_value_digest
+from .digests import PICKLE_PROTOCOL, DigestPickler, References, compute_value_digest
 
 # By package. Pickles include them.
 LAZY_ATTRIBUTE_NAMES = {

@@ -12,6 +12,7 @@ from typing import Any
 from cloudpickle import cloudpickle as class_tracker
 
 from .._upgrade import MOVED_DEFINITIONS
+from .declarations import Declarations
 
 # On a worker: the script's global variables, as the current call has brought them.
 worker_namespace: dict[str, Any] | None = None
@@ -20,6 +21,10 @@ call_digests: dict[str, str] = {}
 call_variables: dict[str, dict[str, Any]] = {}
 # On a worker: the ids of those that are or contain handles.
 call_handle_ids: set[int] = set()
+call_declarations = Declarations()
+# On a worker: gives new copies of the variables that the call has brought, by module and name; their digests.
+unpickle_call_variables: Callable[[], dict[tuple[str, str], Any]] = dict
+original_digests: dict[tuple[str, str], str | None] = {}
 
 
 def get_namespace(module_name: str = "__main__") -> dict[str, Any]:

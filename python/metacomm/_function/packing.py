@@ -182,6 +182,12 @@ class FunctionPacker:
         strings = self.list_strings().union(job.shared_strings)
         self.process_state = capture_process_state(self.references, strings, job, self.digests)
         self.digests |= self.modules.digests
+        # A resumed run keeps its stored function, which has the declarations that its workers read.
+        variable_names = {name for _, name in self.references.variables}
+        for option, names in job.declarations._asdict().items():
+            for name in names:
+                if name in variable_names or name.rpartition(".")[0] in self.modules.sources:
+                    self.digests[f"declaration of {name}"] = option
 
     def collect_modules(self, names: Iterable[str]) -> ModuleSet:
         return collect_modules(names, self.cache)

@@ -1,13 +1,18 @@
-"""The global variables of a lambda or local function that a unit puts into its result or checkpoint."""
+"""The global variables of the code that leaves a unit, in its result or its checkpoint."""
 
 import sys
 import types
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from . import loading
-from .digests import DEFINITION_TYPES, DigestPickler, References, find_names
+from .digests import DEFINITION_TYPES, References, compute_value_digest, find_names
+from .lazy_attributes import compute_state_digest
 from .modules import source_finder
-from .mutations import is_changed_by
+from .slots import list_wrappers
+
+# They run before the object leaves.
+CONSTRUCTOR_NAMES = "__new__", "__init__", "__post_init__"
 
 
 class UnitVariable(NamedTuple):
@@ -15,26 +20,45 @@ class UnitVariable(NamedTuple):
     name: str
     value: Any
     digest: str | None  # None for a random generator, or a value that cannot be pickled.
+    is_direct: bool  # Only functions that go by value lead to it.
+    is_attribute: bool  # The code reads it as an attribute of its module.
+
+    @property
+    def declared_name(self) -> str:
+        return get_declared_name(self.module_name, self.name)
 
     def get_call_digest(self) -> str:
         """It is empty if the call has not brought the variable, or cannot pickle it."""
-        is_of_script = self.module_name == "__main__"
-        description = f"global {self.name}" if is_of_script else f"variable {self.module_name}.{self.name}"
-        return loading.call_digests.get(description, "")
+        kind = "global" if self.module_name == "__main__" else "variable"
+        return loading.call_digests.get(f"{kind} {self.declared_name}", "")
+
+    def has_changed(self) -> bool:
+        """Since the call has arrived. Filling the lazy attributes of a value is no change."""
+        if not (call_digest := self.get_call_digest()):
+            return is_rebound(self.module_name, self.name, self.value)
+        if self.digest == call_digest:
+            return False
+        return compute_state_digest(self.value) != compute_original_digests().get(
+            (self.module_name, self.name)
+        )
 
 
-def get_call_value(module_name: str, name: str) -> Any:
-    """Returns a new object if the call has brought no such variable."""
-    return loading.call_variables.get(module_name, {}).get(name, object())
+def get_declared_name(module_name: str, name: str) -> str:
+    return name if module_name == "__main__" else f"{module_name}.{name}"
 
 
-def compute_value_digest(
-    value: Any, references: References, pickler_type: type[DigestPickler] = DigestPickler
-) -> str | None:
-    try:
-        return pickler_type(references, allows_iterators=True).compute_digest(value)
-    except Exception:
-        return None
+def is_rebound(module_name: str, name: str, value: Any) -> bool:
+    """A module that a unit has imported has no variables of the call."""
+    variables = loading.call_variables.get(module_name)
+    return variables is not None and (name not in variables or variables[name] is not value)
+
+
+def compute_original_digests() -> dict[tuple[str, str], str | None]:
+    """Of the variables that the call has brought, by module and name."""
+    if not loading.original_digests:
+        variables = loading.unpickle_call_variables()
+        loading.original_digests = {key: compute_state_digest(value) for key, value in variables.items()}
+    return loading.original_digests
 
 
 def is_module_function(value: Any) -> bool:
@@ -44,44 +68,86 @@ def is_module_function(value: Any) -> bool:
     )
 
 
-def add_helper_variables(helper: types.FunctionType, references: References) -> set[tuple[int, str]]:
-    """Returns the keys of those that `helper` changes itself, such as a cache. Each process has its own."""
-    namespace = helper.__globals__
-    names = sorted(find_names(helper.__code__)[0] & namespace.keys())
-    references.variables |= {(id(namespace), name): namespace[name] for name in names}
-    source, function_name = source_finder.sources[namespace["__name__"]][1], helper.__code__.co_name
-    return {(id(namespace), name) for name in names if is_changed_by(source, function_name, name)}
+def list_methods(classes: Iterable[type]) -> Iterator[Any]:
+    """Those that the user has defined, without the constructors."""
+    for base in {base for kind in classes for base in kind.__mro__}:
+        if base.__module__ == "__main__" or base.__module__ in source_finder.sources:
+            yield from (
+                getattr(value, "func", value)  # That of a cached_property.
+                for name, value in vars(base).items()
+                if name not in CONSTRUCTOR_NAMES and hasattr(type(value), "__get__")
+            )
 
 
-def list_unit_variables(functions: list[types.FunctionType]) -> list[UnitVariable]:
-    """Returns those that `functions` use, also through the user's other functions."""
+def add_function_variables(definition: Any, references: References) -> None:
+    """For a function that the receiver has itself."""
+    for function in list_wrappers(definition).values():
+        if is_module_function(function) or getattr(function, "__globals__", None) is loading.get_namespace():
+            namespace, code_objects = function.__globals__, [function.__code__]
+            for code in code_objects:
+                references.used_names.update(code.co_names)
+                code_objects += [item for item in code.co_consts if isinstance(item, types.CodeType)]
+            names = sorted(find_names(function.__code__)[0] & namespace.keys())
+            references.variables |= {(id(namespace), name): namespace[name] for name in names}
+
+
+def list_unit_variables(
+    functions: Iterable[types.FunctionType], methods: Iterable[Any] = ()
+) -> list[UnitVariable]:
+    """Returns those that they use, also through the user's other functions, except those in per_process.
+
+    `functions` go by value, and `methods` by reference.
+    """
     module_names = {
         id(loading.get_namespace(name)): name
         for name in ("__main__", *source_finder.sources)
         if name in sys.modules
     }
     references, visited_keys = References(), set[tuple[int, str]]()
+    variables, attribute_keys = list[UnitVariable](), set[tuple[int, str]]()
+    helpers = list(methods)
+
+    def visit_variables(is_direct: bool) -> None:
+        while keys := [
+            key for key in references.variables if key not in visited_keys and key[0] in module_names
+        ]:
+            visited_keys.update(keys)
+            for key in keys:
+                module_name, name, value = module_names[key[0]], key[1], references.variables[key]
+                is_declared = get_declared_name(module_name, name) in loading.call_declarations.per_process
+                if is_declared or id(value) in loading.call_handle_ids:
+                    continue
+                digest = compute_value_digest(value, references)
+                variable = UnitVariable(module_name, name, value, digest, is_direct, key in attribute_keys)
+                if callable(value) and not isinstance(value, type):
+                    helpers.append(value)
+                # The receiver has its own handles, modules and named definitions.
+                is_code = isinstance(value, types.ModuleType) or (
+                    isinstance(value, DEFINITION_TYPES) and "<" not in value.__qualname__
+                )
+                if is_rebound(module_name, name, value) or (
+                    (digest or variable.get_call_digest()) and not is_code
+                ):
+                    variables.append(variable)
+
     for function in functions:
         compute_value_digest(function, references)
-    variables, direct_keys, private_keys = {}, set(references.variables), set()
-    while keys := [key for key in references.variables if key not in visited_keys and key[0] in module_names]:
-        visited_keys.update(keys)
-        for key in keys:
-            module_name, name, value = module_names[key[0]], key[1], references.variables[key]
-            if id(value) in loading.call_handle_ids:
-                continue
-            digest = compute_value_digest(value, references)
-            if is_module_function(value):
-                private_keys |= add_helper_variables(value, references) - direct_keys
-            is_rebound = value is not get_call_value(module_name, name)
-            # The receiver has its own handles, modules and named definitions.
-            is_code = isinstance(value, types.ModuleType) or (
-                isinstance(value, DEFINITION_TYPES) and "<" not in value.__qualname__
-            )
-            variable = UnitVariable(module_name, name, value, digest)
-            # A module that a unit has imported has no variables of the call.
-            if (is_rebound and module_name in loading.call_variables) or (
-                (digest or variable.get_call_digest()) and not is_code
+    visit_variables(is_direct=True)
+    known_count = -1
+    while known_count < len(visited_keys):
+        known_count = len(visited_keys)
+        while helpers:
+            add_function_variables(helpers.pop(), references)
+        for module in [
+            value for value in references.variables.values() if isinstance(value, types.ModuleType)
+        ]:
+            for name in (
+                sorted(references.used_names & vars(module).keys())
+                if id(vars(module)) in module_names
+                else ()
             ):
-                variables[key] = variable
-    return [variable for key, variable in variables.items() if key not in private_keys]
+                if (key := (id(vars(module)), name)) not in references.variables:
+                    references.variables[key] = vars(module)[name]
+                    attribute_keys.add(key)
+        visit_variables(is_direct=False)
+    return variables

@@ -216,10 +216,20 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
             assert package.script is not None
             return getattr(import_script(*package.script), name)
 
-    # A call that an earlier release has stored lacks one or both of the last parts.
-    with keep_working_directory():
-        function, assignments, *script_parts = FunctionUnpickler(package.pickled_function).load()
-    script_definitions, script_variables = [*script_parts, {}, {}][:2]
+    def unpickle_parts() -> list[Any]:
+        """A call that an earlier release has stored lacks one or both of the last parts."""
+        with keep_working_directory():
+            return [*FunctionUnpickler(package.pickled_function).load(), {}, {}][:4]
+
+    def unpickle_variables() -> dict[tuple[str, str], Any]:
+        _, assignments, _, script_variables = unpickle_parts()
+        return {("__main__", name): value for name, value in script_variables.items()} | {
+            (owner.__name__, name): value
+            for owner, name, value in assignments
+            if isinstance(owner, types.ModuleType)
+        }
+
+    function, assignments, script_definitions, script_variables = unpickle_parts()
     vars(sys.modules["__main__"]).update(script_definitions)  # Pickles refer to them by name.
     get_namespace().update(script_variables)
     matches: dict[tuple[str, int], Any] = {}
@@ -233,7 +243,8 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
     # A module that seeds them at import would give every worker the same numbers.
     reseed_global_generators()
     loading.call_handle_ids = {object_id for side, object_id in matches if side == "worker"}
-    loading.call_digests = package.digests or {}
+    loading.call_digests, loading.call_declarations = package.digests or {}, package.declarations
+    loading.unpickle_call_variables, loading.original_digests = unpickle_variables, {}
     module_names = sys.modules.keys() & {"__main__", *package.modules.sources}
     loading.call_variables = {name: dict(get_namespace(name)) for name in module_names}
     return function

@@ -2,8 +2,8 @@
 # A checkpoint has a lambda that calls a function of the script, which fills a global dict with the results of a library.
 # The worker is killed once, on day 19 of 20.
 # Expected: the unit continues from a checkpoint.
+# Without the option per_process, the checkpoint is refused.
 # CONTROL=1 leaves the cache empty.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
@@ -32,9 +32,10 @@ def simulate(scale):
         os.mkdir("has_continued")
     return state["total"]
 
-print(metacomm.map(simulate, {"scale": [1]}, output="out", config="sites.toml", progress=False)["value"][0])
+print(metacomm.map(simulate, {"scale": [1]}, per_process=["cache"], output="out", config="sites.toml", progress=False)["value"][0])
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+require_refusal_without_declaration 0
 has_checkpoint() { find out -path '*/checkpoints/*' -type f -size +0 2> /dev/null | grep -q .; }
 (wait_until 25 has_checkpoint; touch may_die) &
 run_script "${CONTROL:-0}"

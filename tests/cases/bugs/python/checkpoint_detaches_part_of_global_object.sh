@@ -2,6 +2,7 @@
 # The script has a global model, and a second name for one of its arrays. Each unit resets that array, so no state passes
 # between rows. A unit's checkpoint has a lambda that reads the model. Its worker is killed once.
 # Expected: the totals 20 and 40, as without the kill. The second unit has no checkpoint, and runs later on the same worker.
+# Without the option per_process, the checkpoint is refused.
 # CONTROL=1 kills no worker.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -33,8 +34,10 @@ def simulate(rate):
             os.kill(os.getpid(), signal.SIGKILL)
     return depth[0]
 
-print(metacomm.map(simulate, {"rate": [1, 2]}, output="out", config="sites.toml", progress=False)["value"][:].tolist())
+table = {"rate": [1, 2]}
+print(metacomm.map(simulate, table, per_process=["model"], output="out", config="sites.toml", progress=False)["value"][:].tolist())
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+require_refusal_without_declaration 0
 run_script "${CONTROL:-0}"
-report_script_outcome "[20, 40]" "units after a restored checkpoint"
+report_script_acceptance "[20, 40]" "units after a restored checkpoint"

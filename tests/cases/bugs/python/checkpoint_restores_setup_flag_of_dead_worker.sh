@@ -2,6 +2,7 @@
 # A helper configures a library at its first call in each process, and records that in a global flag. A unit's checkpoint has
 # a lambda that calls the helper. Its worker is killed once.
 # Expected: the totals 20 and 40, as without the kill. The second unit has no checkpoint, and runs later on the same worker.
+# Without the option per_process, the checkpoint is refused.
 # CONTROL=1 kills no worker.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -29,8 +30,9 @@ def simulate(rate):
     return state["total"]
 
 table = {"rate": [1.75, 2.75]}
-print(metacomm.map(simulate, table, output="out", config="sites.toml", progress=False)["value"][:].tolist())
+print(metacomm.map(simulate, table, per_process=["is_configured"], output="out", config="sites.toml", progress=False)["value"][:].tolist())
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+require_refusal_without_declaration 0
 run_script "${CONTROL:-0}"
-report_script_outcome "[20, 40]" "units after a restored checkpoint"
+report_script_acceptance "[20, 40]" "units after a restored checkpoint"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # At the start of a unit, the function sets a global variable, and puts a lambda that reads it into its state. It
 # checkpoints that state. Its worker is killed once.
-# Expected: the total 40, as without the kill.
+# Expected: the total 40, as without the kill, or a refusal.
 # CONTROL=1 kills no worker.
 source "$(dirname "$0")/../../lib/python.sh"
 

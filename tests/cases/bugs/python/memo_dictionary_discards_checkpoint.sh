@@ -2,8 +2,8 @@
 # A checkpoint has a lambda that calls a function of the script, which fills a global dict as a cache. The worker is
 # killed once, on day 19 of 20.
 # Expected: the unit continues from a checkpoint.
+# Without the option per_process, the checkpoint is refused.
 # CONTROL=1 leaves the cache empty.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
@@ -29,9 +29,10 @@ def simulate(scale):
         os.mkdir("has_continued")
     return state["total"]
 
-print(metacomm.map(simulate, {"scale": [1]}, output="out", config="sites.toml", progress=False)["value"][0])
+print(metacomm.map(simulate, {"scale": [1]}, per_process=["cache"], output="out", config="sites.toml", progress=False)["value"][0])
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+require_refusal_without_declaration 0
 run_script "${CONTROL:-0}"
 require_success script.py
 [ -d has_continued ] && report_pass "the unit has continued"

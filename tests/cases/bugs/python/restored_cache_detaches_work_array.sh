@@ -3,8 +3,9 @@
 # and a lambda in the checkpoint reads it through the same helper. The worker is killed once, on day 10 of 20.
 # load_checkpoint replaces the dict's array with a copy, so the lambda reads the rain of one day for all further days.
 # Expected: 840.0, as without the kill, by continuing or by starting again.
+# Without the option per_process, the checkpoint is refused.
 # CONTROL=1 kills no worker.
-source "$(dirname "$0")/../../lib/common.sh"
+source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
 import metacomm, numpy, os, signal, time
@@ -31,9 +32,10 @@ def simulate(scale):
             os.kill(os.getpid(), signal.SIGKILL)
     return state["total"]
 
-print(metacomm.map(simulate, {"scale": [2, 1]}, output="out", config="sites.toml", progress=False)["value"][-1])
+print(metacomm.map(simulate, {"scale": [2, 1]}, per_process=["work_arrays"], output="out", config="sites.toml", progress=False)["value"][-1])
 PYTHON
 printf 'checkpoint_interval = "200ms"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+require_refusal_without_declaration
 [ "${CONTROL:-0}" != 1 ] || mkdir has_died
 timeout -k 5 60 python3 script.py > stdout 2> stderr || report_setup_error "the script failed: $(tail -n 1 stderr)"
 [ "$(cat stdout)" = 840.0 ] && report_pass "the total is 840.0"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A module's unit sets a global variable, and returns a lambda that reads it through a named function of that module.
-# Expected: the returned function gives 30, as in a serial call; or a refusal.
+# Expected: the returned function gives 30, as in a serial call. Without the option send, the result is refused.
 # CONTROL=1 reads the variable in the lambda itself.
 source "$(dirname "$0")/../../lib/python.sh"
 
@@ -19,8 +19,9 @@ PYTHON
 cat > script.py <<'PYTHON'
 import metacomm, model
 
-with metacomm.Pool(output="out", workers=1, progress=False) as pool:
+with metacomm.Pool(send=["model.rain_rate"], output="out", workers=1, progress=False) as pool:
     print(pool.submit(model.fit_curve, 3).result()(10))
 PYTHON
+require_refusal_without_declaration
 run_script
-report_script_outcome 30 "the value of the returned function"
+report_script_acceptance 30 "the value of the returned function"

@@ -2,7 +2,6 @@
 # A module's unit sets a global variable, and returns an object whose method reads it.
 # Expected: the method gives 30, as after a serial call; or a refusal.
 # CONTROL=1 keeps the value in the object.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > model.py <<'PYTHON'
