@@ -58,6 +58,15 @@ def format_toml_value(value):
     return json.dumps(str(value) if isinstance(value, Path) else value)
 
 
+def declare_unobserved(*inputs, side_effects=False):
+    """Returns the setting, for a site or the whole job, that stands for what the observer cannot see."""
+    return {"unobserved": {"inputs": inputs, "side_effects": side_effects}}
+
+
+def disable_observer(*inputs, side_effects=False):
+    return {"observe": False} | declare_unobserved(*inputs, side_effects=side_effects)
+
+
 def format_configuration(sites, links=(), **settings):
     """Returns TOML with top-level settings, then one [[site]] or [[link]] table for each dictionary."""
     tables = [("", {"master_site": sites[0]["name"]} | settings)]

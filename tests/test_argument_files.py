@@ -1,7 +1,7 @@
-"""Files that the arguments of a C program name (docs/files.md)."""
+"""Input files of a C program, observed or declared (docs/files.md)."""
 
 import pytest
-from harness import wait_until
+from harness import disable_observer
 from revision_support import UNIT_COUNT, Probe, export_column
 from simulated_hosts import stop_processes
 
@@ -9,12 +9,13 @@ parametrize_observer = pytest.mark.parametrize("is_observed", [True, False], ids
 
 
 class ProbeWithFile(Probe):
-    """Its command names `file_name`. Each unit reads the file `external`."""
+    """Its command names `file_name`. Each unit reads the file `external`, which may be missing."""
 
     def __init__(self, workspace, file_name, is_observed):
         super().__init__(workspace, file_name)
         sites = [{"name": "local", "workers": 2}]
-        self.options = ["--config", workspace.write_configuration(sites, observe=is_observed)]
+        observation = {} if is_observed else disable_observer(*["external"] * (file_name == "external"))
+        self.options = ["--config", workspace.write_configuration(sites, **observation)]
 
     def get_command(self):
         return [*super().get_command(), self.part]
@@ -31,12 +32,9 @@ def test_file_that_a_killed_launch_has_written_is_not_compared(workspace, has_co
     probe = ProbeWithFile(workspace, "summary", is_observed)
     if has_contents:
         probe.change(1)
-    job = probe.start_held()
+    probe.start_held()
     with (workspace.directory / probe.part).open("a") as file:
         file.write("\nline" if has_contents else "1")
-    if has_contents:
-        [log_path] = job.output_directory.glob("log/*.log")
-        wait_until(lambda: b"modified" in log_path.read_bytes(), description="the record of the change")
     probe.kill_launch()
     probe.run()
 
@@ -52,16 +50,19 @@ def test_older_file_that_replaces_the_input_of_a_killed_launch_is_refused(worksp
     assert "file external (" in probe.run(expected_status=2).read_output()
 
 
-@parametrize_observer
-def test_new_file_that_changes_the_results_of_a_killed_launch_is_refused(workspace, is_observed):
-    probe = ProbeWithFile(workspace, "external", is_observed)
+def test_new_file_that_changes_the_results_of_a_killed_launch_is_refused(workspace):
+    probe = ProbeWithFile(workspace, "external", is_observed=True)
     probe.start_held()
     probe.change(0)
     probe.kill_launch()
-    job = probe.run(expected_status=2 if is_observed else 0)
-    if not is_observed:
-        pytest.xfail("a named file that appears during an unobserved run is taken for an output")
+    job = probe.run(expected_status=2)
     assert {row["external"] for row in job.export_rows("--status", "saved")} == {"1"}
+
+
+def test_missing_declared_input_is_refused_before_any_result(workspace):
+    job = ProbeWithFile(workspace, "external", is_observed=False).run(expected_status=2)
+    assert "external, which `unobserved.inputs` names, is no file or directory" in job.read_output()
+    assert job.get_status()["saved_count"] == 0
 
 
 SHELL_COMMAND = f"exec ./model {UNIT_COUNT} 1 1 'external'"
@@ -115,7 +116,9 @@ def test_edit_of_an_input_stops_the_run(workspace, resumed_value, is_master_kill
 def test_edit_of_a_file_that_an_unobserved_member_copies_is_refused(workspace, script):
     workspace.write_file("table.csv", "x\n1\n")
     workspace.write_file("run.sh", script.replace("RAIN", str(workspace.directory / "data/rain")))
-    configuration = workspace.write_configuration([{"name": "local", "workers": 1}], observe=False)
+    configuration = workspace.write_configuration(
+        [{"name": "local", "workers": 1}], **disable_observer("data")
+    )
     options = {"configuration": configuration, "options": ["--table", "table.csv"]}
     for contents, expected_status in [("1", 0), ("2", 2)]:
         workspace.write_file("data/rain", contents)

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from checkpoint_support import read_checkpoints, wait_for_checkpoint, write_configuration
+from harness import disable_observer
 from table_support import list_column, run_table, start_table
 
 DAY_COUNT = 5
@@ -98,7 +99,7 @@ def test_model_that_never_pauses_gets_a_checkpoint(workspace):
     ("script", "settings", "expected_cause"),
     [
         ("exec 3> flow; echo 1 > last", {}, "they keep flow open for writing"),
-        ("echo 1 > flow; echo 1 > last", {"observe": False}, "they are not observed"),
+        ("echo 1 > flow; echo 1 > last", disable_observer(), "they are not observed"),
     ],
 )
 def test_status_says_why_nothing_is_committed(workspace, script, settings, expected_cause):

@@ -5,6 +5,7 @@ import math
 import platform
 
 import pytest
+from harness import declare_unobserved
 from table_support import start_table
 
 pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="programs/old_kernel.c is for x86-64")
@@ -36,6 +37,7 @@ class LabJob:
             sites.append({"name": name, "workers": 2, "program": [program]})
         old_kernel = self.compile_program("programs/old_kernel.c", "-DDENIES_PTRACE", compiler="cc")
         sites[1] |= {"abi": "ppc32", "command_prefix": [old_kernel]}
+        sites[1] |= declare_unobserved(side_effects=self.has_archive)
         sites[2] |= {"abi": "aarch64"}
         options = ["--shared-input", "terrain.bin", "--checkpoint", "state.rst"]
         options += ["--output-column", "peak=peak.txt", "--output-file", "report.txt"]

@@ -6,7 +6,7 @@ import sys
 
 import psutil
 import pytest
-from harness import wait_until
+from harness import disable_observer, wait_until
 from table_support import find_processes, format_numbered_table, list_column, run_table, start_table
 
 
@@ -153,7 +153,8 @@ def test_staged_files_are_like_copies(workspace, is_observed):
         (model / link).symlink_to(destination)
     script = "echo 1 > later; echo 2 >> case/rain; touch -r tool missing case/rain; "
     script += "find . -type f -printf '%p %m %n %s %T@\\n' -o -type l -printf '%p %l\\n' | sort"
-    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], observe=is_observed)
+    observation = {} if is_observed else disable_observer()
+    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], **observation)
     settings = {"options": ["--shared-input", "model:."], "configuration": configuration}
     job = run_table(workspace, format_numbered_table(3), "sh", "-c", script, **settings)
     expected_output = workspace.run_command("sh", "-c", f"cp -a model copy; cd copy; {script}").stdout

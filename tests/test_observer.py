@@ -5,10 +5,11 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
-from harness import wait_until
+from harness import declare_unobserved, disable_observer, wait_until
 from revision_support import HELD_UNIT, UNIT_COUNT, Probe, export_column
 from table_support import format_numbered_table, list_column, run_table, start_table
 
@@ -89,10 +90,12 @@ def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace
     source = workspace.write_file("model.c", SETTINGS_SOURCE)
     workspace.run_command("mpicc.metacomm", *flags, source, "-o", "model")
     workspace.write_file("summary", "of an earlier job")
+    declaration = declare_unobserved(*["scale"] * (output_name == "summary")) if flags else {}
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], **declaration)
     for scale, expected_status in [(1, 0), (2, 2 if output_name == "summary" else 0)]:
         workspace.write_file("scale", str(scale))
         job = workspace.run_job(
-            "./model", "scale", output_name, options=["--workers", 1], expected_status=expected_status
+            "./model", "scale", output_name, configuration=configuration, expected_status=expected_status
         )
         assert ("file scale (" in job.read_output()) == (expected_status == 2)
 
@@ -199,10 +202,22 @@ def write_unobservable_program(workspace, kind):
 
 
 @pytest.mark.parametrize("kind", ["setuid", "ptrace", "sanitizer"])
-def test_program_that_cannot_be_observed_runs_without_the_observer(workspace, kind):
+def test_program_that_cannot_be_observed_needs_a_declaration(workspace, kind):
     script = write_unobservable_program(workspace, kind)
     expected_output = workspace.run_command("sh", "-c", script).stdout
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}], max_attempts=1)
+    job = run_table(
+        workspace,
+        format_numbered_table(2),
+        "sh",
+        "-c",
+        script,
+        configuration=configuration,
+        expected_status=2,
+    )
+    assert "the units of site home cannot be observed, because model " in job.read_output()
+    assert job.get_status()["saved_count"] == job.get_status()["failed_count"] == 0
+    workspace.write_configuration([{"name": "home", "workers": 1} | declare_unobserved()], max_attempts=1)
     job = run_table(workspace, format_numbered_table(2), "sh", "-c", script, configuration=configuration)
     assert list_column(job, "stdout") == [expected_output] * 2
     assert list_warnings(job)[0].startswith("units of site home are not observed, because model ")
@@ -211,7 +226,8 @@ def test_program_that_cannot_be_observed_runs_without_the_observer(workspace, ki
 
 @pytest.mark.parametrize("is_observed", [True, False])
 def test_observe_setting(workspace, is_observed):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+    observation = {} if is_observed else disable_observer()
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], **observation)
     command = [sys.executable, "-c", "print('TracerPid:\\t0' not in open('/proc/self/status').read())"]
     job = run_table(workspace, "x\n1\n", *command, configuration=configuration)
     assert list_column(job, "stdout") == [f"{is_observed}\n"]
@@ -219,8 +235,9 @@ def test_observe_setting(workspace, is_observed):
 
 
 @pytest.mark.parametrize("is_observed", [True, False])
-def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+def test_unread_file_is_an_input_only_if_it_is_declared(workspace, is_observed):
+    observation = {} if is_observed else disable_observer("rain")
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], **observation)
     rain, log = workspace.write_file("rain", "1"), workspace.write_file("log", "start")
     command = ["sh", "-c", f"echo {{x}} >> {log}", f"--rain={rain}"]
     settings = {"configuration": configuration, "options": ["--append"]}
@@ -231,7 +248,7 @@ def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed)
         job = run_table(
             workspace, format_numbered_table(3), *command, expected_status=0 if is_observed else 2, **settings
         )
-        assert (f"in: file {rain} (" in job.read_output()) != is_observed
+        assert ("in: file rain (" in job.read_output()) != is_observed
 
 
 @pytest.mark.parametrize(
@@ -246,7 +263,9 @@ def test_named_file_is_an_input_only_of_unobserved_units(workspace, is_observed)
     ],
 )
 def test_edit_of_a_file_in_a_variable_of_an_unobserved_script_ends_the_run(workspace, statement):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], order="id", **disable_observer("rain")
+    )
     rain, gate = workspace.write_file("rain", "1"), workspace.directory / "gate"
     script = f'file="{rain}"; until [ $1 -lt 2 -o -e {gate} ]; do sleep 0.02; done; {statement}'
     workspace.write_file("run.sh", script)
@@ -262,7 +281,9 @@ def test_edit_of_a_file_in_a_variable_of_an_unobserved_script_ends_the_run(works
     "statement", ['echo $1 >"$file"', "echo $1 | tee ${file}", 'echo $1 > a; mv a "$file"']
 )
 def test_unobserved_members_may_overwrite_a_file_in_a_variable(workspace, statement):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], order="id", **disable_observer(side_effects=True)
+    )
     path = workspace.write_file("latest", "0")
     workspace.write_file("run.sh", f"file='{path}'\nif [ $1 = 2 ]; then {statement}; fi")
     run_table(workspace, format_numbered_table(4), "sh", "run.sh", "{x}", configuration=configuration)
@@ -270,7 +291,9 @@ def test_unobserved_members_may_overwrite_a_file_in_a_variable(workspace, statem
 
 
 def test_edit_of_a_file_that_an_unobserved_script_names_ends_the_run(workspace):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=False, order="id")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], order="id", **disable_observer("rain")
+    )
     rain, log, gate = (
         workspace.write_file("rain", "1"),
         workspace.write_file("log", "start"),
@@ -381,6 +404,14 @@ def test_units_may_pass_files_to_later_rounds(workspace):
         workspace.compile_program(workspace.write_file("model.c", source)), options=["--workers", 2]
     )
     assert [int(row["value"]) for row in job.export_rows()] == [0, 0, 0, 2, 0, 4]
+
+
+def test_gateways_are_not_traced(workspace):
+    probe = Probe(workspace)
+    processes = probe.start_held().get_status()["processes"]
+    gateway_ids = [process["pid"] for process in processes if process["role"] == "gateway"]
+    assert gateway_ids
+    assert all("TracerPid:\t0\n" in Path(f"/proc/{pid}/status").read_text() for pid in gateway_ids)
 
 
 def test_mpi_program_is_not_traced(workspace):

@@ -10,7 +10,7 @@ import numpy
 import psutil
 import pytest
 from cluster_services import SshServer
-from harness import SOURCE_DIRECTORY, wait_until
+from harness import SOURCE_DIRECTORY, declare_unobserved, wait_until
 from launcher_support import assign_ports, wait_for_restart
 
 OLD_COMPILERS = os.environ.get("METACOMM_OLD_COMPILERS")
@@ -36,6 +36,7 @@ def installations(workspace, build_directory):
 def describe_legacy_site(server, **settings):
     """Everything at this site runs under qemu, from the copy that the launcher sends."""
     settings |= {"command_prefix": ["qemu-ppc"], "metacomm_path": "/missing", "workers": 2}
+    settings |= declare_unobserved()  # qemu-user has no ptrace.
     return server.describe_site("legacy", hosts=["127.0.0.5"], **settings)
 
 

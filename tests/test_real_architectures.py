@@ -5,7 +5,7 @@ from fractions import Fraction
 
 import numpy
 import pytest
-from harness import SOURCE_DIRECTORY
+from harness import SOURCE_DIRECTORY, declare_unobserved
 
 EMULATORS = {
     "x86_64": [],
@@ -48,7 +48,10 @@ def flood_commands(binary_directories):
 
 def run_sites(workspace, sites, master_site, command, output="output", expected_status=0):
     """Returns the job's standard output."""
-    configuration = workspace.write_configuration(sites, master_site=master_site, portable_bytes=True)
+    # qemu-user has no ptrace.
+    configuration = workspace.write_configuration(
+        sites, master_site=master_site, portable_bytes=True, **declare_unobserved()
+    )
     arguments = ["run", "--config", configuration, "--output", output, "--", *command]
     return workspace.run_metacomm(*arguments, expected_status=expected_status).stdout
 

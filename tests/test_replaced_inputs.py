@@ -3,6 +3,7 @@
 import sys
 
 import pytest
+from harness import disable_observer
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 SHIM = """#!/bin/sh
@@ -166,7 +167,8 @@ def test_module_that_changes_during_a_run_is_refused(workspace, change):
 
 @pytest.mark.parametrize("is_observed", [True, False])
 def test_file_that_is_added_to_a_shared_input_is_noticed(workspace, is_observed):
-    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], observe=is_observed)
+    observation = {} if is_observed else disable_observer()
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], **observation)
     command = ["sh", "-c", "[ -e model/dam ] && echo 4 || cat model/rain"]
     settings = {"configuration": configuration, "options": ["--append", "--shared-input", "model"]}
     workspace.write_file("model/rain", "3")

@@ -5,6 +5,7 @@ import collections
 import time
 
 import pytest
+from harness import disable_observer
 from launcher_support import hold_unit
 from revision_support import UNIT_COUNT, Probe, export_column
 
@@ -16,7 +17,7 @@ class ClockProbe(Probe):
         super().__init__(workspace, "clock", round_count)
         if not observe:
             sites = [{"name": "local", "workers": 2}]
-            self.options = ["--config", workspace.write_configuration(sites, observe=False)]
+            self.options = ["--config", workspace.write_configuration(sites, **disable_observer())]
         self.phase_start_times = [0]
 
     def start_phase(self):

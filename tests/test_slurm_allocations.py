@@ -3,7 +3,7 @@
 import pytest
 from checkpoint_support import wait_for_checkpoint
 from cluster_services import SlurmCluster
-from harness import wait_until
+from harness import declare_unobserved, wait_until
 from launcher_support import assign_ports, finish_job, wait_for_workers
 from notify_support import get_notify_command, wait_for_event
 from table_support import format_numbered_table, list_column, run_table, start_table
@@ -14,10 +14,10 @@ def cluster(workspace):
     return SlurmCluster(workspace)
 
 
-def write_configuration(workspace, *options, **slurm_settings):
+def write_configuration(workspace, *options, site_settings=None, **slurm_settings):
     slurm = {"nodes": 2, "options": ["--time=10", *options]} | slurm_settings
     site = {"name": "batch", "launcher": "slurm", "workers": 2, "address": "127.0.0.1", "slurm": slurm}
-    sites = assign_ports([{"name": "home", "workers": 0}, site])
+    sites = assign_ports([{"name": "home", "workers": 0}, site | (site_settings or {})])
     return workspace.write_configuration(
         sites, max_attempts=1, checkpoint_interval="100ms", notify=get_notify_command(workspace)
     )
@@ -86,7 +86,7 @@ def test_srun_of_a_member_runs_on_its_node_with_exported_functions(workspace, cl
         workspace,
         format_numbered_table(8),
         *["bash", "-c", "load_module; echo $SLURMD_NODENAME $(srun printenv SLURMD_NODENAME)"],
-        configuration=write_configuration(workspace),
+        configuration=write_configuration(workspace, site_settings=declare_unobserved()),
         environment={"BASH_FUNC_load_module%%": "() { printf 'loaded '; }"},
     )
     assert set(list_column(job, "stdout")) <= {"loaded node1 node1\n", "loaded node2 node2\n"}

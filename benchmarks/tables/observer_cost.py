@@ -21,8 +21,8 @@ def run_xargs(arguments: argparse.Namespace, directory: Path) -> float:
 def run_table(arguments: argparse.Namespace, directory: Path, is_observed: bool) -> float:
     shutil.rmtree(directory / "output", ignore_errors=True)
     settings = (
-        f'observe = {str(is_observed).lower()}\n[[site]]\nname = "local"\nworkers = {arguments.workers}\n'
-    )
+        "" if is_observed else "observe = false\nunobserved = { inputs = [], side_effects = false }\n"
+    ) + f'[[site]]\nname = "local"\nworkers = {arguments.workers}\n'
     (directory / "sites.toml").write_text(settings)
     options = ["--quiet", "--config", "sites.toml", "--output", "output", "--table", "members.csv"]
     command = [

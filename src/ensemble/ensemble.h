@@ -85,7 +85,6 @@ struct EnsembleDefinition {
   std::function<std::optional<uint64_t>(const std::string& name, bool is_master_site)> find_staged_digest;
   std::set<std::string>
       staged_code;  // For the master: the names of those files that may be programs or libraries.
-  std::vector<std::string> member_arguments;  // For the master of a table. See CommandArguments.
   // Optional; for the master. Passes the code of units to the scan, in place of that of this process.
   std::function<void(VariableScan&)> scan_code;
   // An unobserved client may rewrite data files before it adds units, and compares them when it is repeated.

@@ -1,19 +1,23 @@
 #include "wire/job_description.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/files/file_system.h"
 #include "base/text.h"
+#include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SocketAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnobservedFiles, is_declared, inputs, has_side_effects)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per_worker, program_word_count,
                                                 first_rank, worker_count, transport, abi, address, gateways,
-                                                spare_gateway_count, gateway_hosts)
+                                                spare_gateway_count, gateway_hosts, unobserved)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
                                    has_persistent_broadcasts, task_message_count, result_message_count,
@@ -186,6 +190,11 @@ SiteIndex JobDescription::GetSiteIndex(std::string_view name) const {
   }
   throw Error(ErrorCode::kInvalidArgument,
               "the job has no site \"" + std::string(name) + "\"; its sites are " + names);
+}
+
+// It is in this file, since every rank has that, even with the static library.
+[[gnu::constructor]] void LeaveCommandTracer() {
+  if (std::getenv(kWrapperLogVariable) != nullptr) std::ignore = access(kCommandTracerExitPath, F_OK);
 }
 
 ProcessContext LoadProcessContext() {

@@ -37,6 +37,13 @@ struct GatewayDescription {
   SocketAddress link_address;  // Where it listens for gateways of other sites.
 };
 
+// The `unobserved` setting: the files of units that the observer cannot follow (docs/files.md).
+struct UnobservedFiles {
+  bool is_declared = false;
+  std::vector<std::string> inputs;  // Files and directories, relative to the working directory.
+  bool has_side_effects = false;
+};
+
 struct SiteDescription {
   std::string name;
   Rank first_rank = 0;  // Its workers are first_rank .. first_rank + worker_count - 1.
@@ -51,6 +58,7 @@ struct SiteDescription {
   uint32_t spare_gateway_count = 0;
   std::vector<std::string>
       gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
+  UnobservedFiles unobserved;
 
   // The configuration no longer has this site. It keeps its index, which saved results name.
   bool IsRetired() const { return gateways.empty(); }

@@ -1,7 +1,9 @@
 /* Usage: old_kernel COMMAND...
- * Runs COMMAND on x86-64 with the system calls of Linux 3.10: later ones fail with ENOSYS, and the open file
- * description locks of Linux 3.15 fail with EINVAL. With -DDENIES_PTRACE, nothing can be observed. */
+ * Runs COMMAND with the system calls of Linux 3.10: later ones fail with ENOSYS, and the open file
+ * description locks of Linux 3.15 fail with EINVAL. With -DDENIES_PTRACE, nothing can be observed. With
+ * -DDENIES_FILTERS, the kernel has neither seccomp filters nor process_vm_readv, as on an old PowerPC. */
 #define _GNU_SOURCE
+#include <endian.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <linux/filter.h>
@@ -12,6 +14,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#define LOW_HALF(index) offsetof(struct seccomp_data, args[index]) + (BYTE_ORDER == BIG_ENDIAN ? 4 : 0)
+
 int main(int argument_count, char** arguments) {
   struct sock_filter filter[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
@@ -21,8 +25,18 @@ int main(int argument_count, char** arguments) {
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ptrace, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
 #endif
+#ifdef DENIES_FILTERS
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_prctl, 0, 4),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, LOW_HALF(0)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PR_SET_SECCOMP, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+#endif
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 4),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[1])),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, LOW_HALF(1)),
       BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, F_OFD_GETLK, 0, 2),
       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, F_OFD_SETLKW, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),

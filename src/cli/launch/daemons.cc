@@ -1,5 +1,9 @@
 // The daemons and queries that `metacomm run` starts. They are not listed in the help.
+#include <unistd.h>
+
+#include "base/system/executable.h"
 #include "cli/command.h"
+#include "ensemble/observer/command_tracer.h"
 #include "launcher/agent/allocation_task.h"
 #include "launcher/slurm/allocation_release.h"
 #include "launcher/supervisor/supervisor.h"
@@ -77,6 +81,22 @@ CommandAction DefineReleaseAllocation(CLI::App& command) {
   };
 }
 
+CommandAction DefineTracePaths(CLI::App& command) {
+  const auto log_path = std::make_shared<std::string>();
+  const auto program = std::make_shared<CommandLine>();
+  command.group("");
+  command.add_option("--log", *log_path)->required();
+  AddProgramOption(command, *program);
+  return [log_path, program]() -> int {
+    std::filesystem::create_directories(std::filesystem::absolute(*log_path).parent_path());
+    StartCommandTracer(*log_path);
+    execvp(program->front().c_str(), ListStringPointers(*program).data());
+    ThrowSystemError("cannot execute " + program->front());
+  };
+}
+
+const CommandRegistration kTracePaths("trace-paths", "Log the paths that a command uses", DefineTracePaths,
+                                      127);
 const CommandRegistration kReleaseAllocation("release-allocation", "Release a Slurm allocation",
                                              DefineReleaseAllocation);
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",

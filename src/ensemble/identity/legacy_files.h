@@ -1,4 +1,5 @@
-// Release 0.2.0 observed no reads. Its master's fingerprint has digests of a table's installed code.
+// Release 0.2.0 observed no reads. Its master's fingerprint has digests of a table's installed code. Up to
+// release 0.4.0, it also has those of the files that the command names, which stood for unobserved inputs.
 #pragma once
 
 #include <filesystem>
@@ -19,5 +20,10 @@ struct LegacyCode {
 // Is empty if `output_directory` has none.
 LegacyCode ReadLegacyCode(const std::filesystem::path& output_directory);
 void WriteLegacyCode(const std::filesystem::path& output_directory, const LegacyCode& code);
+
+// Returns the current values of the components of `stored` for such named files, other than those that an
+// earlier launch has taken for outputs.
+Fingerprint DigestLegacyArgumentFiles(const std::filesystem::path& output_directory,
+                                      const Fingerprint& stored);
 
 }  // namespace metacomm

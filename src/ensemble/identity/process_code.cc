@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/system/process_status.h"
+#include "ensemble/observer/observer.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -189,6 +190,8 @@ bool ProcessCode::UpdateFingerprint() {
     if (!fingerprint_.contains(kArgumentsComponent)) AddCommand();
     AddLibraries();
   }
+  if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty())
+    fingerprint_[kConflictComponent] = refusal;
   if (ensemble_.describe_code) {
     for (const auto& [name, value] : ensemble_.describe_code()) fingerprint_[name] = value;
   }

@@ -38,8 +38,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
   }
   const LogState& state = log.state();
   std::vector<std::string> differences = revisions_.ListMasterDifferences(fingerprint);
-  std::ranges::move(files_.CompareArgumentFiles(fingerprint, differences.empty()),
-                    std::back_inserter(differences));
+  std::ranges::move(files_.CompareLegacyArgumentFiles(fingerprint), std::back_inserter(differences));
   // The user may have corrected the files of a site whose results are disputed, and retried those.
   if (!AssessCompleteness(state).disputed_units.empty()) ApplyRetries();
   // No unit may read these files again. Later masters of this launch leave that to the units.
@@ -205,7 +204,6 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
     contexts_->checker().HandleChangedPath(context_.job.master_site,
                                            {"the removed file " + files_.removed_path(), true});
-  files_.WatchArgumentFiles(scheduler_);
   if (ensemble_.handle_job_commit) RunWhenDurable(ensemble_.handle_job_commit);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();

@@ -4,18 +4,13 @@
 
 #include <cstring>
 
-#include "base/text.h"
 #include "ensemble/identity/legacy_files.h"
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/observer/declared_files.h"
 #include "ensemble/observer/observer.h"
 
 namespace metacomm {
-namespace {
-
-constexpr Duration kPollInterval = 200ms;
-
-}  // namespace
 
 InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble,
                                ResultLog& log, const MasterHost& host)
@@ -37,8 +32,10 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
   });
   site_files_.SetRevision(state.generations.GetRevision());
   monitor_.SetRevision(state.generations.GetRevision());
-  if (const std::string& reason = Observer::GetInstance().inactive_reason(); !reason.empty())
-    initial_files_.push_back({ObservedFile::Kind::kUnobserved, reason});
+  if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty()) RefuseRun(refusal);
+  if (std::ranges::any_of(context.job.sites,
+                          [](const auto& site) { return site.unobserved.has_side_effects; }))
+    initial_files_.push_back({ObservedFile::Kind::kSideEffect});
 }
 
 void InputFileGuard::IndexRecord(const LoggedObservation& record) {
@@ -55,49 +52,16 @@ const Fingerprint& InputFileGuard::GetStoredFingerprint(const std::string& site)
   return is_current ? record->second.components : kNone;
 }
 
-std::vector<std::string> InputFileGuard::CompareArgumentFiles(Fingerprint& fingerprint,
-                                                              bool is_same_program) {
-  CommandArguments command{ensemble_.member_arguments, Observer::GetInstance().working_directory(), true};
-  if (const auto arguments = fingerprint.find(kArgumentsComponent); arguments != fingerprint.end()) {
-    for (const std::string_view word : SplitText(arguments->second, '\0'))
-      command.arguments.emplace_back(word);
-    command.are_staged = false;
-  }
-  const Fingerprint stored = is_same_program ? GetStoredFingerprint("") : Fingerprint();
-  argument_files_ = RecordArgumentFiles(context_.output_directory, command, stored);
-  Fingerprint digests;
-  for (const auto& [argument, file] : argument_files_) {
-    fingerprint[GetComponentName(argument)] = file.digest;
-    if (file.digest != kModifiedFileValue) digests[GetComponentName(argument)] = file.digest;
-  }
-  return monitor_.unobserved_sites().empty() && !IsLegacyLog() ? std::vector<std::string>()
-                                                               : ListDifferences(stored, digests);
+std::vector<std::string> InputFileGuard::CompareLegacyArgumentFiles(Fingerprint& fingerprint) const {
+  if (monitor_.unobserved_sites().empty() && !IsLegacyLog()) return {};
+  const Fingerprint digests = DigestLegacyArgumentFiles(context_.output_directory, GetStoredFingerprint(""));
+  std::vector<std::string> differences = ListDifferences(GetStoredFingerprint(""), digests);
+  if (differences.empty()) fingerprint.insert(digests.begin(), digests.end());
+  return differences;
 }
 
 bool InputFileGuard::IsLegacyLog() const {
   return log_.state().observation_position == 0 && !log_.state().saved_units.empty();
-}
-
-void InputFileGuard::WatchArgumentFiles(EventScheduler& loop) {
-  if (argument_files_.empty()) return;
-  polling_thread_.emplace();
-  loop.StartPeriodicTimer(kPollInterval, [this, &loop] {
-    if (is_polling_.exchange(true)) return;
-    polling_thread_->Submit([this, &loop] {
-      for (const auto& [argument, file] : argument_files_) {
-        if (file.digest != kModifiedFileValue && file.IsModified())
-          loop.Post([this, &argument = argument] { RecordModifiedFile(argument); });
-      }
-      is_polling_ = false;
-    });
-  });
-}
-
-void InputFileGuard::RecordModifiedFile(const std::string& argument) {
-  modified_arguments_.insert(argument);
-  FingerprintRecord record = log_.state().fingerprints.at("");
-  if (std::exchange(record.components[GetComponentName(argument)], kModifiedFileValue) != kModifiedFileValue)
-    log_.AppendFingerprint(record);
 }
 
 std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObservation& record,
@@ -203,6 +167,11 @@ InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batc
   auto files = Deserialize<std::vector<ObservedFile>>(batch.observation);
   std::erase_if(files,
                 [](const ObservedFile& file) { return file.kind == ObservedFile::Kind::kPendingAdmission; });
+  // A worker loses track if its units use more files than it can report.
+  if (const auto file = std::ranges::find(files, ObservedFile::Kind::kUnobserved, &ObservedFile::kind);
+      file != files.end() && !context_.job.sites.at(batch.site).unobserved.is_declared &&
+      batch.generation >= log_.state().FindLaunchGeneration()->record.id)
+    RefuseRun(DescribeMissingDeclaration(context_.job.sites[batch.site].name, file->path));
   return AddRecord({.site = context_.job.sites.at(batch.site).name,
                     .host = batch.host,
                     .is_master_site = batch.site == context_.job.master_site,
@@ -230,16 +199,9 @@ std::vector<std::string> InputFileGuard::ListWarnings() const {
   std::vector<std::string> warnings;
   for (const auto& [site, reason] : monitor_.unobserved_sites()) {
     if (site.empty()) continue;
-    warnings.push_back(fmt::format(
-        "units of site {} are not observed, because {}; only the files that the command names are compared",
-        site, reason));
-  }
-  if (warnings.empty()) return warnings;
-  for (const std::string& argument : modified_arguments_) {
-    warnings.push_back(fmt::format(
-        "{} has changed while the job was running, and is no longer compared. If you edited it, the "
-        "results may mix both versions: use another --output, or `metacomm retry --units`",
-        argument));
+    warnings.push_back(
+        fmt::format("units of site {} are not observed, because {}; only their declared inputs are compared",
+                    site, reason));
   }
   return warnings;
 }

@@ -3,10 +3,7 @@
 
 #include <filesystem>
 
-#include "base/event_scheduler.h"
-#include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
-#include "ensemble/identity/argument_files.h"
 #include "ensemble/master/contexts/site_file_index.h"
 #include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
@@ -22,11 +19,9 @@ class InputFileGuard {
   InputFileGuard(const ProcessContext& context, const EnsembleDefinition& ensemble, ResultLog& log,
                  const MasterHost& host);
 
-  // Adds the files that the command names to the master's `fingerprint`. If they stand for the inputs of
-  // unobserved units, it describes those that differ from the log.
-  std::vector<std::string> CompareArgumentFiles(Fingerprint& fingerprint, bool is_same_program);
-  // From now on, logs those that are modified. `loop` must outlive this object.
-  void WatchArgumentFiles(EventScheduler& loop);
+  // If the revision has unobserved results of an earlier release, adds the files that stand for their inputs
+  // to the master's `fingerprint`, and describes those that differ from the log.
+  std::vector<std::string> CompareLegacyArgumentFiles(Fingerprint& fingerprint) const;
 
   // Reads the logged files as this host has them now, and describes the first few that differ.
   // Throws RunStopped if one was modified after `start_time`, since no option accepts that.
@@ -50,7 +45,7 @@ class InputFileGuard {
 
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileIndex& site_files() const { return site_files_; }
-  // Of the sites whose units are not all observed, and of the files that those may have read.
+  // Of the sites whose units are not all observed.
   std::vector<std::string> ListWarnings() const;
 
  private:
@@ -67,7 +62,6 @@ class InputFileGuard {
   // Whether an earlier release has computed all saved results.
   bool IsLegacyLog() const;
   void IndexRecord(const LoggedObservation& record);
-  void RecordModifiedFile(const std::string& argument);
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
@@ -81,10 +75,6 @@ class InputFileGuard {
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;
   uint32_t initial_files_revision_ = 0;
-  ArgumentFiles argument_files_;
-  std::set<std::string> modified_arguments_;  // While this master ran.
-  std::atomic<bool> is_polling_ = false;
-  std::optional<TaskThread> polling_thread_;  // A file server may hang.
 };
 
 }  // namespace metacomm

@@ -393,8 +393,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
 }
 
 std::string InputFileMonitor::GetUnrepeatableReason() const {
-  if (has_side_effects_) return "units write files outside their private directories";
-  return unobserved_sites_.size() > unobserved_sites_.count("") ? "units are not observed" : "";
+  return has_side_effects_ ? "units write files outside their private directories" : "";
 }
 
 bool InputFileMonitor::HaveDifferentFiles(const std::string& trusted_site, const std::string& site_name,

@@ -4,24 +4,23 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <cstring>
 #include <utility>
 
 #include "base/files/file_system.h"
-#include "base/system/descriptor_pairs.h"
-#include "base/system/executable.h"
-#include "base/system/message_socket.h"
-#include "base/system/old_kernel.h"
 #include "base/system/process_status.h"
 #include "base/text.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/declared_files.h"
+#include "ensemble/observer/host_files.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer.h"
+#include "ensemble/observer/tracer_process.h"
+#include "ensemble/observer/wrapper_inputs.h"
+#include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
 #include "wire/job_description.h"
 #include "wire/process_record.h"
@@ -33,8 +32,6 @@ namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr int kSocketDescriptor = 3;
 
 // Adds it as it is named, and without links.
 void AddDirectory(const fs::path& path, std::vector<std::string>& directories) {
@@ -91,27 +88,6 @@ void ReopenInheritedInputs() {
   }
 }
 
-// The observer is no child of the rank, whose program may wait for all of its children.
-void ForkTracer(const TracerOptions& options, ObserverPage& page, int socket) {
-  const pid_t child = ForkWithBlockedSignals();
-  if (child == 0) {
-    if (fork() != 0) _exit(0);
-    // The agent kills the process group of a rank that has exited, whose reaper may still be cleaning up.
-    setpgid(0, 0);
-    prctl(PR_SET_NAME, "metacomm-tracer");
-    dup2(socket, kSocketDescriptor);
-    CloseDescriptorsFrom(kSocketDescriptor + 1);
-    try {
-      SendMessage(kSocketDescriptor, Serialize(getpid()));
-      if (ReceiveMessage(kSocketDescriptor)) RunTracer(options, page, kSocketDescriptor);
-    } catch (const std::exception& error) {
-      LogMessage(error.what());
-    }
-    _exit(0);
-  }
-  while (child > 0 && waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
-}
-
 // Returns once the observer has read or written page.chunk.
 void RaiseRequestSignal(ObserverPage& page) {
   sigset_t signals, previous_signals;
@@ -150,27 +126,27 @@ Observer& Observer::GetInstance() {
 
 void Observer::Start(Scope scope) {
   if (std::exchange(is_started_, true)) return;
+  // This may precede main, and so does not use LoadProcessContext.
+  const std::string job_directory = GetEnvironmentVariable("METACOMM_JOB_DIRECTORY");
+  if (job_directory.empty()) return;
   try {
-    inactive_reason_ = StartTracer(scope);
-    if (scope != Scope::kRank) return;
-    InstallFilter();
-    if (is_active()) ReopenInheritedInputs();
+    const JobDescription job = ParseJobDescription(ReadFile(job_directory + "/" + kJobFile));
+    StartInJob(scope, job);
+    // A host that was added to the job must not end it.
+    if (const std::string refusal = GetRefusal();
+        !refusal.empty() && std::stoul(GetEnvironmentVariable("METACOMM_RANK")) >= job.GetWorldSize()) {
+      ProcessRecord::Attach().SetExitReason(ExitReason::kRejected);
+      throw Error(ErrorCode::kInvalidArgument, refusal);
+    }
   } catch (const std::exception& error) {
-    inactive_reason_ = error.what();
-    page_ = nullptr;
+    LogMessage(error.what());
+    _exit(2);
   }
 }
 
-std::string Observer::StartTracer(Scope scope) {
-  // This may precede main, and so does not use LoadProcessContext.
-  const std::string job_directory = GetEnvironmentVariable("METACOMM_JOB_DIRECTORY");
-  if (job_directory.empty()) return "the process belongs to no job";
-  if (!ParseJobDescription(ReadFile(job_directory + "/" + kJobFile)).observes_units)
-    return "the configuration has observe = false";
-  if (&__lsan_do_leak_check != nullptr &&
-      GetEnvironmentVariable("ASAN_OPTIONS").find("detect_leaks=0") == std::string::npos)
-    return "the program uses a sanitizer";
-  if (!IsFilterSupported()) return "the kernel or the emulator has no seccomp filters";
+void Observer::StartInJob(Scope scope, const JobDescription& job) {
+  site_name_ = GetEnvironmentVariable("METACOMM_SITE");
+  const UnobservedFiles& declaration = job.sites[job.GetSiteIndex(site_name_)].unobserved;
   const std::string data_directory = GetEnvironmentVariable("METACOMM_DATA_DIRECTORY"),
                     run = GetEnvironmentVariable("METACOMM_RUN");
   const fs::path launch_directory =
@@ -182,39 +158,69 @@ std::string Observer::StartTracer(Scope scope) {
                         .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
                         .unobservable_path = fs::absolute(launch_directory / "unobservable"),
                         .pin_directory = GetMemberCodeDirectory(),
+                        .has_declared_files = declaration.is_declared,
                         .is_rank_filtered = scope == Scope::kRank};
-  if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
-    return reason->empty() ? "a program cannot be traced" : *reason;
   std::error_code error;
   for (const fs::path& directory : {fs::path(options.table_directory), launch_directory})
     fs::create_directories(directory, error);
   options.directories = ListRuleDirectories(working_directory_, options.table_directory);
+  has_declared_side_effects_ = declaration.has_side_effects;
+  if (declaration.is_declared) {
+    declared_files_ = std::make_unique<HostFiles>(options.table_directory, options.run_id);
+    std::vector<std::string> paths = declaration.inputs;
+    for (std::string& path : paths)
+      path = (fs::path(working_directory_) / path / "").lexically_normal().parent_path();
+    declared_inputs_ =
+        std::make_unique<DeclaredInputs>(*declared_files_, std::move(paths), options.directories.exempt);
+  }
+  inactive_reason_ = job.observes_units ? StartTracer(options) : "the configuration has observe = false";
+  if (scope != Scope::kRank || !is_active()) return;
+  InstallFilter();
+  ReopenInheritedInputs();
+  if (const char* log_path = std::getenv(kWrapperLogVariable))
+    wrapper_inputs_ = std::make_unique<WrapperInputs>(log_path);
+  ReportWrapperInputs();
+}
 
+std::string Observer::StartTracer(const TracerOptions& options) {
+  if (&__lsan_do_leak_check != nullptr &&
+      GetEnvironmentVariable("ASAN_OPTIONS").find("detect_leaks=0") == std::string::npos)
+    return "the program uses a sanitizer";
+  if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
+    return reason->empty() ? "a program cannot be traced" : *reason;
+  LeaveCommandTracer();
   void* memory =
       mmap(nullptr, sizeof(ObserverPage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) ThrowSystemError("mmap");
   // Without parentheses, so that the unused part of the chunk takes no memory.
   auto* page = new (memory) ObserverPage;
   ProcessRecord::Attach();
-  SocketPair sockets;
-  ForkTracer(options, *page, sockets.child_end.get());
-  sockets.child_end = {};
-  const int socket = sockets.parent_end.get();
-  std::optional<Bytes> message = ReceiveMessage(socket);
-  if (!message) return "the observer's process could not be created; see `ulimit -u`";
-  // With Yama's ptrace_scope 1, only an ancestor or this process may attach.
-  prctl(PR_SET_PTRACER, Deserialize<pid_t>(std::move(*message)));
-  SendMessage(socket, {});
-  message = ReceiveMessage(socket);
-  if (!message || !message->empty())
-    return message ? std::string(AsText(*message)) : "the observer has exited";
-  page_ = page;
-  return "";
+  std::string failure = StartTracerProcess([&](int socket) { RunTracer(options, *page, socket); });
+  if (failure.empty()) page_ = page;
+  return failure;
 }
 
 void Observer::InstallFilter() const {
-  if (is_active() && !InstallSystemCallFilter(page_->architecture))
+  if (is_active() && IsFilterSupported() && !InstallSystemCallFilter(page_->architecture))
     ThrowSystemError("install a seccomp filter");
+}
+
+std::string Observer::GetRefusal() const {
+  const std::string& reason = is_active() ? wrapper_failure_ : inactive_reason_;
+  return declared_inputs_ || reason.empty() ? "" : DescribeMissingDeclaration(site_name_, reason);
+}
+
+std::vector<ObservedFile> Observer::TakeNewDeclaredInputs() {
+  return declared_inputs_ ? declared_inputs_->TakeNewVersions() : std::vector<ObservedFile>();
+}
+
+// The wrapper's other processes may still run, as those of a pipeline do.
+void Observer::ReportWrapperInputs() {
+  if (!wrapper_inputs_) return;
+  WrapperInputs::Paths paths = wrapper_inputs_->TakeNewPaths();
+  if (!paths.untraced_reason.empty()) wrapper_failure_ = std::move(paths.untraced_reason);
+  if (!paths.read_paths.empty())
+    SendRequest(Serialize(ObserverRequest{true, paths.read_paths, paths.program_paths}));
 }
 
 Bytes Observer::SendRequest(ByteView request) {
@@ -260,6 +266,7 @@ void Observer::SetFunction(uint64_t digest) {
 uint32_t Observer::GetFunctionId() const { return is_active() ? page_->function_id.load() : 0; }
 
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
+  if (declared_inputs_ && !std::exchange(is_in_declared_attempt_, true)) declared_inputs_->BeginAttempt();
   if (!is_active()) return;
   constexpr auto kOrder = std::memory_order_relaxed;
   page_->unit_id_low.store(static_cast<uint32_t>(unit_id), kOrder);
@@ -269,7 +276,9 @@ uint32_t Observer::GetFunctionId() const { return is_active() ? page_->function_
 }
 
 [[gnu::hot]] bool Observer::EndEmptyAttempt() {
+  if (is_in_declared_attempt_) return false;
   if (!is_active()) return true;
+  ReportWrapperInputs();
   if (page_->has_report) return false;
   page_->is_in_attempt.store(false, std::memory_order_relaxed);
   return page_->outside_signal == 0;
@@ -277,17 +286,24 @@ uint32_t Observer::GetFunctionId() const { return is_active() ? page_->function_
 
 AttemptReport Observer::TakeReport() {
   AttemptReport report;
-  if (!is_active()) return report;
-  if (page_->has_report) report = Deserialize<AttemptReport>(SendRequest({}));
-  page_->is_in_attempt.store(false, std::memory_order_relaxed);
+  if (is_active()) {
+    ReportWrapperInputs();
+    if (page_->has_report) report = Deserialize<AttemptReport>(SendRequest({}));
+    page_->is_in_attempt.store(false, std::memory_order_relaxed);
+    if (wrapper_inputs_) wrapper_inputs_->AddEarlierVersions(report.files);
+  }
+  if (std::exchange(is_in_declared_attempt_, false)) declared_inputs_->EndAttempt(report);
   return report;
 }
 
 AttemptSnapshot Observer::TakeSnapshot(const std::vector<std::string>& read_paths,
                                        const std::vector<std::string>& program_paths) {
-  if (!is_active() || (!page_->has_report && read_paths.empty())) return {};
-  return Deserialize<AttemptSnapshot>(
-      SendRequest(Serialize(ObserverRequest{true, read_paths, program_paths})));
+  AttemptSnapshot snapshot;
+  if (is_active() && (page_->has_report || !read_paths.empty()))
+    snapshot = Deserialize<AttemptSnapshot>(
+        SendRequest(Serialize(ObserverRequest{true, read_paths, program_paths})));
+  if (is_in_declared_attempt_) declared_inputs_->AddToSnapshot(snapshot);
+  return snapshot;
 }
 
 void Observer::RecordAbandonedFiles() {
@@ -308,6 +324,7 @@ void Observer::PrepareForLog(std::vector<ObservedFile>& files) const {
 
 std::vector<ObservedFile> Observer::TakeLoggedFiles() {
   std::vector<ObservedFile> files = TakeReport().files;
+  std::ranges::move(TakeNewDeclaredInputs(), std::back_inserter(files));
   PrepareForLog(files);
   return files;
 }

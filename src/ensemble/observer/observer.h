@@ -1,6 +1,8 @@
 // A rank's side of the observer (docs/internals/observer.md).
 #pragma once
 
+#include <memory>
+
 #include "base/bytes.h"
 #include "ensemble/observer/observed_files.h"
 
@@ -8,13 +10,18 @@ namespace metacomm {
 
 struct CommitRequest;
 struct CommitStatus;
+class DeclaredInputs;
+class HostFiles;
+class WrapperInputs;
+struct JobDescription;
 struct ObserverPage;
+struct TracerOptions;
 
 // The directory of the tables of HostFiles for the rank with `data_directory`.
 std::string GetFileTableDirectory(const std::string& data_directory, bool is_master);
 
 // Used on the thread that runs the ensemble's callbacks, apart from the const methods. While it is not
-// active, it reports nothing.
+// active, it reports only the inputs that its site declares.
 class Observer {
  public:
   static Observer& GetInstance();
@@ -30,6 +37,11 @@ class Observer {
   bool is_active() const { return page_ != nullptr; }
   // Empty if it is active, or was never started.
   const std::string& inactive_reason() const { return inactive_reason_; }
+  // Returns the message that ends the run if units are neither observed nor declared, or an empty string.
+  std::string GetRefusal() const;
+  bool has_declared_side_effects() const { return has_declared_side_effects_; }
+  // See DeclaredInputs::TakeNewVersions.
+  std::vector<ObservedFile> TakeNewDeclaredInputs();
   // As of the first use of this object.
   const std::string& working_directory() const { return working_directory_; }
 
@@ -58,7 +70,7 @@ class Observer {
   bool EndEmptyAttempt();
   // Makes paths below the working directory relative, since a job may move.
   void PrepareForLog(std::vector<ObservedFile>& files) const;
-  // Returns the files of TakeReport, prepared for the log.
+  // Returns the files of TakeReport and TakeNewDeclaredInputs, prepared for the log.
   std::vector<ObservedFile> TakeLoggedFiles();
 
   // Any one thread at a time may call this during an attempt. The files at `read_paths` then count as read,
@@ -81,14 +93,23 @@ class Observer {
 
  private:
   Observer();
+  void StartInJob(Scope scope, const JobDescription& job);
   // Returns the reason if that fails.
-  std::string StartTracer(Scope scope);
+  std::string StartTracer(const TracerOptions& options);
+  void ReportWrapperInputs();
   Bytes SendRequest(ByteView request);
 
   std::string working_directory_;
   bool is_started_ = false;
   std::string inactive_reason_;
   ObserverPage* page_ = nullptr;
+  std::string site_name_;
+  std::string wrapper_failure_;  // Why a process of the wrapper is not traced.
+  bool has_declared_side_effects_ = false;
+  bool is_in_declared_attempt_ = false;
+  std::unique_ptr<HostFiles> declared_files_;
+  std::unique_ptr<DeclaredInputs> declared_inputs_;  // Null unless the site has the setting.
+  std::unique_ptr<WrapperInputs> wrapper_inputs_;
 };
 
 std::string DescribeOutsideSignal(int signal_number);

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/quota.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,8 +13,53 @@
 #include <utility>
 
 #include "base/files/write_probe.h"
+#include "base/system/file_descriptor.h"
 
 namespace metacomm {
+namespace {
+
+constexpr uint64_t kMinUncheckedSpace = uint64_t{1} << 30;
+constexpr Duration kSpaceCheckInterval = 1s;
+
+// statvfs(3) shows a project's quota. Those of users and groups need Linux 5.14 and a local file system.
+uint64_t ReadAvailableSpace(const std::filesystem::path& path) {
+  constexpr long kQuotactlFdCall = 443;
+  constexpr uint64_t kQuotaBlockSize = 1024;
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // The worker may not have created it yet.
+  if (!directory && errno == ENOENT && path.has_relative_path())
+    return ReadAvailableSpace(path.parent_path());
+  struct statvfs file_system{};
+  if (fstatvfs(directory.get(), &file_system) != 0 || file_system.f_blocks == 0) return UINT64_MAX;
+  uint64_t size = uint64_t{file_system.f_bavail} * file_system.f_frsize;
+  for (const auto& [type, id] : {std::pair(USRQUOTA, geteuid()), std::pair(GRPQUOTA, getegid())}) {
+    dqblk quota{};
+    if (syscall(kQuotactlFdCall, directory.get(), QCMD(unsigned{Q_GETQUOTA}, type), id, &quota) != 0)
+      continue;
+    for (const uint64_t limit :
+         {quota.dqb_bsoftlimit * kQuotaBlockSize, quota.dqb_bhardlimit * kQuotaBlockSize}) {
+      if (limit != 0) size = std::min(size, limit - std::min<uint64_t>(limit, quota.dqb_curspace));
+    }
+  }
+  return size;
+}
+
+}  // namespace
+
+bool PrivateFiles::HasLittleSpace() {
+  const TimePoint now = GetMonotonicTime();
+  if (space_check_time_ && now - *space_check_time_ < kSpaceCheckInterval) return has_little_space_;
+  space_check_time_ = now;
+  return has_little_space_ = std::ranges::any_of(directories_, [](const std::string& path) {
+           return ReadAvailableSpace(path) < kMinUncheckedSpace;
+         });
+}
+
+// A write to a pipe may be short for other reasons.
+void PrivateFiles::RecordWriteError(const std::string& path, int error_number) {
+  if (std::error_code error; Contains(path) && !std::filesystem::is_fifo(path, error))
+    RecordError(path, error_number);
+}
 
 const std::string* PrivateFiles::FindDirectory(const std::string& path) const {
   const auto directory =

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/clock.h"
 #include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
@@ -17,6 +18,11 @@ class PrivateFiles {
 
   // Takes the errno value of a call that creates `path`.
   void RecordError(const std::string& path, int error_number);
+  // Whether the result of each write is worth its stops, since the space or the user's quota may run out
+  // between two probes (journal/observed_or_declared.md).
+  bool HasLittleSpace();
+  // Takes the errno value of a failed write to the open file at `path`.
+  void RecordWriteError(const std::string& path, int error_number);
   // Call before the contents at `path` are removed, which may end a lack of space.
   void PrepareRemoval(const std::string& path);
   bool has_storage_fault() const { return !storage_fault_.empty(); }
@@ -36,6 +42,8 @@ class PrivateFiles {
   std::vector<std::string> directories_;
   uint64_t removed_size_ = 0;  // Since the latest probe.
   std::string storage_fault_;
+  std::optional<TimePoint> space_check_time_;
+  bool has_little_space_ = false;
   std::map<std::string, FileVersion> old_outputs_;
   std::map<std::string, bool> output_appends_;
 };

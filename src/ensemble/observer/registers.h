@@ -1,44 +1,54 @@
-// What the observer can do only through a stopped tracee's registers. It is implemented for x86-64.
+// The registers of a stopped tracee on x86-64, PowerPC and AArch64, as far as its system call has them.
 #pragma once
 
-#include <map>
+#include <array>
 
 #include "ensemble/observer/system_calls.h"
 
 namespace metacomm {
 
-// ReadSystemCallStop for kernels before Linux 5.3. On another architecture, it returns an empty stop.
+// The setters change a copy, which WriteToThread stores.
+class Registers {
+ public:
+  // Returns nullopt if the thread is gone, and on any other architecture.
+  static std::optional<Registers> ReadFromThread(pid_t thread_id);
+  bool WriteToThread() const;
+
+  // The AUDIT_ARCH value of this program, or 0 on any other architecture.
+  static uint32_t GetNativeArchitecture();
+  // The other methods are meaningless for a thread of another word size.
+  bool IsNative() const;
+
+  // Whether a stop at a call is that at its exit. `is_expected` is what the order of the stops implies.
+  bool IsAtExit(bool is_expected) const;
+  // At the stop for a signal, whether the thread returns from a call. AArch64 does not tell.
+  bool IsAfterCall() const;
+  long GetNumber() const;
+  // On AArch64, the result takes the place of argument 0.
+  uint64_t GetArgument(size_t index) const;
+  void SetArgument(size_t index, uint64_t value);
+  // As SetArgument once the call has a result, which this keeps.
+  void RestoreArgument(size_t index, uint64_t value);
+  // An error is a negative errno value.
+  int64_t GetResult() const;
+  void SetResult(int64_t result);
+  // The end of the stack's memory in which the thread keeps no value.
+  uint64_t GetUnusedStackEnd() const;
+  uint64_t GetInstructionPointer() const;
+
+  // At the stop for a signal after a call: the thread makes the call again. CancelRestart undoes that.
+  void RestartCall(uint64_t first_argument);
+  void CancelRestart();
+
+ private:
+  static constexpr size_t kMaxWordCount = 64;
+
+  pid_t thread_id_ = 0;
+  size_t size_ = 0;  // In bytes.
+  std::array<unsigned long, kMaxWordCount> words_{};
+};
+
+// ReadSystemCallStop for kernels before Linux 5.3.
 SystemCallStop ReadStopFromRegisters(pid_t thread_id, SystemCallStop::Phase phase);
-
-// Makes one thread's system calls use other paths.
-class PathRedirection {
- public:
-  static bool IsSupported();
-  // At a stop of the filter, once for each path to replace. Returns false if that is impossible.
-  bool Begin(pid_t thread_id, size_t argument_index, const std::string& path);
-  // At the exit of a system call. Callers rely on the kernel to keep their registers.
-  void End(pid_t thread_id);
-  bool is_active() const { return !original_arguments_.empty(); }
-
- private:
-  std::map<size_t, uint64_t> original_arguments_;  // By index.
-  uint64_t stack_size_ = 0;                        // Of the new paths.
-};
-
-// The kernel discards an ignored signal unless its receiver is traced. For a tracee, the signal cuts a write
-// to a pipe short, and makes some other calls fail with EINTR. This object of one thread undoes that.
-class InterruptedCall {
- public:
-  // At the stop before the delivery of a signal. With `restarts_waits`, a call that has failed with EINTR
-  // begins again, and so does its timeout.
-  void HandleSignal(pid_t thread_id, int signal_number, bool restarts_waits);
-  // At the exit of a system call.
-  void HandleCallExit(pid_t thread_id);
-  // Whether the thread must stop at the exit of its call.
-  bool is_writing() const { return written_size_ > 0; }
-
- private:
-  uint64_t written_size_ = 0;  // Before the write was continued.
-};
 
 }  // namespace metacomm

@@ -8,15 +8,18 @@
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <climits>
 #include <csignal>
+#include <cstring>
 #include <utility>
 #include <vector>
 
+#include "base/system/file_descriptor.h"
 #include "base/system/process_status.h"
 #include "ensemble/observer/registers.h"
 
@@ -29,13 +32,14 @@ using enum Operation;
 // same number on every architecture.
 constexpr long kPidfdSendSignalCall = 424, kClone3Call = 435, kOpenat2Call = 437, kFaccessat2Call = 439;
 #if defined(__x86_64__)
-constexpr long kRenameat2Call = 316, kSeccompCall = 317, kStatxCall = 332;
+constexpr long kRenameat2Call = 316, kSeccompCall = 317, kStatxCall = 332, kCopyFileRangeCall = 326;
 #elif defined(__powerpc__)
-constexpr long kRenameat2Call = 357, kSeccompCall = 358, kStatxCall = 383;
+constexpr long kRenameat2Call = 357, kSeccompCall = 358, kStatxCall = 383, kCopyFileRangeCall = 379;
 #elif defined(__aarch64__)
-constexpr long kRenameat2Call = 276, kSeccompCall = 277, kStatxCall = 291;
+constexpr long kRenameat2Call = 276, kSeccompCall = 277, kStatxCall = 291, kCopyFileRangeCall = 285;
 #else
-constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp, kStatxCall = SYS_statx;
+constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp, kStatxCall = SYS_statx,
+               kCopyFileRangeCall = SYS_copy_file_range;
 #endif
 constexpr long kGetSystemCallRequest = 0x420e;
 constexpr long kSetFilterOperation = 1, kQueryActionOperation = 2, kFilterMode = 2;
@@ -46,11 +50,11 @@ constexpr uint32_t kSetOpenFileLock = 37, kWaitForOpenFileLock = 38;
 // In struct seccomp_data. The filter compares the low half of an argument.
 constexpr uint32_t kNumberOffset = 0, kArchitectureOffset = 4;
 constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little ? 16 : 20;
-constexpr uint32_t kForeignCallData = 0xffff;
 
 #ifdef SYS_fcntl64
 constexpr long kFcntlCall = SYS_fcntl64, kMmapCall = SYS_mmap2, kFtruncateCall = SYS_ftruncate64,
-               kFstatatCall = SYS_fstatat64;
+               kFstatatCall = SYS_fstatat64, kSignalWaitTime64Call = 421;
+constexpr uint32_t kSetLock32 = 6, kWaitForLock32 = 7;  // Of programs with 32-bit file offsets.
 #else
 constexpr long kFcntlCall = SYS_fcntl, kMmapCall = SYS_mmap, kFtruncateCall = SYS_ftruncate,
                kFstatatCall = SYS_newfstatat;
@@ -94,6 +98,18 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_setns, kChangeMounts},
     {SYS_sched_getaffinity, kUseAffinity},
     {SYS_sched_setaffinity, kUseAffinity},
+#ifdef SYS_fcntl64
+    {SYS_stat64, kReadStatus},
+    {SYS_lstat64, kReadStatus},
+    {SYS_truncate64, kTruncate},
+    {SYS_ftruncate, kTruncateDescriptor},
+    {kSignalWaitTime64Call, kWaitForSignal, 1},
+    {kFcntlCall, kLockRange, 0, false, {{1, kSetLock32}}},
+    {kFcntlCall, kLockRange, 0, false, {{1, kWaitForLock32}}},
+#endif
+#ifdef __aarch64__
+    {SYS_write, kWrite},  // Only above PIPE_BUF bytes, since smaller writes are atomic.
+#endif
 #ifdef SYS_renameat
     {SYS_renameat, kRename, 1, true},
 #endif
@@ -136,6 +152,28 @@ bool HasSeccompCall() {
   return has_call;
 }
 
+// On PowerPC, only the order of its stops tells a call's entry from its exit. Linux 4.8 has changed it.
+bool HasKnownStopOrder() {
+#ifdef __powerpc__
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "4.8") >= 0;
+#else
+  return true;
+#endif
+}
+
+// A kernel may lack process_vm_readv(2), and a container may forbid it.
+template <typename DirectCall, typename FileCall>
+bool TransferMemory(pid_t thread_id, uint64_t address, void* data, size_t size, DirectCall transfer_directly,
+                    FileCall transfer_by_file) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
+  const iovec local{data, size}, remote{reinterpret_cast<void*>(static_cast<uintptr_t>(address)), size};
+  const ssize_t count = transfer_directly(thread_id, &local, 1, &remote, 1, 0);
+  if (count >= 0 || (errno != ENOSYS && errno != EPERM)) return std::cmp_equal(count, size);
+  const FileDescriptor memory(open(fmt::format("/proc/{}/mem", thread_id).c_str(), O_RDWR | O_CLOEXEC));
+  return std::cmp_equal(transfer_by_file(memory.get(), data, size, static_cast<off64_t>(address)), size);
+}
+
 }  // namespace
 
 SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase) {
@@ -143,17 +181,25 @@ SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase) 
   if (!HasSeccompCall() ||
       (syscall(SYS_ptrace, kGetSystemCallRequest, thread_id, sizeof stop, &stop) < 0 && errno == EIO))
     return ReadStopFromRegisters(thread_id, phase);
+  if (phase == SystemCallStop::Phase::kFilter && stop.phase == SystemCallStop::Phase::kEntry)
+    stop.phase = phase;
   return stop;
 }
 
 const FilteredCall* FindFilteredCall(const SystemCallStop& stop) {
-  if (stop.filter_data >= std::size(kFilteredCalls)) return nullptr;
-  const FilteredCall& call = kFilteredCalls[stop.filter_data];
-  return std::cmp_equal(call.number, stop.number_or_result) ? &call : nullptr;
+  const auto* call = std::ranges::find_if(kFilteredCalls, [&](const FilteredCall& candidate) {
+    const auto& condition = candidate.condition;
+    return std::cmp_equal(candidate.number, stop.number_or_result) &&
+           (!condition || static_cast<uint32_t>(stop.arguments.at(condition->first)) == condition->second);
+  });
+  return call != std::end(kFilteredCalls) ? call : nullptr;
 }
 
 bool FollowsLink(const SystemCallStop& stop) {
   switch (stop.number_or_result) {
+#ifdef SYS_lstat64
+    case SYS_lstat64:
+#endif
 #ifdef SYS_lstat
     case SYS_lstat:
       return false;
@@ -170,7 +216,10 @@ bool FollowsLink(const SystemCallStop& stop) {
 
 // A kernel with filters fails to read the missing one.
 bool IsFilterSupported() {
-  return HasSeccompCall() || (prctl(PR_SET_SECCOMP, kFilterMode, nullptr, 0, 0) != 0 && errno == EFAULT);
+  static const bool is_supported =
+      HasSeccompCall() ||
+      (HasKnownStopOrder() && prctl(PR_SET_SECCOMP, kFilterMode, nullptr, 0, 0) != 0 && errno == EFAULT);
+  return is_supported;
 }
 
 bool InstallSystemCallFilter(uint32_t architecture) {
@@ -181,17 +230,22 @@ bool InstallSystemCallFilter(uint32_t architecture) {
   const auto finish = [](uint32_t action) { return sock_filter{BPF_RET, 0, 0, action}; };
   std::vector<sock_filter> filter = {load(kArchitectureOffset),
                                      {BPF_JMP | BPF_JEQ, 1, 0, architecture},
-                                     finish(kTraceAction | kForeignCallData),
+                                     finish(kTraceAction),
                                      load(kNumberOffset)};
-  for (uint32_t index = 0; index < std::size(kFilteredCalls); ++index) {
-    const FilteredCall& call = kFilteredCalls[index];
+  for (const FilteredCall& call : kFilteredCalls) {
     const auto number = static_cast<uint32_t>(call.number);
     if (const auto& condition = call.condition) {
       filter.insert(filter.end(),
                     {skip_unless(number, 4), load(kArgumentOffset + 8 * condition->first),
-                     skip_unless(condition->second, 1), finish(kTraceAction | index), load(kNumberOffset)});
+                     skip_unless(condition->second, 1), finish(kTraceAction), load(kNumberOffset)});
+    } else if (call.operation == kWrite) {
+      filter.insert(filter.end(), {skip_unless(number, 4),
+                                   load(kArgumentOffset + 8 * 2),
+                                   {BPF_JMP | BPF_JGT, 0, 1, PIPE_BUF},
+                                   finish(kTraceAction),
+                                   load(kNumberOffset)});
     } else {
-      filter.insert(filter.end(), {skip_unless(number, 1), finish(kTraceAction | index)});
+      filter.insert(filter.end(), {skip_unless(number, 1), finish(kTraceAction)});
     }
   }
   filter.push_back(finish(kAllowAction));
@@ -232,10 +286,24 @@ DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {
   }
 }
 
+std::optional<FailedWrite> FindFailedWrite(const SystemCallStop& entry, const SystemCallStop& exit) {
+  constexpr uint64_t kMaxWriteSize = 0x7fff0000;  // Linux writes no more in one call.
+  const auto number = static_cast<long>(entry.number_or_result),
+             result = static_cast<long>(exit.number_or_result);
+  const auto descriptor = static_cast<int>(entry.arguments[number == kCopyFileRangeCall ? 2 : 0]);
+  if (result == -ENOSPC || result == -EDQUOT) return FailedWrite{descriptor, static_cast<int>(-result)};
+  if ((number == SYS_write || number == SYS_pwrite64) && result >= 0 &&
+      std::cmp_less(result, std::min(entry.arguments[2], kMaxWriteSize)))
+    return FailedWrite{descriptor, ENOSPC};
+  return std::nullopt;
+}
+
 bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address belongs to another process.
-  const iovec local{data, size}, remote{reinterpret_cast<void*>(static_cast<uintptr_t>(address)), size};
-  return std::cmp_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), size);
+  return TransferMemory(thread_id, address, data, size, process_vm_readv, pread64);
+}
+
+bool WriteTraceeMemory(pid_t thread_id, uint64_t address, const void* data, size_t size) {
+  return TransferMemory(thread_id, address, const_cast<void*>(data), size, process_vm_writev, pwrite64);
 }
 
 std::string ReadTraceeString(pid_t thread_id, uint64_t address) {

@@ -20,8 +20,9 @@ struct SystemCallStop {
   std::array<uint64_t, 6> arguments{};
   uint32_t filter_data = 0;
 };
-// The phase is kNone if the kernel cannot tell, or if the tracee is gone. `phase` is kFilter at a stop of the
-// filter, kEntry at either end of a call, and otherwise kNone.
+// The phase is kNone if the kernel cannot tell, or if the tracee is gone. `phase` is what the order of the
+// thread's stops implies, for kernels that do not tell. With kFilter, an entry counts as a stop of the
+// filter.
 SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase);
 
 // Those up to kLink have paths.
@@ -51,6 +52,7 @@ enum class Operation : uint8_t {
   kTrace,
   kChangeMounts,
   kUseAffinity,  // See ProcessorBinding.
+  kWrite,        // See InterruptedCall.
 };
 
 struct FilteredCall {
@@ -66,11 +68,12 @@ struct FilteredCall {
     return argument_index + path_index * (has_directory ? 2 : 1);
   }
 };
-// Returns null for a call of another architecture, or a stop that another filter has caused.
+// For a native call that has not begun. Returns null unless the filter stops at it.
 const FilteredCall* FindFilteredCall(const SystemCallStop& stop);
 // Whether a kReadStatus call follows a link at the end of its path.
 bool FollowsLink(const SystemCallStop& stop);
 
+// Otherwise tracees must stop at every call.
 bool IsFilterSupported();
 // For the calling thread and its future descendants, which must all be traced from now on: without a tracer,
 // each filtered call fails with ENOSYS. `architecture` is that of SystemCallStop. Returns false after an
@@ -81,8 +84,15 @@ bool InstallSystemCallFilter(uint32_t architecture);
 enum class DescriptorUse : uint8_t { kNone, kRead, kWrite, kMap, kDuplicate, kClose };
 DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
 
+// A call that could not write all of its bytes, as for lack of space.
+struct FailedWrite {
+  int descriptor = 0, error_number = 0;
+};
+std::optional<FailedWrite> FindFailedWrite(const SystemCallStop& entry, const SystemCallStop& exit);
+
 // Returns false if the memory cannot be read.
 bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size);
+bool WriteTraceeMemory(pid_t thread_id, uint64_t address, const void* data, size_t size);
 // Returns an empty string if the memory cannot be read, or has no terminator within PATH_MAX bytes.
 std::string ReadTraceeString(pid_t thread_id, uint64_t address);
 // Returns the path in the argument `index` of `call`, absolute and without "." or "..", or else an empty one.

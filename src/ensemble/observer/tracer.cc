@@ -11,7 +11,6 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <csignal>
@@ -30,11 +29,13 @@
 #include "ensemble/observer/child_code.h"
 #include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
+#include "ensemble/observer/interrupted_call.h"
 #include "ensemble/observer/mount_table.h"
+#include "ensemble/observer/path_redirection.h"
 #include "ensemble/observer/private_files.h"
 #include "ensemble/observer/processor_binding.h"
-#include "ensemble/observer/registers.h"
 #include "ensemble/observer/system_calls.h"
+#include "ensemble/observer/tracer_process.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -43,12 +44,9 @@ namespace {
 using LockType = FileRules::LockType;
 using Phase = SystemCallStop::Phase;
 
-// PTRACE_O_EXITKILL, PTRACE_EVENT_STOP and PTRACE_EVENT_SECCOMP, which glibc 2.17 lacks.
-constexpr int kExitKillOption = 1 << 20, kGroupStopEvent = 128, kSeccompEvent = 7;
-constexpr intptr_t kTraceOptions = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK |
-                                   PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC |
-                                   kExitKillOption;
-constexpr int kSystemCallSignal = SIGTRAP | 0x80;
+constexpr intptr_t kTraceOptions = kDescendantTraceOptions | PTRACE_O_TRACESECCOMP;
+// Without a filter, the entry of a call also stands for the stop that a filter would cause.
+constexpr int kFilterStatus = kSeccompEvent << 16 | W_STOPCODE(SIGTRAP);
 // The stops with which one attempt's descriptors are followed: about 20 ms.
 constexpr int kMaxStepCount = 2000;
 constexpr size_t kMaxUnreportedFileCount = 200'000;
@@ -68,6 +66,8 @@ struct FollowedDescriptor {
 
 struct Tracee {
   bool is_forking = false;
+  bool is_in_call = false;                     // Its next stop at a call is that at the exit.
+  std::optional<SystemCallStop> checked_call;  // See PrivateFiles::HasLittleSpace.
   bool is_killed_by_job = false;
   std::optional<uint64_t> max_processor_seconds;  // The hard RLIMIT_CPU, if a tracee has set it.
   InterruptedCall interrupted_call;
@@ -88,14 +88,6 @@ struct Tracee {
 // Whether a stopped thread may be restricted to one processor until the tracer has continued it.
 enum class Binding : uint8_t { kNone, kAllowed, kVfork };
 
-// Under the filter, exec grants no privileges.
-bool IsPrivilegedProgram(const std::string& path) {
-  struct stat status{};
-  return (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IXGRP) != 0 &&
-          (status.st_mode & S_ISGID) != 0) ||
-         (status.st_mode & S_ISUID) != 0 || getxattr(path.c_str(), "security.capability", nullptr, 0) > 0;
-}
-
 MountTable ReadMounts(pid_t thread_id) {
   std::string text;
   std::getline(std::ifstream(fmt::format("/proc/{}/mountinfo", thread_id)), text, '\0');
@@ -113,10 +105,6 @@ bool ReadsTargetStatus(const SystemCallStop& stop, const FilteredCall& call, con
   if (call.operation != Operation::kReadStatus) return false;
   const FileState::Type type = ReadFileState(path, FollowsLink(stop)).type;
   return type == FileState::Type::kRegular || type == FileState::Type::kMissing;
-}
-
-bool IsThreadOf(pid_t process_id, pid_t thread_id) {
-  return syscall(SYS_tgkill, process_id, thread_id, 0) == 0;
 }
 
 // At the event of a fork. Returns 0 if the parent is gone.
@@ -160,8 +148,8 @@ class Tracer {
     if (char byte = 0; page_.architecture == 0 ||
                        !ReadTraceeMemory(thread_id, reinterpret_cast<uintptr_t>(&page_), &byte, 1)) {
       ptrace(PTRACE_DETACH, thread_id, nullptr, nullptr);
-      return "the kernel is older than Linux 5.3 on another architecture than x86-64, or forbids "
-             "process_vm_readv";
+      return "the kernel is older than Linux 5.3 on an unknown architecture, or forbids reading a traced "
+             "process";
     }
     HandleWaitStatus(thread_id, status);
     return "";
@@ -219,17 +207,34 @@ class Tracer {
       interruption_ = path + " has changed since the run started";
   }
 
+  // Without a filter, that includes each stop that a filter would not have caused.
+  bool IsExemptStop(pid_t thread_id, int status) {
+    const bool is_step = !has_filter_ && WIFSTOPPED(status) && WSTOPSIG(status) == kSystemCallSignal;
+    if ((!is_step && status >> 16 != kSeccompEvent) || !IsRankThread(thread_id)) return false;
+    Tracee& tracee = tracees_[thread_id];
+    if (is_step && NeedsSteps(thread_id, tracee)) return false;
+    const SystemCallStop stop =
+        is_step ? ReadStep(thread_id, tracee) : ReadSystemCallStop(thread_id, Phase::kFilter);
+    const FilteredCall* call = stop.phase == Phase::kExit ? nullptr : FindFilteredCall(stop);
+    if (call == nullptr ? !is_step
+                        : call->operation > Operation::kLink ||
+                              !rules_.IsExempt(ReadPathArgument(
+                                  thread_id, stop, *call, call->operation == Operation::kRename ? 1 : 0)))
+      return false;
+    tracee.is_in_call = stop.phase != Phase::kExit;
+    return true;
+  }
+
+  static SystemCallStop ReadStep(pid_t thread_id, const Tracee& tracee) {
+    return ReadSystemCallStop(thread_id, tracee.is_in_call ? Phase::kExit : Phase::kEntry);
+  }
+
   // Runs while a large file is read. The threads that send heartbeats and write the log must not wait for
   // that.
   void ContinueExemptCalls() {
     int status = 0;
     for (pid_t thread_id = 0; (thread_id = WaitForTracee(status, WNOHANG)) > 0;) {
-      const SystemCallStop stop =
-          ReadSystemCallStop(thread_id, status >> 16 == kSeccompEvent ? Phase::kFilter : Phase::kNone);
-      const FilteredCall* call = stop.phase == Phase::kFilter ? FindFilteredCall(stop) : nullptr;
-      if (call != nullptr && call->operation <= Operation::kLink && IsRankThread(thread_id) &&
-          rules_.IsExempt(
-              ReadPathArgument(thread_id, stop, *call, call->operation == Operation::kRename ? 1 : 0))) {
+      if (IsExemptStop(thread_id, status)) {
         ContinueTracee(thread_id, tracees_[thread_id], 0);
       } else {
         deferred_statuses_.emplace_back(thread_id, status);
@@ -237,12 +242,17 @@ class Tracer {
     }
   }
 
+  bool NeedsSteps(pid_t thread_id, const Tracee& tracee) const {
+    return tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
+           tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
+           tracee.signal_information_address || tracee.signal_buffer_address || tracee.created_path ||
+           tracee.old_output_path || !tracee.old_output_descriptors.empty() ||
+           commit_gate_.NeedsSteps(thread_id);
+  }
+
   void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
-    const bool is_stepping = tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
-                             tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
-                             tracee.signal_information_address || tracee.signal_buffer_address ||
-                             tracee.created_path || tracee.old_output_path ||
-                             !tracee.old_output_descriptors.empty() || commit_gate_.NeedsSteps(thread_id);
+    const bool is_stepping = NeedsSteps(thread_id, tracee) || (!has_filter_ && options_.is_rank_filtered) ||
+                             ((!has_filter_ || checks_writes_) && !IsRankThread(thread_id));
     ptrace(is_stepping ? PTRACE_SYSCALL : PTRACE_CONT, thread_id, nullptr, signal_number);
   }
 
@@ -326,8 +336,10 @@ class Tracer {
   void UpdateRunningUnit() {
     const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
     rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
-    if (page_.is_in_attempt && !attempt_start_time_)
+    if (page_.is_in_attempt && !attempt_start_time_) {
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
+      checks_writes_ = private_files_.HasLittleSpace();
+    }
     rules_.SetRevision(page_.revision, page_.allows_changes);
     rules_.SetFunctionId(page_.function_id);
     rules_.SetStartTime(attempt_start_time_.value_or(Duration::max()));
@@ -370,6 +382,7 @@ class Tracer {
     // A thread without the filter has only the other stops.
     const bool is_filtered = event == PTRACE_EVENT_EXEC || event == PTRACE_EVENT_VFORK ||
                              signal_number == kSystemCallSignal || binding_.IsFollowedChild(thread_id);
+    if (signal_number != kSystemCallSignal) tracee.is_in_call = event != 0 && event != kGroupStopEvent;
     Binding binding = is_filtered ? Binding::kAllowed : Binding::kNone;
     if (event == kSeccompEvent) {
       binding = HandleFilteredCall(thread_id, tracee);
@@ -386,7 +399,11 @@ class Tracer {
       tracee.is_forking = false;
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
-      HandleStep(thread_id, tracee);
+      const SystemCallStop stop = ReadStep(thread_id, tracee);
+      HandleStep(thread_id, tracee, stop);
+      if (!has_filter_ && tracee.is_in_call &&
+          (stop.architecture != page_.architecture || FindFilteredCall(stop) != nullptr))
+        return HandleWaitStatus(thread_id, kFilterStatus);
     } else if (siginfo_t signal{};
                event == 0 && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &signal) == 0) {
       RecordSignal(thread_id, tracee, signal);
@@ -436,6 +453,7 @@ class Tracer {
   Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
     const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kFilter);
     if (stop.phase != Phase::kFilter) return Binding::kNone;
+    tracee.interrupted_call.HandleCallEntry(stop);
     const bool is_foreign = stop.architecture != page_.architecture;
     if (is_foreign) StopObserving(thread_id, "is built for another word size");
     const FilteredCall* call = is_foreign ? nullptr : FindFilteredCall(stop);
@@ -663,10 +681,12 @@ class Tracer {
     }
   }
 
-  void HandleStep(pid_t thread_id, Tracee& tracee) {
-    const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kEntry);
+  void HandleStep(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
     commit_gate_.HandleStep(thread_id, stop);
-    if (stop.phase == Phase::kEntry) {
+    tracee.is_in_call = stop.phase == Phase::kEntry;
+    if (tracee.is_in_call) {
+      tracee.interrupted_call.HandleCallEntry(stop);
+      if (checks_writes_) tracee.checked_call = stop;
       for (auto entry = tracee.descriptors.begin(); entry != tracee.descriptors.end();)
         entry = FollowDescriptor(thread_id, stop, entry->first, entry->second)
                     ? std::next(entry)
@@ -677,6 +697,11 @@ class Tracer {
     } else {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
+      if (const std::optional<SystemCallStop> call = std::exchange(tracee.checked_call, {})) {
+        if (const std::optional<FailedWrite> write = FindFailedWrite(*call, stop))
+          private_files_.RecordWriteError(ReadDescriptorPath(thread_id, write->descriptor),
+                                          write->error_number);
+      }
       const auto result = static_cast<int>(stop.number_or_result);
       if (const auto address = std::exchange(tracee.signal_information_address, {}); address && result > 0) {
         siginfo_t signal{};  // If the caller has passed none, the unknown sender counts as outside the job.
@@ -771,6 +796,7 @@ class Tracer {
     const std::string name = std::filesystem::path(path).filename();
     tracee.is_step_launcher = name == "srun";
     if (name != "srun" && name != "docker") return;
+    if (!options_.has_declared_files) return StopObserving(thread_id, "has a daemon start its processes");
     rules_.RecordUnobserved("units call " + name);
     commit_gate_.RecordUnobserved();
   }
@@ -867,6 +893,8 @@ class Tracer {
 
   const TracerOptions options_;
   ObserverPage& page_;
+  const bool has_filter_ = IsFilterSupported();
+  bool checks_writes_ = false;  // See PrivateFiles::HasLittleSpace.
   HostFiles files_;
   FileRules rules_;
   ChildCode child_code_;
@@ -912,10 +940,6 @@ bool IsTerminationSignal(int signal_number) {
 }
 
 void RunTracer(TracerOptions options, ObserverPage& page, int socket) {
-  // A signal for each stop would only cost time.
-  struct sigaction action{};
-  action.sa_flags = SA_NOCLDSTOP;
-  sigaction(SIGCHLD, &action, nullptr);
   Tracer tracer(std::move(options), page);
   const std::string failure = tracer.AttachToRank();
   SendMessage(socket, AsBytes(failure));

@@ -62,9 +62,10 @@ struct TracerOptions {
   RuleDirectories directories;
   std::string table_directory;  // See HostFiles for this and the next.
   uint64_t run_id = 0;
-  std::string unobservable_path;  // Gets the reason if the rank must start again without an observer.
-  std::string pin_directory;      // If not empty, the CodePin for the files that IsPinnedCode selects.
-  bool is_rank_filtered = false;  // Units run in the rank's own process.
+  std::string unobservable_path;    // Gets the reason if the rank must start again without an observer.
+  std::string pin_directory;        // If not empty, the CodePin for the files that IsPinnedCode selects.
+  bool has_declared_files = false;  // Units may use processes that are not its descendants.
+  bool is_rank_filtered = false;    // Units run in the rank's own process.
 };
 
 struct ObserverRequest {

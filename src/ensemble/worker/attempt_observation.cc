@@ -10,10 +10,14 @@ void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
   report_ = {};
   process_files_ = observer_.TakeReport().files;
   retained_inputs_.AddFiles(process_files_);
+  // Neither a table's worker nor Python's has run any of the user's code.
+  if (!ensemble_.isolates_units && !ensemble_.forget_files)
+    std::ranges::move(observer_.TakeNewDeclaredInputs(), std::back_inserter(process_files_));
   checkpoint_inputs.AddSetupFiles(process_files_);
   observer_.PrepareForLog(process_files_);
   if (!observer_.inactive_reason().empty())
     process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
+  if (observer_.has_declared_side_effects()) process_files_.push_back({Kind::kSideEffect});
 }
 
 void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
@@ -46,12 +50,14 @@ void AttemptObservation::KeepAttemptFiles() {
 void AttemptObservation::ReportToNode(WorkerNode& node) {
   if (observer_.is_active()) node.input_reporter().TrackCommonInputs(start_time_);
   for (const auto* files : {&process_files_, &report_.files}) {
-    if (std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0) node.RecordUnobserved();
+    if (observer_.has_declared_side_effects() &&
+        std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0)
+      node.RecordUnobserved();
   }
   node.input_reporter().RemoveProcessFiles(std::exchange(forgotten_files_, {}));
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
-  if (report_.has_side_effects) node.RecordSideEffects();
+  if (report_.has_side_effects || observer_.has_declared_side_effects()) node.RecordSideEffects();
   node.input_reporter().SetAttemptFiles(std::move(report_.files));
 }
 

@@ -11,6 +11,8 @@
 #include <charconv>
 #include <csignal>
 #include <cstring>
+#include <mutex>
+#include <optional>
 
 #include "base/error.h"
 #include "wire/process_record.h"
@@ -26,6 +28,10 @@ std::atomic<bool> was_terminated = false, was_terminated_from_outside = false, w
 std::atomic<uint32_t> warning_count = 0;
 std::array<struct sigaction, NSIG> program_actions;  // By signal: what the program has installed.
 std::atomic<bool> is_unit_action = false;            // Of SIGTERM.
+
+// A signal that the program has taken before it became a worker.
+std::mutex early_signal_mutex;
+std::optional<siginfo_t> early_signal;
 
 void CountWarning(int /*signal_number*/) { ++warning_count; }
 
@@ -63,24 +69,28 @@ bool IsFromUnit(const siginfo_t& information) {
   return sender_id == worker_process_id;
 }
 
+// In the worker's own process. `has_handler` is whether the program gets the signal too.
+void RecordChainedSignal(const siginfo_t& information, bool has_handler) {
+  const bool is_from_unit = IsFromUnit(information);
+  if (!is_from_unit && (information.si_pid != getppid() || has_handler)) was_terminated_from_outside = true;
+  // The handler may exit with any status.
+  ProcessRecord& record = ProcessRecord::Attach();
+  if (!is_from_unit && has_handler && record.GetExitReason() == ExitReason::kNone)
+    record.SetExitReason(ExitReason::kRestart);
+  if (!is_from_unit || (information.si_signo == SIGTERM && (!is_unit_action || !has_handler))) {
+    if (has_handler) was_handled_by_program = true;
+    was_terminated = true;
+    ++warning_count;
+    eventfd_write(drain_event_descriptor, 1);
+  }
+}
+
 void RequestDrain(int signal_number, siginfo_t* information, void* context) {
   const int error_number = errno;
   const struct sigaction action = program_actions[signal_number];
   const bool has_handler = IsProgramHandler(action);
   if (getpid() == worker_process_id) {
-    const bool is_from_unit = IsFromUnit(*information);
-    if (!is_from_unit && (information->si_pid != getppid() || has_handler))
-      was_terminated_from_outside = true;
-    // The handler may exit with any status.
-    ProcessRecord& record = ProcessRecord::Attach();
-    if (!is_from_unit && has_handler && record.GetExitReason() == ExitReason::kNone)
-      record.SetExitReason(ExitReason::kRestart);
-    if (!is_from_unit || (signal_number == SIGTERM && (!is_unit_action || !has_handler))) {
-      if (has_handler) was_handled_by_program = true;
-      was_terminated = true;
-      ++warning_count;
-      eventfd_write(drain_event_descriptor, 1);
-    }
+    RecordChainedSignal(*information, has_handler);
   } else if (!has_handler) {
     // A child that the program has forked inherits the handler.
     std::signal(signal_number, SIG_DFL);
@@ -129,9 +139,21 @@ void InstallWarningHandlers() {
 int InstallDrainHandler() {
   drain_event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (drain_event_descriptor < 0) ThrowSystemError("eventfd");
+  const std::scoped_lock lock(early_signal_mutex);
   worker_process_id = getpid();
+  if (early_signal && !IsFromUnit(*early_signal)) RecordChainedSignal(*early_signal, true);
   for (const int number : kChainedSignals) ChainAction(number, GetAction(number));
   return drain_event_descriptor;
+}
+
+void RecordAcceptedSignal(const siginfo_t& information) {
+  if (std::ranges::count(kChainedSignals, information.si_signo) == 0) return;
+  const std::scoped_lock lock(early_signal_mutex);
+  if (worker_process_id == 0) {
+    early_signal = information;
+  } else if (getpid() == worker_process_id && !IsFromUnit(information)) {
+    RecordChainedSignal(information, true);
+  }
 }
 
 bool IsChainedSignal(int signal_number) {

@@ -23,6 +23,9 @@ uint32_t GetWarningCount();
 // The observer has seen SIGTERM arrive. If a unit has replaced the drain handler, this takes its place.
 void RecordObservedTermination();
 
+// The program has taken a signal with sigwait(3) or a relative, which counts as its handler's.
+void RecordAcceptedSignal(const siginfo_t& information);
+
 // Whether this is a worker, and the signal may ask the program to stop.
 bool IsChainedSignal(int signal_number);
 // Does the work of sigaction for such a signal.

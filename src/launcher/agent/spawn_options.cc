@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/system/executable.h"
 #include "base/system/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/observer.h"
 #include "launcher/slurm/slurm_commands.h"
+#include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -17,6 +20,20 @@ bool IsPythonCommand(const std::vector<std::string>& command) {
   return std::ranges::any_of(command, [](const Path& word) {
     return word.filename().string().starts_with("python") || word.extension() == ".py";
   });
+}
+
+// A script or a system command may read files for the linked program that it starts.
+void TraceWrapper(const ProcessState& state, SpawnOptions& options) {
+  const std::optional<std::string> path = FindExecutable(options.command.front(), options.working_directory);
+  if (!path || *path == GetExecutablePath() || (!IsSystemPath(*path) && IsElfFile(*path)) ||
+      IsPythonCommand({*path}))
+    return;
+  const std::string log_path = fmt::format(
+      "{}/wrapper-paths-{}", GetFileTableDirectory(state.data_directory, state.role == ProcessRole::kMaster),
+      state.index);
+  options.command.insert(options.command.begin(),
+                         {GetExecutablePath(), "trace-paths", "--log", log_path, "--"});
+  options.variables.push_back(fmt::format("{}={}", kWrapperLogVariable, log_path));
 }
 
 }  // namespace
@@ -78,6 +95,7 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
       options.variables.emplace_back("PYTHONHASHSEED=0");
   }
   UsePinnedCode(agent, state.role, options);
+  if (IsRank(state.role) && job.observes_units) TraceWrapper(state, options);
   return options;
 }
 

@@ -153,6 +153,16 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   site.gateway_hosts = SelectHosts(candidates, site.gateway_count);
 }
 
+UnobservedFiles ParseUnobservedFiles(const ConfigTable& parent) {
+  const std::optional<ConfigTable> table = parent.GetTable("unobserved", {"inputs", "side_effects"});
+  if (!table) return {};
+  for (const char* key : {"inputs", "side_effects"}) {
+    if (!table->Contains(key))
+      table->RejectKey(key, "is missing; neither inputs nor side_effects has a default");
+  }
+  return {true, table->GetStrings("inputs"), table->GetBoolean("side_effects", true)};
+}
+
 SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   SiteConfig site;
   site.name = table.GetString("name");
@@ -371,27 +381,13 @@ void SelectSpareGatewayHosts(SiteConfig& site, const HostList& replica_hosts) {
 
 Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
-  const ConfigTable root(document, "",
-                         {"master_site",
-                          "reissue_timeout",
-                          "site_autonomy",
-                          "stall_timeout",
-                          "order",
-                          "unit_timeout",
-                          "max_attempts",
-                          "log_replicas",
-                          "replica_hosts",
-                          "master_host",
-                          "spool_size",
-                          "notify",
-                          "compression",
-                          "site",
-                          "link",
-                          "portable_bytes",
-                          "result_tolerance",
-                          "observe",
-                          "checkpoint_interval",
-                          "mpi_reissue"});
+  const ConfigTable root(
+      document, "",
+      {"master_site",    "reissue_timeout",  "site_autonomy", "stall_timeout", "order",
+       "unit_timeout",   "max_attempts",     "log_replicas",  "replica_hosts", "master_host",
+       "spool_size",     "notify",           "compression",   "site",          "link",
+       "portable_bytes", "result_tolerance", "observe",       "unobserved",    "checkpoint_interval",
+       "mpi_reissue"});
   Config config;
   config.text = text;
   config.settings = ParseSettings(root);
@@ -407,6 +403,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "abi",
                                                                        "program",
                                                                        "command_prefix",
+                                                                       "unobserved",
                                                                        "working_directory",
                                                                        "address",
                                                                        "hosts",
@@ -427,6 +424,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   }
   for (const ConfigTable& table : site_tables) {
     SiteConfig site = ParseSite(table, config.sites.size());
+    site.unobserved = ParseUnobservedFiles(table.Contains("unobserved") ? table : root);
     if (std::ranges::count(config.sites, site.name, &SiteConfig::name) != 0) {
       table.RejectKey("name", fmt::format("an earlier site is also named \"{}\"", site.name));
     }

@@ -66,6 +66,7 @@ struct SiteConfig {
   bool sends_program = false;
   CommandLine sent_program;  // Set by DeployToSites: `program` for the workers, with the path of the copy.
   CommandLine command_prefix;
+  UnobservedFiles unobserved;
   std::string address;
 
   std::vector<std::string> hosts;          // Ranges are expanded.

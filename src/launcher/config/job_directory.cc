@@ -32,6 +32,7 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
   SiteDescription description{site.name,      first_rank, site.worker_count,
                               site.transport, site.abi,   site.address};
   description.cores_per_worker = site.cores_per_worker;
+  description.unobserved = site.unobserved;
   description.program_word_count = site.program.size();
   description.spare_gateway_count = site.spare_gateway_hosts.size();
   std::vector<std::string> hosts = site.gateway_hosts;

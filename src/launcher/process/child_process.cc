@@ -22,7 +22,7 @@ namespace {
 
 bool IsContextVariable(std::string_view assignment) {
   constexpr std::string_view kPrefix = "METACOMM_";
-  constexpr std::array<std::string_view, 14> kNames = {"RUN",
+  constexpr std::array<std::string_view, 15> kNames = {"RUN",
                                                        "LAUNCH",
                                                        "AGENT_SOCKET",
                                                        "JOB_DIRECTORY",
@@ -35,6 +35,7 @@ bool IsContextVariable(std::string_view assignment) {
                                                        "OUTPUT_DIRECTORY",
                                                        "CODE_DIRECTORY",
                                                        "LAUNCH_SCRIPT",
+                                                       "WRAPPER_LOG",
                                                        "RECORD_DESCRIPTOR"};
   if (!assignment.starts_with(kPrefix)) return false;
   assignment.remove_prefix(kPrefix.size());

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "ensemble/identity/argument_files.h"
 #include "launcher/config/job_files.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/supervisor/control.h"
@@ -157,10 +156,7 @@ void StatusWriter::UpdateStatus(const JobMonitor& monitor) {
   next_write_time_ = start_time + 10 * (GetMonotonicTime() - start_time);
 }
 
-void StatusWriter::WriteFinalStatus(const JobMonitor& monitor) {
-  RecordModifiedArgumentFiles(output_directory_, start_time_);
-  WriteStatus(monitor, true);
-}
+void StatusWriter::WriteFinalStatus(const JobMonitor& monitor) { WriteStatus(monitor, true); }
 
 void StatusWriter::SetAgent(const AgentPlan& agent, pid_t pid) {
   agents_[agent.name] = {agent.site, agent.host, pid};

@@ -54,7 +54,6 @@ class StatusWriter {
   uint64_t written_revision_ = 0;
   TimePoint next_write_time_;
   TaskThread notify_thread_;
-  std::filesystem::file_time_type start_time_ = std::filesystem::file_time_type::clock::now();
 };
 
 }  // namespace metacomm

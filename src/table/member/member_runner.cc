@@ -55,10 +55,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
         directories_.RemoveAll();
         directories_.ReleaseSharedDirectories();
       }),
-      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory),
-      presumed_inputs_(
-          options_.kept_directory.empty() ? directories_.private_path() : options_.kept_directory.string(),
-          options_.table_directory) {
+      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory) {
   ApplyDirectories();
   std::vector<std::string> private_directories;
   for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
@@ -178,7 +175,6 @@ void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
 
 std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const LinkedMemberInput& input,
                                                          Bytes& output) {
-  const Duration start_time = std::chrono::system_clock::now().time_since_epoch();
   directories_.PrepareAttempt();
   if (!storage_monitor_.BeginAttempt()) return FindStorageFault();
   memory_kills_.BeginAttempt();
@@ -252,9 +248,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                     ", which is staged because a link or a wildcard names it; remove that file"};
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
-  std::optional<ExecutionOutcome> checked_result = CheckCode(std::move(result));
-  if (!WasObserved()) presumed_inputs_.ReportFiles(process, start_time, report_.files);
-  return checked_result;
+  return CheckCode(std::move(result));
 }
 
 bool MemberRunner::WasObserved() const {

@@ -4,7 +4,6 @@
 #include "table/member/interruption.h"
 #include "table/member/member_stager.h"
 #include "table/member/pinning/installed_code.h"
-#include "table/member/presumed_inputs.h"
 #include "table/member/staging/storage_monitor.h"
 #include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
@@ -79,7 +78,6 @@ class MemberRunner {
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
   InstalledCode installed_code_;
-  PresumedInputs presumed_inputs_;
   std::string scratch_prefix_;       // See InputUse.
   bool has_read_own_file_ = false;   // In a successful attempt.
   bool keeps_output_links_ = false;  // See ScratchDirectory::KeepOutputLinks.

@@ -102,7 +102,6 @@ int RunTableMaster(const ProcessContext& context) {
     return ListFirstRowPaths(job->members, unit_id, path);
   };
   ensemble.staged_code = ListStagedCode(*job);
-  ensemble.member_arguments = {job->definition.command.begin() + 1, job->definition.command.end()};
   ensemble.describe_code = [&] { return DescribeTableCode(*job); };
   ensemble.scan_code = [&](VariableScan& scan) {
     const std::scoped_lock lock(finder_mutex);

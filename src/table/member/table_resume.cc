@@ -146,13 +146,7 @@ void ApplyAddedChecks(const ResultChecks& checks, const TableResumeOptions& opti
         fmt::format(
             "the saved result of unit {} does not pass the added --check or --require-finite{}. Remove "
             "the option, or add --accept-changes to compute such units again",
-            units.front(),
-            outcome.error_output.empty()
-                ? ""
-                : fmt::format(", which has written {:?} to its standard error. That counts as a failure, "
-                              "since the check finds only its scripts and the unit's saved files: give it "
-                              "other files by absolute paths, and discard warnings with 2>/dev/null",
-                              outcome.error_output)));
+            units.front(), outcome.rejection));
   }
   if (!units.empty())
     fmt::print(stderr, "metacomm: units {} do not pass the added check, and are computed again\n",

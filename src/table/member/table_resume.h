@@ -37,7 +37,7 @@ bool IsExtendedTableJob(const TableJob& job, const TableJob& stored);
 struct CheckOutcome {
   RangeSet checked_units, rejected_units;  // The latter are complete only if changes are accepted.
   uint64_t position = 0;                   // Of the end of the log that was read.
-  std::string error_output;                // Of the command, for the first rejected unit.
+  std::string rejection;                   // For the first rejected unit: empty, or ", which ...".
 };
 
 struct TableResumeOptions {

@@ -6,6 +6,11 @@ is_control() { [ "${CONTROL:-}" = 1 ]; }
 # write_local_site WORKER_COUNT [LINE...] writes ./sites.toml: one local site, after the top-level LINEs.
 write_local_site() { printf '%s\n' "${@:2}" '[[site]]' 'name = "home"' "workers = $1" > sites.toml; }
 
+# format_declaration SIDE_EFFECTS [INPUT] prints the `unobserved` setting.
+format_declaration() { echo "unobserved = { inputs = [${2:+\"$2\"}], side_effects = $1 }"; }
+# format_unobserved SIDE_EFFECTS [INPUT] prints the lines that replace the observer by that declaration.
+format_unobserved() { echo 'observe = false'; format_declaration "$@"; }
+
 # set_kernel_prefix sets kernel_prefix to a `command_prefix` line that gives a site the system calls of Linux 3.10.
 # With CONTROL=1 the line is empty.
 set_kernel_prefix() {

@@ -50,7 +50,7 @@ ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
   return {has_directive ? record.session : std::nullopt,
           record.load.worker_count,
           node_.scheduler().GetUnitTime(site),
-          files_.has_side_effects() || (is_unobserved(site) && is_unobserved(context_.job.master_site)),
+          files_.has_side_effects(),
           is_unobserved(site),
           record.contact_time};
 }

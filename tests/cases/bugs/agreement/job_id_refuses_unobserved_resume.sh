@@ -5,7 +5,7 @@
 # CONTROL=1 resumes with the same JOB_ID.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
-write_local_site 2 "observe = false"
+write_local_site 2 "$(format_unobserved false)"
 cat > model.sh <<'SH'
 sleep 0.3
 echo "job id $JOB_ID"

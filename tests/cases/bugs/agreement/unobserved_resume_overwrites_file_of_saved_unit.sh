@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir maps
-write_local_site 2 "observe = $(is_control && echo true || echo false)"
+write_local_site 2 "$(is_control || format_unobserved true)"
 cat > model.sh <<SH
 value=\$(od -An -N4 -tu4 /dev/urandom | tr -d ' ').5
 echo \$value > $PWD/maps/\$1.txt

@@ -7,6 +7,7 @@
 source "$(dirname "$0")/../../lib/clusters.sh"
 start_slurm
 write_slurm_sites
+echo 'unobserved = { inputs = [], side_effects = false }' >> sites.toml
 sed -i 's/nodes = 1/nodes = 2/; s/^workers = 2/&\ncores_per_worker = 2/; 1i max_attempts = 1' sites.toml
 write_table 1
 run_job 60 --config sites.toml --table table.csv -- \

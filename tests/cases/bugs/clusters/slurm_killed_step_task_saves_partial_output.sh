@@ -7,6 +7,7 @@ source "$(dirname "$0")/../../lib/clusters.sh"
 
 start_slurm
 write_slurm_sites
+echo 'unobserved = { inputs = [], side_effects = false }' >> sites.toml
 sed -i 's/^workers = 2/workers = 1/' sites.toml
 write_table 3
 launcher=srun

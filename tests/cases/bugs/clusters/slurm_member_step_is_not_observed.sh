@@ -9,6 +9,7 @@ write_slurm_sites
 write_table 30
 mkdir basin
 echo 1 > basin/scale.txt
+echo "unobserved = { inputs = [\"$PWD/basin\"], side_effects = false }" >> sites.toml
 launcher=srun
 [ -z "${CONTROL:-}" ] || launcher=
 printf '#!/bin/sh\nsleep 0.3\nprintf $(($1 * $(cat %s)))\n' "$PWD/basin/scale.txt" > model.sh
@@ -23,5 +24,5 @@ exit_status=$?
 
 new_count=$(count_saved_rows out '$4 != $3')
 summary="exit status $exit_status; $(count_saved_rows out '$4 == $3') results of the old file and $new_count of the new"
-((exit_status == 2 && new_count == 0)) && report_pass "$summary"
+((exit_status == 2 && new_count == 0)) && grep -q scale.txt stderr && report_pass "$summary"
 report_failure "$summary"

@@ -7,6 +7,7 @@ source "$(dirname "$0")/../../lib/clusters.sh"
 [ -n "${CONTROL:-}" ] || eval "$(declare -f start_slurm | sed 's/^ClusterName=test/&\nMaxStepCount=16/')"
 start_slurm
 write_slurm_sites
+echo 'unobserved = { inputs = [], side_effects = false }' >> sites.toml
 sed -i 's/nodes = 1/nodes = 1, idle_timeout = "2s"/' sites.toml
 write_table 40
 metacomm run --quiet --config sites.toml --output out --table table.csv -- srun printf {x} 2> stderr &

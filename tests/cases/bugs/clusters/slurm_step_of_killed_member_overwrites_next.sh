@@ -6,6 +6,7 @@ source "$(dirname "$0")/../../lib/clusters.sh"
 
 start_slurm
 write_slurm_sites
+echo 'unobserved = { inputs = [], side_effects = false }' >> sites.toml
 sed -i 's/^workers = 2/workers = 1/; 1i max_attempts = 1\norder = "id"' sites.toml
 cat > model.sh <<'SCRIPT'
 #!/bin/sh

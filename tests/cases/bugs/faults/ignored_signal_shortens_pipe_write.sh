@@ -5,7 +5,7 @@
 # CONTROL=1 sets observe = false.
 source "$(dirname "$0")/../../lib/serial.sh"
 
-([ -z "${CONTROL:-}" ] || echo 'observe = false'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml
+([ -z "${CONTROL:-}" ] || printf '%s\n' 'observe = false' 'unobserved = { inputs = [], side_effects = false }'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml
 cat > driver.py <<'PYTHON'
 import subprocess
 preprocessor = subprocess.Popen(["sleep", "0.5"])

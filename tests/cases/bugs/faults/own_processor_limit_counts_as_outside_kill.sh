@@ -4,7 +4,7 @@
 # CONTROL=1 sets observe = false.
 source "$(dirname "$0")/../../lib/serial.sh"
 
-([ -z "${CONTROL:-}" ] || echo 'observe = false'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml
+([ -z "${CONTROL:-}" ] || printf '%s\n' 'observe = false' 'unobserved = { inputs = [], side_effects = false }'; printf '[[site]]\nname = "home"\nworkers = 1\n') > sites.toml
 echo '(ulimit -t 1; awk "BEGIN { while (1); }") || echo $((10 * $1)) > flow.txt' > run.sh
 write_table 1
 run_job 100 --config sites.toml --table table.csv --output-column flow=flow.txt --discard-stdout -- bash run.sh {x}

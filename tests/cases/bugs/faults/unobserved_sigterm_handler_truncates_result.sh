@@ -28,7 +28,7 @@ int main(void) {
 }
 C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
-write_local_site 1 "observe = $(is_control && echo true || echo false)"
+write_local_site 1 "$(is_control || format_unobserved false)"
 start_job --config sites.toml -- ./model
 wait_until 30 test -s worker_pids && kill -TERM $(cat worker_pids) || report_setup_error "the unit does not run"
 release_barrier

@@ -3,7 +3,6 @@
 # worker gets SIGUSR1, as from Slurm's --signal=USR1@300.
 # Expected: every saved result has all 20 days.
 # CONTROL=1 keeps the observer on.
-# Expected failure: open
 # shellcheck disable=SC2016 # An awk condition.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
@@ -31,7 +30,7 @@ int main(void) {
 }
 C
 compile_program model.c model -pthread
-write_local_site 1 "observe = $(is_control && echo true || echo false)"
+write_local_site 1 "$(is_control || format_unobserved false)"
 start_job --config sites.toml -- ./model
 wait_for_saved_count out 2
 kill -s USR1 "$(list_pids out "process['role'] == 'worker'")" ||

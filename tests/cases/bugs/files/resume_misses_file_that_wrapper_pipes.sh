@@ -2,7 +2,6 @@
 # A wrapper script starts a C model as `cat scale.txt | ./model`. The file is edited between a cancellation and the resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 redirects the file to the model.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

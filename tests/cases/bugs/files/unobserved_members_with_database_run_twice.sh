@@ -16,7 +16,7 @@ print(random.random())
 PYTHON
 mkdir project
 write_table 40
-write_local_site 4 "observe = $(is_control && echo true || echo false)"
+write_local_site 4 "$(is_control || format_unobserved true)"
 run_job 50 --config sites.toml --table table.csv -- "$python" model.py "$PWD/project/runs.db" '{x}'
 row_count=$("$python" -c 'import sqlite3; print(*sqlite3.connect("project/runs.db").execute("select count(*) from runs").fetchone())')
 ((exit_status == 0 && row_count == 40)) && report_pass "each member has run once"

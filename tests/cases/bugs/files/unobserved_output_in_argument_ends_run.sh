@@ -3,7 +3,6 @@
 # No member reads that file.
 # Expected: status 0, and every member is saved.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir project
@@ -14,7 +13,7 @@ printf \$1 | tee out.txt
 [ \$((\$1 % 5)) != 0 ] || cp out.txt \$2
 SCRIPT
 write_table 20
-write_local_site 1 'order = "id"' "observe = $(is_control && echo true || echo false)"
+write_local_site 1 'order = "id"' "$(is_control || format_unobserved true)"
 run_job 50 --config sites.toml --table table.csv -- sh model.sh {x} "$PWD/project/latest.txt"
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_job_outcome '$4 == $3' "are wrong"

@@ -23,7 +23,7 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
 echo 1 | tee dry.txt > wet.txt
-write_local_site 1 'observe = false'
+write_local_site 1 "$(format_unobserved false dry.txt)"
 is_control || metacomm run --quiet --output out_wet --config sites.toml -- ./model wet.txt 50 > /dev/null 2>&1 &
 is_control || wait_for_saved_count out_wet 1
 start_job --config sites.toml -- ./model dry.txt 200

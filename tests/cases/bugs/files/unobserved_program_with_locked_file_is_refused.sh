@@ -1,7 +1,7 @@
 #!/bin/bash
 # With observe = false, each unit of a C program compares its score with best.txt under flock, and updates the file if
 # it is better. The command names the file. The first better score is that of unit 10.
-# Expected: status 0, since "a named file that changes during the run is taken for an output".
+# Expected: status 0, since the file is no declared input.
 # CONTROL=1 does not name the file.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
@@ -27,7 +27,7 @@ C
 compile_program model.c model
 arguments=(best.txt)
 ! is_control || arguments=()
-write_local_site 1 'order = "id"' 'observe = false'
+write_local_site 1 'order = "id"' "$(format_unobserved true)"
 run_job 25 --config sites.toml -- ./model "${arguments[@]}"
 ((exit_status == 0)) && report_pass "all units are saved"
 report_failure "exit status $exit_status: $(tail -n 1 stderr)"

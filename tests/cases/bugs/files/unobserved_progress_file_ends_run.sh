@@ -5,7 +5,8 @@
 # CONTROL=1 starts without the progress file.
 source "$(dirname "$0")/../../lib/serial.sh"
 
-printf '%s\n' 'observe = false' '[[site]]' 'name = "home"' 'workers = 1' > sites.toml
+printf '%s\n' 'observe = false' 'unobserved = { inputs = [], side_effects = true }' \
+  '[[site]]' 'name = "home"' 'workers = 1' > sites.toml
 [ -n "${CONTROL:-}" ] || echo 30 > progress.txt
 cat > run.sh <<SCRIPT
 sleep 0.1

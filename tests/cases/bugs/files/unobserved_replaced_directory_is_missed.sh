@@ -10,7 +10,7 @@ printf 1 > data/rain.txt
 printf 2 > corrected/rain.txt
 write_blocking_model "cat $PWD/data/rain.txt"
 write_table 20
-write_local_site 1 'order = "id"' 'observe = false'
+write_local_site 1 'order = "id"' "$(format_unobserved false data/rain.txt)"
 start_job --config sites.toml --table table.csv -- sh model.sh '{x}'
 wait_for_saved_count out 10
 if is_control; then mv corrected/rain.txt data; else mv data data.old && mv corrected data; fi

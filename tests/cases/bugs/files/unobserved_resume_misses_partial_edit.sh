@@ -3,7 +3,6 @@
 # first are edited between a cancellation and the resume.
 # Expected: every result has the first version's value, or the resume has a nonzero status.
 # CONTROL=1 sets observe = true.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'
@@ -24,7 +23,7 @@ int main(void) {
 }
 C
 compile_program model.c model "-DBARRIER_PATH=\"$barrier_path\""
-write_local_site 1 'order = "id"' "observe = $(is_control && echo true || echo false)"
+write_local_site 1 'order = "id"' "$(is_control || format_unobserved false rain.txt)"
 seq 20 > rain.txt
 start_job --config sites.toml -- ./model
 cancel_job_after 4

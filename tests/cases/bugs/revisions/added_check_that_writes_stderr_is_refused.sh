@@ -2,7 +2,6 @@
 # The user adds a --check to a finished table run. Every result passes it, but it prints a warning to standard error.
 # Expected: status 0, with the saved results.
 # CONTROL=1 prints no warning.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 write_table 4

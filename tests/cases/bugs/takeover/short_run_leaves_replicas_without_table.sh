@@ -24,7 +24,7 @@ program=(printf %s '{row}')
 [ -z "${CONTROL:-}" ] || program=(sh -c 'sleep 0.5; printf %s {row}')
 loop_pids=()
 for index in 0 1 2 3; do
-  write_settings 'observe = false'
+  write_settings $'observe = false\nunobserved = { inputs = [], side_effects = false }'
   add_ssh_site a $((9000 + 200 * index)) 127.0.0.{2,3}
   mv sites.toml sites$index.toml
   repeat_runs $index &
