@@ -26,13 +26,14 @@ bool HasConsistentSizes(const ResultBatch& batch) {
 }  // namespace
 
 void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer) {
-  const bool has_cost = !batch.cost.duration_codes.empty();
+  const bool has_cost = !batch.cost.duration_codes.empty() || batch.fence_epoch != 0;
   const bool has_context = batch.context_id != 0 || has_cost;
   const bool has_observation = !batch.observation.empty() || has_context;
   if (batch.generation != 0 || has_observation) writer.WriteVarint(batch.generation);
   if (has_observation) writer.WriteBlob(batch.observation);
   if (has_context) writer.WriteVarint(batch.context_id);
   if (has_cost) WriteValue(writer, batch.cost);
+  if (batch.fence_epoch != 0) writer.WriteVarint(batch.fence_epoch);
 }
 
 SharedBytes EncodeResultBatch(const ResultBatch& batch) {
@@ -54,6 +55,7 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.observation);
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.context_id);
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.cost);
+  if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.fence_epoch);
   if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");

@@ -35,6 +35,8 @@ struct ResultBatch {
   SharedBytes observation;
   uint32_t context_id = 0;  // Of the worker; 0 in the results of release 0.2.0 and earlier.
   BatchCost cost;
+  // Of executions that have had side effects, and otherwise 0 (docs/internals/fences.md). It is not logged.
+  uint32_t fence_epoch = 0;
   METACOMM_FIELDS(type_id, site, rank, incarnation, host, units, result_sizes, fragment, payload)
 
   // Calls function(unit_id, ByteView result) for each unit.

@@ -91,8 +91,9 @@ class JobModel : private LeaseScheduler::Environment {
   void SendToSite(uint16_t gateway_index, const SessionId& session, const Message& message) override;
   void MakeInputs(InputRequest request) override;
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override { log.attempts[unit_id] = counts; }
-  void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) override {
-    log.attempts[unit_id] = EncodeRewrite(site);
+  void AppendFenceEpoch(const FenceEpochRecord& record, std::function<void()> on_durable) override {
+    log.fence_epochs[record.unit_id] = record.epoch;
+    on_durable();
   }
   void AppendFailure(const UnitFailure& failure) override;
   void CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> site);

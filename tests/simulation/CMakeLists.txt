@@ -9,6 +9,7 @@ add_test(NAME ensemble_simulator_removed_log COMMAND ensemble_simulator --first-
 # The origin syncs the last records between its agent's timer and the notice of the end.
 add_test(NAME ensemble_simulator_late_sync COMMAND ensemble_simulator --first-seed 3149 --seed-count 1)
 add_test(NAME ensemble_simulator_mild_additions COMMAND ensemble_simulator --mild-additions --seed-count 50)
+add_test(NAME ensemble_simulator_side_effects COMMAND ensemble_simulator --side-effects --seed-count 80)
 # These have missed the re-issue bound, repeated a unit too often, or handled a unit twice.
 foreach(seed 5396 3015465 3053278 3058800 3074435 3094060)
   add_test(NAME ensemble_simulator_${seed} COMMAND ensemble_simulator --first-seed ${seed} --seed-count 1)

@@ -18,6 +18,24 @@ MAX_SEED_COUNT = 4000
 # Name, file under src/, original code and its replacement. White space in the original is not significant.
 BUGS = [
     (
+        "an outranked result is saved",
+        "ensemble/master/leases/fence_arbiter.cc",
+        "if (batch.fence_epoch >= GetLoggedEpoch(unit_id)) return;",
+        "if (batch.fence_epoch > 0) return;",
+    ),
+    (
+        "a finished token is replaced without a grant",
+        "ensemble/observer/unit_fence.cc",
+        "return token.state == FenceToken::State::kReleased ||",
+        "return token.state != FenceToken::State::kRunning ||",
+    ),
+    (
+        "no wait for an outranked execution",
+        "ensemble/observer/unit_fence.cc",
+        "now + kFenceTimeout",
+        "now",
+    ),
+    (
         "acknowledge before the commit",
         "ensemble/master/master_node.cc",
         "pending_records_.front().sequence <= sequence",
@@ -256,7 +274,8 @@ def find_failure(tree, job_count):
 
     def run_seeds(first_seed):
         arguments = ["--first-seed", str(first_seed), "--seed-count", str(SEEDS_PER_PROCESS)]
-        return run_simulation(tree, "build/bin/ensemble_simulator", *arguments)
+        command = ["build/bin/ensemble_simulator", *arguments]
+        return run_simulation(tree, *command) or run_simulation(tree, *command, "--side-effects")
 
     with ThreadPoolExecutor(job_count) as executor:
         for failure in executor.map(run_seeds, range(0, MAX_SEED_COUNT, SEEDS_PER_PROCESS)):

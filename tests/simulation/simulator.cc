@@ -50,7 +50,8 @@ void CheckLog(World& world, size_t log_node) {
       world.log_cluster.GetNode(log_node).disk,
       [&](uint64_t unit_id, const StoredResult& result) {
         outcome_count += unit_id < unit_count;
-        world.history.RecordResult(unit_id, result.bytes);
+        const uint64_t execution_id = world.history.RecordResult(unit_id, result.bytes);
+        if (unit_id < unit_count) world.files.CheckFiles(execution_id);
       },
       [&](const UnitFailure& failure) {
         outcome_count += failure.unit_id < unit_count;
@@ -59,9 +60,14 @@ void CheckLog(World& world, size_t log_node) {
   REQUIRE(outcome_count == unit_count, "the log has {} outcomes for {} units", outcome_count, unit_count);
 }
 
-void RunSeed(uint64_t seed, bool adds_units) {
+struct SeedOptions {
+  uint64_t first_seed = 0, seed_count = 400;
+  bool adds_units = false, has_side_effects = false, prints_digests = false;
+};
+
+void RunSeed(uint64_t seed, const SeedOptions& options) {
   EventQueue random(~seed);
-  const bool is_mild = seed % 4 == 0;
+  const bool is_mild = seed % 4 == 0 && !options.has_side_effects;
   std::vector<uint32_t> worker_counts(1 + random.Draw(3));
   for (uint32_t& count : worker_counts) count = 2 + random.Draw(4);
   if (worker_counts.size() > 1 && random.Draw(4) == 0) worker_counts[0] = 0;
@@ -76,6 +82,7 @@ void RunSeed(uint64_t seed, bool adds_units) {
                                              random.Draw(20) == 0 ? 5 : 4000);
   workload.has_variable_sizes = random.Draw(2) == 0;
   workload.widest_site = job.sites.size() - 1;
+  workload.has_side_effects = options.has_side_effects;
   if (!is_mild) {
     workload.slow_unit_period = random.Draw(3) == 0 ? 100 : 0;
     workload.special_unit_period = random.Draw(2) == 0 ? 40 : 0;
@@ -91,7 +98,7 @@ void RunSeed(uint64_t seed, bool adds_units) {
   // A program that adds units takes no limit.
   const bool has_limits = seed % 16 > 12;
   workload.program = static_cast<Workload::Program>(random.Draw(has_limits || is_mild ? 2 : 4));
-  if (adds_units)
+  if (options.adds_units)
     workload.program = seed % 8 == 0 ? Workload::Program::kResponses : Workload::Program::kRounds;
   workload.initial_count = std::min<uint64_t>(20 * job.GetWorldSize(), workload.unit_count);
 
@@ -110,14 +117,15 @@ void RunSeed(uint64_t seed, bool adds_units) {
   if (has_limits) injector.ScheduleLimits(25s);
   // After the faults, the slowest worker alone could redo the remaining work in this time.
   const Duration work_time = workload.unit_time * workload.unit_count * 4 + 200 * workload.unit_time;
-  if (has_takeover)
-    return CheckLog(world, HolderFaults(*holder_hosts).RunJob(injector.end_time(), work_time));
-  while (!world.master->HasEnded()) {
+  size_t log_node = SimulatedLogCluster::kMasterNode;
+  if (has_takeover) log_node = HolderFaults(*holder_hosts).RunJob(injector.end_time(), work_time);
+  while (!has_takeover && !world.master->HasEnded()) {
     world.events.RunNext();
     REQUIRE(world.events.now() < injector.end_time() + work_time + 3 * job.reissue_timeout + 60s,
             "the job did not end: {}", world.master->DescribeProgress());
   }
-  CheckLog(world, SimulatedLogCluster::kMasterNode);
+  CheckLog(world, log_node);
+  if (options.prints_digests) fmt::print("seed {}: {:016x}\n", seed, world.history.start_digest());
   for (uint64_t unit_id = 0; is_mild && unit_id < workload.unit_count; ++unit_id) {
     const uint64_t count = world.history.GetExecutionCount(unit_id);
     // Under mild faults, a unit has the original, one for each execution that a death wasted, and one copy.
@@ -168,18 +176,18 @@ void RunAtScale(ScaleOptions options) {
       100 * ToSeconds(world.master->cpu_time) / seconds, 100 * ToSeconds(gateway_time) / seconds);
 }
 
-int RunSeeds(uint64_t first_seed, uint64_t seed_count, bool adds_units) {
+int RunSeeds(const SeedOptions& options) {
   uint64_t failed_count = 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (uint64_t seed = options.first_seed; seed < options.first_seed + options.seed_count; ++seed) {
     try {
-      RunSeed(adds_units ? 4 * seed : seed, adds_units);
+      RunSeed(options.adds_units ? 4 * seed : seed, options);
     } catch (const std::exception& error) {
       fmt::print("seed {}: {}\n", seed, error.what());
       std::fflush(stdout);
       ++failed_count;
     }
   }
-  fmt::print("{} of {} seeds failed\n", failed_count, seed_count);
+  fmt::print("{} of {} seeds failed\n", failed_count, options.seed_count);
   return failed_count == 0 ? 0 : 1;
 }
 
@@ -189,13 +197,15 @@ int RunSeeds(uint64_t first_seed, uint64_t seed_count, bool adds_units) {
 int main(int argument_count, char** arguments) {
   using namespace metacomm::simulation;
   CLI::App application("Simulates jobs under seeded faults, or one large job without faults.");
-  uint64_t first_seed = 0, seed_count = 400;
-  bool is_verbose = false, adds_units = false;
+  SeedOptions seeds;
+  bool is_verbose = false;
   ScaleOptions scale;
-  application.add_option("--first-seed", first_seed);
-  application.add_option("--seed-count", seed_count);
+  application.add_option("--first-seed", seeds.first_seed);
+  application.add_option("--seed-count", seeds.seed_count);
   application.add_flag("--verbose", is_verbose, "Show the processes' log messages");
-  application.add_flag("--mild-additions", adds_units, "Run programs that add units, under mild faults");
+  application.add_flag("--mild-additions", seeds.adds_units, "Run programs that add units, under mild faults");
+  application.add_flag("--side-effects", seeds.has_side_effects, "Let the units write shared files");
+  application.add_flag("--digests", seeds.prints_digests, "Print a digest of each seed's starts of units");
   application.add_option("--workers", scale.worker_counts, "Run one job with this many workers at each site");
   application.add_option("--units", scale.workload.unit_count);
   application.add_option("--unit-seconds", scale.unit_seconds);
@@ -203,7 +213,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--slow-unit-period", scale.workload.slow_unit_period);
   CLI11_PARSE(application, argument_count, arguments);
   if (!is_verbose && std::freopen("/dev/null", "w", stderr) == nullptr) return 2;
-  if (scale.worker_counts.empty()) return RunSeeds(first_seed, seed_count, adds_units);
-  scale.workload.seed = first_seed;
+  if (scale.worker_counts.empty()) return RunSeeds(seeds);
+  scale.workload.seed = seeds.first_seed;
   RunAtScale(scale);
 }

@@ -66,11 +66,12 @@ uint64_t History::RecordStart(uint64_t unit_id, TimePoint now) {
   ++execution_counts_.at(unit_id);
   REQUIRE(++recent_counts_[unit_id] <= kMaxExecutionCount, "unit {} ran more than {} times without a retry",
           unit_id, kMaxExecutionCount);
+  start_digest_ = Hash(start_digest_, unit_id, now.time_since_epoch().count());
   executed_units_.push_back(unit_id);
   return executed_units_.size() - 1;
 }
 
-void History::RecordResult(uint64_t unit_id, ByteView result) {
+uint64_t History::RecordResult(uint64_t unit_id, ByteView result) {
   REQUIRE(result.size() >= 8, "the result of unit {} has {} bytes", unit_id, result.size());
   const auto execution_id = LoadBigEndian<uint64_t>(result.data());
   REQUIRE(execution_id < executed_units_.size() && executed_units_[execution_id] == unit_id,
@@ -84,6 +85,7 @@ void History::RecordResult(uint64_t unit_id, ByteView result) {
   REQUIRE(saved_executions_.emplace(unit_id, execution_id).first->second == execution_id,
           "the result of unit {} was replaced", unit_id);
   reissue_deadlines_.erase(unit_id);
+  return execution_id;
 }
 
 void History::RecordFailure(uint64_t unit_id, const std::string& message) {

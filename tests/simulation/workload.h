@@ -30,6 +30,7 @@ struct Workload {
   uint64_t special_unit_period = 0;  // One unit in this many has another behaviour than kSucceeds.
   size_t result_size = 16;
   bool has_variable_sizes = false;
+  bool has_side_effects = false;  // See SharedFiles.
   std::optional<uint64_t> large_unit;  // Its result has several fragments.
   SiteIndex widest_site = 0;           // The one that kFitsOneSite means.
 
@@ -52,8 +53,8 @@ class History {
 
   // Returns the execution id.
   uint64_t RecordStart(uint64_t unit_id, TimePoint now);
-  // A master has reported the outcome as durable, or a reader has found it.
-  void RecordResult(uint64_t unit_id, ByteView result);
+  // A master has reported the outcome as durable, or a reader has found it. Returns the execution id.
+  uint64_t RecordResult(uint64_t unit_id, ByteView result);
   void RecordFailure(uint64_t unit_id, const std::string& message);
   // A master has appended a generation, which gives `units` new attempts.
   void RecordGenerationStart(uint64_t generation, const RangeSet& units);
@@ -67,6 +68,8 @@ class History {
 
   uint64_t GetExecutionCount(uint64_t unit_id) const { return execution_counts_[unit_id]; }
   uint64_t execution_count() const { return executed_units_.size(); }
+  // Of the unit and the time of each start. A change that keeps the behaviour keeps it.
+  uint64_t start_digest() const { return start_digest_; }
 
   std::map<uint64_t, uint64_t> interruption_counts;  // By unit: executions whose worker died.
   std::map<uint64_t, uint64_t> lost_result_counts;   // By unit: unacknowledged results whose worker died.
@@ -78,6 +81,7 @@ class History {
 
  private:
   const Workload& workload_;
+  uint64_t start_digest_ = 0;
   std::vector<uint64_t> executed_units_;  // By execution id.
   std::vector<uint32_t> execution_counts_;
   std::vector<uint32_t> recent_counts_;  // By unit: its executions since it last got new attempts.

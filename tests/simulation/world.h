@@ -5,6 +5,7 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/worker/worker_node.h"
 #include "gateway/server/ensemble_service.h"
+#include "shared_files.h"
 #include "site_connection.h"
 #include "testing/simulated_log_cluster.h"
 #include "testing/simulated_network.h"
@@ -64,6 +65,7 @@ class RankProcess : public ClientProcess {
 class WorkerProcess : public RankProcess, private WorkerEnvironment {
  public:
   WorkerProcess(World& world, ProcessContext context);
+  void Kill(bool closes_connections) override;
   void HandleMessage(uint16_t gateway_index, Message message) override;
   void BeginDrain() {
     Post(0s, [this] { node_.BeginDrain(); });
@@ -80,8 +82,23 @@ class WorkerProcess : public RankProcess, private WorkerEnvironment {
   void Flush() override;
   TimePoint GetTime() const override { return now(); }
   void EndUnit(uint64_t unit_id, ByteView input, uint64_t execution_id);
+  // Continues a unit with side effects, as its observer would let it.
+  void StepWriter();
+
+  struct Writer {
+    WorkerNode::Unit unit;
+    uint64_t execution_id;
+    UnitFence fence;
+    std::vector<std::string> directories;
+    Duration remaining_time;
+    Duration write_time;  // The remaining time at which it truncates its files.
+    size_t open_count = 0;
+    TimePoint poll_time;
+    FenceStatus status;
+  };
 
   WorkerNode node_;
+  std::optional<Writer> writer_;
   std::map<uint64_t, SharedBytes> sent_batches_;
   bool is_tick_scheduled_ = false;
 };
@@ -128,6 +145,7 @@ class World {
   const JobDescription job;
   const Workload workload;
   History history{workload};
+  SharedFiles files{workload};
   SimulatedLogCluster log_cluster;
   SimulatedNetwork network{events, 3};
   std::map<GatewayId, SimulatedFileSystem> gateway_disks;

@@ -13,7 +13,9 @@ The new revision must not write the files of an earlier result, so the master dr
 
 ## Fix
 
-The file cannot be restored without the earlier code. The log keeps the unit, and `run`, `export` and `verify` name it and the
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: The file cannot be restored without the earlier code. The log keeps the unit, and `run`, `export` and `verify` name it and the
 `retry` that replaces its result and its files.
 
 ## Cost

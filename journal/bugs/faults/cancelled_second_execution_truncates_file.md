@@ -14,7 +14,9 @@ Only the site's dispatcher knew that the execution had to finish.
 
 ## Fix
 
-The master logs each saved unit that another site still runs or must repeat, and logs the end of that. The next master leases
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: The master logs each saved unit that another site still runs or must repeat, and logs the end of that. The next master leases
 such a unit again, waits for its execution, and discards the result (`lease_scheduler_rewrites.cc`).
 
 It cannot know of an execution that a site has begun during its cut (../faults/hang_at_cut_off_site_truncates_file.md).

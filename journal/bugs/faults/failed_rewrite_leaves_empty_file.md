@@ -14,7 +14,9 @@ The master took a unit that its site had given up for finished.
 
 ## Fix
 
-The log keeps such a unit, so each resume tries again. Until one succeeds, `run`, `export` and `verify` warn. The status stays 0.
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: The log keeps such a unit, so each resume tries again. Until one succeeds, `run`, `export` and `verify` warn. The status stays 0.
 
 ## Cost
 

@@ -14,7 +14,9 @@ The master cannot learn which units a site has begun since its cut.
 
 ## Fix
 
-Open. The master sees the same silence from a site that is lost and from one that still writes to a shared file system. The
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: open. The master sees the same silence from a site that is lost and from one that still writes to a shared file system. The
 first needs its units run elsewhere, and the second must not have that.
 
 | Attempt | Outcome |

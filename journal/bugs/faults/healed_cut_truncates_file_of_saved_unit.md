@@ -23,7 +23,9 @@ ensemble, and the supervisor at the end of the job.
 
 ## Fix
 
-With side effects, or while no observed site has saved a result, the dispatcher stops no copy, unless its unit is
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: With side effects, or while no observed site has saved a result, the dispatcher stops no copy, unless its unit is
 withdrawn or has failed. A round ends only when no connected site runs one (`LeaseScheduler::HasRedundantWriter`).
 `job_end_truncates_file_at_cut_off_site` and `killed_copy_truncates_file_of_saved_unit` have the other parts.
 

@@ -18,7 +18,9 @@ The master takes a second execution for finished once no site reports it. A new 
 
 ## Fix
 
-Open; no code was tried. A site would have to report the success of such an execution. It is a form of
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: Open; no code was tried. A site would have to report the success of such an execution. It is a form of
 ../faults/hang_at_cut_off_site_truncates_file.md. To avoid it: write under a temporary name and rename.
 
 ## Cost

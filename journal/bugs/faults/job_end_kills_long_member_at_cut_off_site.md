@@ -17,7 +17,9 @@ The first fix of faults/hung_member_at_cut_off_site_blocks_job_end ended every l
 
 ## Fix
 
-Only an observed attempt that has overwritten or removed no shared file is ended while it computes.
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: Only an observed attempt that has overwritten or removed no shared file is ended while it computes.
 
 ## Cost
 

@@ -15,7 +15,9 @@ before. `HasOutputs` is then false.
 
 ## Fix
 
-Open, and not attempted.
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: Open, and not attempted.
 
 To avoid it: remove the file before opening it.
 

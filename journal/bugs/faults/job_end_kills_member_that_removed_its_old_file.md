@@ -14,7 +14,9 @@ no file, with status 0.
 
 ## Fix
 
-It also counts removals.
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: It also counts removals.
 
 ## Cost
 

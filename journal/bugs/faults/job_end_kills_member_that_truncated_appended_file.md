@@ -14,7 +14,9 @@ saved member's file stays empty, with status 0.
 
 ## Fix
 
-Both now count, so the job waits for that attempt.
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: Both now count, so the job waits for that attempt.
 
 ## Cost
 

@@ -18,7 +18,9 @@ The observer stopped only at a truncation to the length 0.
 
 ## Fix
 
-It stops at each `ftruncate` again.
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: It stops at each `ftruncate` again.
 
 ## Cost
 

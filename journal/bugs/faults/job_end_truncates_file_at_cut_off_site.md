@@ -14,7 +14,9 @@ The supervisor still reaches that site, and kills its workers 300 ms after the e
 
 ## Fix
 
-A worker marks an execution with side effects in its `ProcessRecord`. At a normal end, its agent lets it complete that
+The saved execution leaves a [token](../../fences.md) in the file system, which holds the late one before its first mutation.
+
+In release 0.4.0: A worker marks an execution with side effects in its `ProcessRecord`. At a normal end, its agent lets it complete that
 unit, and the supervisor waits for as long as the agent reports it.
 
 ## Cost

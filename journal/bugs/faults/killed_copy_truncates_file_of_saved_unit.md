@@ -14,7 +14,9 @@ The lease ended when the unit was saved, so nothing repeated the interrupted exe
 
 ## Fix
 
-`SiteDispatcher::EndSavedLeases` keeps the lease of a running unit with side effects until an execution has succeeded at
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: `SiteDispatcher::EndSavedLeases` keeps the lease of a running unit with side effects until an execution has succeeded at
 the site. The master waits for that while the site has workers.
 
 Nothing repairs the file if that whole site is lost, until the job is resumed

@@ -13,7 +13,9 @@ The fix of ../faults/cancelled_second_execution_truncates_file.md leased the mem
 
 ## Fix
 
-The log names the site that has saved the member, which gets the lease. Another site gets it if that one has no usable worker
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: The log names the site that has saved the member, which gets the lease. Another site gets it if that one has no usable worker
 after 10 s. A member that loops there needs `unit_timeout`, as any other does.
 
 ## Cost

@@ -19,7 +19,9 @@ The observer stops at every `ftruncate`, since a filter cannot tell whether the 
 
 ## Fix
 
-Open. Stopping only for a length of 0 was tried, and lost a file
+The observer no longer stops at `ftruncate`. The [fence](../../fences.md) acts at the open.
+
+In release 0.4.0: open. Stopping only for a length of 0 was tried, and lost a file
 (../faults/job_end_kills_member_that_truncated_file_to_its_header.md).
 
 ## Cost

@@ -14,7 +14,9 @@ A call ends with its saved results. Only the end of the job waits for other exec
 
 ## Fix
 
-Open, with no code tried. The log names such an execution only after the result, so the script cannot wait for it. The
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: Open, with no code tried. The log names such an execution only after the result, so the script cannot wait for it. The
 master would have to log both in one commit.
 
 To avoid it: return the data, write files by a rename, or read them after the Pool is closed.

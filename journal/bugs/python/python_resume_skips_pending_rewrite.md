@@ -14,7 +14,9 @@ A script started no master if every unit was saved.
 
 ## Fix
 
-It starts one if the log has such a unit (`HasProvisionalOutcomes`).
+A [fence](../../fences.md) lets the second execution write only after the master has logged that it rejects the first result.
+
+In release 0.4.0: It starts one if the log has such a unit (`HasProvisionalOutcomes`).
 
 ## Cost
 

@@ -142,15 +142,20 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
     scheduler_.RecordResults(batch->units.size(),
                              batch->fragment ? batch->fragment->result_size : results.tail.size());
   }
+  // Their site computes them again, unless another execution is saved first.
+  const RangeSet outranked_units = scheduler_.RejectOutrankedResults(*batch);
+  if (outranked_units == batch->units) return DiscardBatch(gateway_index, results.batch_id);
+  if (!outranked_units.empty()) batch = SelectResults(*batch, batch->units.Subtract(outranked_units));
   SharedBytes encoded = results.tail;
-  if (!batch->observation.empty()) {
+  if (!batch->observation.empty() || batch->fence_epoch != 0) {
     batch->observation = {};
+    batch->fence_epoch = 0;
     encoded = EncodeResultBatch(*batch);
   }
   ResultLog::AppendOutcome outcome = log_.AppendBatch(encoded, *batch);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
-  const bool is_complete = !skips_observation && !outcome.has_stale_units &&
+  const bool is_complete = !skips_observation && !outcome.has_stale_units && outranked_units.empty() &&
                            (!batch->fragment || state.HasOutcome(batch->units.front()));
   // The log frees a batch before its acknowledgement, which also waits for the commit file.
   if (batch->fragment || !environment_.ReadsPayloads()) batch->payload = {};
@@ -233,6 +238,8 @@ void MasterNode::AppendFailure(const UnitFailure& failure) {
 }
 
 void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
+  for (; !pending_grants_.empty() && pending_grants_.front().first <= sequence; pending_grants_.pop_front())
+    pending_grants_.front().second();
   for (; !pending_records_.empty() && pending_records_.front().sequence <= sequence;
        pending_records_.pop_front()) {
     const PendingRecord& record = pending_records_.front();

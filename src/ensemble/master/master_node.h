@@ -115,8 +115,8 @@ class MasterNode : private LeaseScheduler::Environment {
   void AppendAttempts(uint64_t unit_id, AttemptCounts counts) override {
     log_.AppendAttempts(unit_id, counts);
   }
-  void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) override {
-    log_.AppendRewrite(unit_id, site);
+  void AppendFenceEpoch(const FenceEpochRecord& record, std::function<void()> on_durable) override {
+    pending_grants_.emplace_back(log_.AppendFenceEpoch(record), std::move(on_durable));
   }
   void AppendFailure(const UnitFailure& failure) override;
   uint64_t CountNeeded(const RangeSet& units, uint64_t uncommitted_count) const;
@@ -133,6 +133,7 @@ class MasterNode : private LeaseScheduler::Environment {
   const bool accepts_loss_;
   std::vector<Gateway> gateways_;
   std::deque<PendingRecord> pending_records_;
+  std::deque<std::pair<uint64_t, std::function<void()>>> pending_grants_;  // With their sequence numbers.
   size_t pending_payload_size_ = 0;
   std::map<uint32_t, std::vector<HeldBatch>> held_batches_;  // By context id. No list is empty.
   size_t held_size_ = 0;

@@ -112,6 +112,15 @@ std::optional<std::string> FileRules::ResolveSharedPath(const std::string& path,
   return std::nullopt;
 }
 
+std::optional<std::string> FileRules::FindOutputPath(const std::string& path, bool follows_link) const {
+  if (IsExempt(path) && !IsBelowAny(path, directories_.privates)) return std::nullopt;
+  std::string resolved_path = environment_.ResolvePath(path, follows_link);
+  if (IsBelowAny(resolved_path, directories_.privates) || IsExempt(resolved_path) ||
+      IsInSharedMemory(resolved_path) || HasLockName(resolved_path))
+    return std::nullopt;
+  return resolved_path;
+}
+
 std::vector<std::string> FileRules::ListOwnLinks(const std::string& path) {
   std::vector<std::string> links;
   if (outputs_.empty()) return links;
@@ -153,7 +162,6 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
     RecordWrite(file, WriteMode::kAppend);
-    if (is_truncated) TruncateOutput(file.path);
     return can_read ? resolved_path : std::nullopt;
   }
   if (is_exclusive && HasLockName(path)) held_locks_[file.path] = ++operation_count_;
@@ -172,11 +180,6 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
     if (is_exclusive) has_fixed_output_path_ = had_fixed_output_path;
   }
   return can_read && !is_exclusive ? resolved_path : std::nullopt;
-}
-
-void FileRules::TruncateOutput(const std::string& resolved_path) {
-  if (const auto output = outputs_.find(resolved_path); output != outputs_.end())
-    output->second.is_truncated = true;
 }
 
 void FileRules::RecordPrivateOverwrite(const std::string& path) {
@@ -734,17 +737,13 @@ void FileRules::WriteDatabase(const std::string& resolved_path) {
     RecordWrite(environment_.ReadState(resolved_path), WriteMode::kMap);
 }
 
-bool FileRules::HasRunningExecution(const std::string& path) {
+bool FileRules::IsSecondAppender(const std::string& path) {
   const std::optional<std::string> resolved_path =
       unit_id_ ? ResolveSharedPath(path, true, false) : std::nullopt;
   if (!resolved_path || outputs_.contains(*resolved_path)) return false;
   const std::optional<WriterMark> mark = environment_.ReadMark(*resolved_path);
-  return mark && mark->is_running && IsOtherExecution(*mark);
-}
-
-bool FileRules::IsSecondAppender(const std::string& path) {
-  return HasRunningExecution(path) &&
-         environment_.ReadState(environment_.ResolvePath(path, true)).change_time > start_time_;
+  return mark && mark->is_running && IsOtherExecution(*mark) &&
+         environment_.ReadState(*resolved_path).change_time > start_time_;
 }
 
 void FileRules::FinishForeignRead(const std::string& path, const WriterMark& mark) {

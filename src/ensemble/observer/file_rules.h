@@ -164,8 +164,6 @@ class FileRules {
   void LockFile(const std::string& resolved_path, LockType type);
   // A transaction is about to write to the write-ahead log of an SQLite database.
   void WriteDatabase(const std::string& resolved_path);
-  // Whether another execution of the unit has written `path` and not ended, and this one has not written it.
-  bool HasRunningExecution(const std::string& path);
   // Whether opening `path` to append would be the attempt's first write of a file that a running execution of
   // the same unit has written since the attempt began.
   bool IsSecondAppender(const std::string& path);
@@ -175,21 +173,13 @@ class FileRules {
   void RecordClosedFiles();
 
   bool IsExempt(const std::string& path) const;
+  // Returns the resolved path if a write there may outlast the attempt, and is no lock's. It records nothing.
+  std::optional<std::string> FindOutputPath(const std::string& path, bool follows_link) const;
   size_t CountFiles() const;
   // Whether TakeReport has anything to report or to forget.
   bool HasReport() const;
   // Whether a second execution of the running unit would write the same files.
   bool has_fixed_output_path() const { return has_fixed_output_path_; }
-  // For a file that the attempt has opened for writing, even if only to append. It affects only HasOutputs.
-  void TruncateOutput(const std::string& resolved_path);
-  // Whether the attempt may have overwritten or removed a file that another execution of its unit has left.
-  bool HasOutputs() const {
-    constexpr size_t kMaxScannedOutputCount = 64;  // This is called for each system call.
-    return has_fixed_output_path_ || report_.has_side_effects || outputs_.size() > kMaxScannedOutputCount ||
-           std::ranges::any_of(outputs_, [](const auto& entry) {
-             return entry.second.had_contents && (entry.second.is_overwritten || entry.second.is_truncated);
-           });
-  }
   AttemptSnapshot TakeSnapshot();
   // Ends the attempt.
   AttemptReport TakeReport();
@@ -222,7 +212,6 @@ class FileRules {
   struct Output {
     uint64_t initial_stamp = 0;
     bool had_contents = false;
-    bool is_truncated = false;  // See TruncateOutput.
     bool is_overwritten = false;
     bool is_appended = false;
     bool is_replaced = false;               // It is a new entry, was truncated, or is the target of a rename.

@@ -298,25 +298,6 @@ TEST_F(FileRulesTest, WhatAnAttemptLeavesOrRemovesIsASideEffect) {
   EXPECT_TRUE(first_.TakeReport().has_side_effects);
 }
 
-TEST_F(FileRulesTest, OverwrittenOrRemovedFileIsAnOutputButAppendedOneIsNot) {
-  for (const char* path : {"/archive/lock_1", "/archive/2", "/archive/log"}) files_.WriteFile(path, "1");
-  first_.OpenFile("/archive/log", O_WRONLY | O_APPEND);
-  EXPECT_FALSE(first_.HasOutputs());
-  first_.Write("/archive/lock_1", "2");
-  EXPECT_TRUE(first_.HasOutputs());
-  second_.Remove("/archive/2");
-  EXPECT_TRUE(second_.HasOutputs());
-}
-
-TEST_F(FileRulesTest, AppendedFileIsAnOutputOnceItIsTruncated) {
-  for (const char* path : {"/archive/1", "/archive/2"}) files_.WriteFile(path, "1");
-  first_.OpenFile("/archive/1", O_WRONLY | O_APPEND);
-  first_.TruncateOutput("/archive/1");
-  EXPECT_TRUE(first_.HasOutputs());
-  second_.OpenFile("/archive/2", O_WRONLY | O_APPEND | O_TRUNC);
-  EXPECT_TRUE(second_.HasOutputs());
-}
-
 TEST_F(FileRulesTest, TemporaryFilesAreNoSideEffect) {
   first_.CreateDirectory("/tmp/tmp1234");
   first_.Write("/tmp/tmp1234/in", "1");

@@ -15,6 +15,7 @@
 #include "base/files/process_lock.h"
 #include "base/files/range_lock.h"
 #include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/fence_directory.h"
 
 namespace metacomm {
 namespace {
@@ -101,7 +102,7 @@ uint64_t ComputeListingDigest(const std::string& path) {
   for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
     if (++name_count > kMaxListedNameCount) return kMaxListedNameCount;
     const std::string name = entry->path().filename();
-    if (name != "__pycache__") sum += ComputeChecksum(AsBytes(name));
+    if (name != "__pycache__" && !name.starts_with(kFenceDirectoryPrefix)) sum += ComputeChecksum(AsBytes(name));
   }
   return sum;
 }

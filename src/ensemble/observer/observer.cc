@@ -329,7 +329,26 @@ std::vector<ObservedFile> Observer::TakeLoggedFiles() {
   return files;
 }
 
-bool Observer::MayHaveOutputs() const { return !is_active() || page_->has_outputs; }
+[[gnu::hot]] void Observer::BeginFence(const FenceExecution& execution) {
+  if (!is_active()) return;
+  page_->fence.execution = execution;
+  page_->fence.granted_epoch.store(0, std::memory_order_relaxed);
+  page_->fence.is_enabled.store(true, std::memory_order_release);
+}
+
+FenceStatus Observer::UpdateFence(uint32_t granted_epoch) const {
+  if (!is_active()) return {};
+  FencePage& fence = page_->fence;
+  fence.granted_epoch = granted_epoch;
+  return {fence.is_waiting, fence.blocker_epoch, static_cast<uint16_t>(fence.blocker_site)};
+}
+
+[[gnu::hot]] std::optional<uint32_t> Observer::EndFence(FenceEnding ending) {
+  if (!is_active()) return 0;
+  page_->fence.is_enabled.store(false, std::memory_order_relaxed);
+  if (!page_->fence.is_used) return 0;
+  return Deserialize<std::optional<uint32_t>>(SendRequest(Serialize(ObserverRequest{.fence_ending = ending})));
+}
 
 bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fixed_output_path; }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "ensemble/observer/fence_status.h"
 #include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
@@ -82,10 +83,15 @@ class Observer {
   // See CommitGate. A rule lasts until the next report.
   CommitStatus ExchangeCommitStatus(const CommitRequest& request);
 
+  // The attempts until EndFence are one execution (docs/internals/fences.md).
+  void BeginFence(const FenceExecution& execution);
+  // Any thread may call this meanwhile. `granted_epoch` is the master's latest for the execution, or 0.
+  FenceStatus UpdateFence(uint32_t granted_epoch) const;
+  // Returns the epoch of the result, or nullopt if that must be dropped.
+  std::optional<uint32_t> EndFence(FenceEnding ending);
+
   // These are as of now, since BeginAttempt.
   bool HasFixedOutputPath() const;
-  // Whether the running attempt may have overwritten or removed a file outside its private directories.
-  bool MayHaveOutputs() const;
   // A termination signal that a descendant got from outside the job, or 0.
   int GetOutsideSignal() const;
   // Whether this process has got SIGTERM from outside the job, whichever handler has taken it.

@@ -82,7 +82,6 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLKW}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kSetOpenFileLock}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kWaitForOpenFileLock}}},
-    {kFtruncateCall, kTruncateDescriptor},
     {SYS_clone, kClone},
     {kClone3Call, kFork},
     {SYS_kill, kKill, 0, false, {{1, SIGKILL}}},

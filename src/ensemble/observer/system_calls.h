@@ -40,7 +40,6 @@ enum class Operation : uint8_t {
   kLink,
   kLockFile,
   kLockRange,
-  kTruncateDescriptor,
   kFork,
   kVfork,
   kClone,

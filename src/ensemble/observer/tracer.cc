@@ -54,8 +54,6 @@ constexpr size_t kMaxUnreportedFileCount = 200'000;
 constexpr size_t kMaxPinnedFileCount = 1000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
-// A unit is re-issued while the processes of its killed worker are still being ended.
-constexpr Duration kEarlierExecutionTimeout = 5s;
 
 // A descriptor that can read and write a shared file. Its thread stops at every system call, until it has
 // done both or has closed it.
@@ -68,6 +66,7 @@ struct Tracee {
   bool is_forking = false;
   bool is_in_call = false;                     // Its next stop at a call is that at the exit.
   std::optional<SystemCallStop> checked_call;  // See PrivateFiles::HasLittleSpace.
+  std::optional<int> parked_status;  // Of the stop at which it waits for the fence.
   bool is_killed_by_job = false;
   std::optional<uint64_t> max_processor_seconds;  // The hard RLIMIT_CPU, if a tracee has set it.
   InterruptedCall interrupted_call;
@@ -105,6 +104,10 @@ bool ReadsTargetStatus(const SystemCallStop& stop, const FilteredCall& call, con
   if (call.operation != Operation::kReadStatus) return false;
   const FileState::Type type = ReadFileState(path, FollowsLink(stop)).type;
   return type == FileState::Type::kRegular || type == FileState::Type::kMissing;
+}
+
+bool MapsForWriting(const SystemCallStop& stop) {
+  return (stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0;
 }
 
 // At the event of a fork. Returns 0 if the parent is gone.
@@ -157,8 +160,15 @@ class Tracer {
 
   void ServeRank() {
     int status = 0;
-    for (pid_t thread_id = 0; (thread_id = WaitForTracee(status)) > 0;) {
-      HandleWaitStatus(thread_id, status);
+    while (true) {
+      pid_t thread_id = 0;
+      fence_.WaitWithTimer([&] {
+        thread_id = WaitForTracee(status);
+        if (thread_id < 0 && errno == EINTR) thread_id = 0;
+      });
+      if (thread_id < 0) break;
+      if (thread_id > 0) HandleWaitStatus(thread_id, status);
+      if (fence_.Poll()) HandleFenceTick();
       while (!deferred_statuses_.empty()) {
         std::tie(thread_id, status) = deferred_statuses_.front();
         deferred_statuses_.pop_front();
@@ -167,9 +177,39 @@ class Tracer {
     }
     // Other workers must not take this one's attempt for a running one.
     TakeReport();
+    fence_.EndExecution(FenceEnding::kFailure);
+    if (ProcessRecord::Attach().IsFinished()) fence_.EndLaunch();
   }
 
  private:
+  void HandleFenceTick() {
+    if (fence_.is_outranked()) {
+      RestartRank();
+      for (const auto& [thread_id, tracee] : tracees_) kill(thread_id, SIGKILL);
+      return;
+    }
+    for (auto& [thread_id, tracee] : tracees_) {
+      if (const std::optional<int> status = std::exchange(tracee.parked_status, std::nullopt))
+        deferred_statuses_.emplace_front(thread_id, *status);
+    }
+  }
+
+  // Whether the thread may perform the system call at which it is stopped.
+  bool IsAdmittedByFence(pid_t thread_id, const Tracee& tracee, const SystemCallStop& stop) {
+    if (stop.phase == Phase::kEntry) {
+      return std::ranges::all_of(tracee.descriptors, [&](const auto& entry) {
+        const DescriptorUse use = FindDescriptorUse(stop, entry.first);
+        return (use != DescriptorUse::kWrite && (use != DescriptorUse::kMap || !MapsForWriting(stop))) ||
+               entry.second.was_written || fence_.AdmitDescriptorWrite(entry.second.path);
+      });
+    }
+    const FilteredCall* call = stop.phase == Phase::kFilter ? FindFilteredCall(stop) : nullptr;
+    return call == nullptr || fence_.AdmitPathCall(thread_id, stop, *call, [&](size_t index) {
+      const std::string path = ReadPathArgument(thread_id, stop, *call, index);
+      return UsesChildCode(thread_id) ? child_code_.RemoveMirrorPrefix(path) : FindHostPath(thread_id, path);
+    });
+  }
+
   // The kernel sends SIGKILL at the limit of processor time, which it counts in ticks.
   pid_t WaitForTracee(int& status, int flags = 0) {
     rusage usage{};
@@ -285,8 +325,9 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit] =
+    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit, fence_ending] =
         Deserialize<ObserverRequest>(std::move(request));
+    if (fence_ending) return Serialize(fence_.EndExecution(*fence_ending));
     if (commit) {
       page_.has_report = true;
       return Serialize(commit_gate_.AnswerRequest(*commit));
@@ -336,6 +377,7 @@ class Tracer {
   void UpdateRunningUnit() {
     const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
     rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
+    fence_.SetUnit(unit_id);
     if (page_.is_in_attempt && !attempt_start_time_) {
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
       checks_writes_ = private_files_.HasLittleSpace();
@@ -354,18 +396,18 @@ class Tracer {
     private_files_.FinishReport(report);
     commit_gate_.EndAttempt();
     step_count_ = 0;
-    has_wait_timed_out_ = false;
     copy_paths_.clear();
     attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
-    page_.has_report = page_.has_fixed_output_path = page_.has_outputs = false;
+    page_.has_report = page_.has_fixed_output_path = false;
     return report;
   }
 
   void HandleWaitStatus(pid_t thread_id, int status) {
     if (!WIFSTOPPED(status)) return HandleExit(thread_id, status);
     Tracee& tracee = tracees_[thread_id];
+    tracee.parked_status.reset();
     const int event = status >> 16;
     int signal_number = WSTOPSIG(status);
     // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
@@ -377,6 +419,13 @@ class Tracer {
     }
     UpdateRunningUnit();
     rules_.SetThread(thread_id);
+    SystemCallStop stop;
+    if (event == kSeccompEvent || signal_number == kSystemCallSignal) {
+      stop = event == kSeccompEvent ? ReadSystemCallStop(thread_id, Phase::kFilter)
+                                    : ReadStep(thread_id, tracee);
+      if (stop.architecture == page_.architecture && !IsAdmittedByFence(thread_id, tracee, stop))
+        return static_cast<void>(tracee.parked_status = status);
+    }
     if (event == 0 && signal_number != kSystemCallSignal)
       tracee.interrupted_call.HandleSignal(thread_id, signal_number, !IsRankThread(thread_id));
     // A thread without the filter has only the other stops.
@@ -385,7 +434,7 @@ class Tracer {
     if (signal_number != kSystemCallSignal) tracee.is_in_call = event != 0 && event != kGroupStopEvent;
     Binding binding = is_filtered ? Binding::kAllowed : Binding::kNone;
     if (event == kSeccompEvent) {
-      binding = HandleFilteredCall(thread_id, tracee);
+      binding = HandleFilteredCall(thread_id, tracee, stop);
     } else if (event == PTRACE_EVENT_EXEC) {
       if (page_.records_abandoned_files)
         ptrace(PTRACE_SETOPTIONS, thread_id, nullptr, kTraceOptions | PTRACE_O_TRACEEXIT);
@@ -399,7 +448,6 @@ class Tracer {
       tracee.is_forking = false;
       LoseDescriptors(tracee);
     } else if (signal_number == kSystemCallSignal) {
-      const SystemCallStop stop = ReadStep(thread_id, tracee);
       HandleStep(thread_id, tracee, stop);
       if (!has_filter_ && tracee.is_in_call &&
           (stop.architecture != page_.architecture || FindFilteredCall(stop) != nullptr))
@@ -414,7 +462,6 @@ class Tracer {
     if (rules_.HasReport() || !interruption_.empty() || private_files_.has_storage_fault())
       page_.has_report = true;
     page_.has_fixed_output_path = rules_.has_fixed_output_path();
-    page_.has_outputs = rules_.HasOutputs();
     if (commit_gate_.IsHeld(thread_id)) return;
     if (binding == Binding::kNone || signal_number != 0)
       return ContinueTracee(thread_id, tracee, signal_number);
@@ -450,8 +497,7 @@ class Tracer {
                         ReadProcessLink(thread_id, fmt::format("fd/{}", static_cast<int>(descriptor))));
   }
 
-  Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee) {
-    const SystemCallStop stop = ReadSystemCallStop(thread_id, Phase::kFilter);
+  Binding HandleFilteredCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop) {
     if (stop.phase != Phase::kFilter) return Binding::kNone;
     tracee.interrupted_call.HandleCallEntry(stop);
     const bool is_foreign = stop.architecture != page_.architecture;
@@ -492,8 +538,6 @@ class Tracer {
                                      : lock.l_type == F_RDLCK ? LockType::kShared
                                                               : LockType::kUnlocked);
       }
-      case Operation::kTruncateDescriptor:
-        return rules_.TruncateOutput(ReadDescriptorPath(thread_id, arguments[0]));
       case Operation::kClone:
         // LeakSanitizer creates its tracer like this.
         if ((arguments[0] & CLONE_UNTRACED) != 0) return StopObserving(thread_id, "uses a sanitizer");
@@ -593,15 +637,6 @@ class Tracer {
     return true;
   }
 
-  void WaitForEarlierExecution(const std::string& path) {
-    const TimePoint deadline = GetMonotonicTime() + kEarlierExecutionTimeout;
-    while (!has_wait_timed_out_ && rules_.HasRunningExecution(path)) {
-      ContinueExemptCalls();
-      std::this_thread::sleep_for(5ms);
-      has_wait_timed_out_ = GetMonotonicTime() > deadline;
-    }
-  }
-
   // SQLite takes WAL_WRITE_LOCK in DATABASE-shm to write, and also to rebuild that file. Only in the first
   // case does it hold a WAL_READ_LOCK.
   void RecordDatabaseLock(pid_t thread_id, const std::string& path, const struct flock& lock) {
@@ -639,7 +674,6 @@ class Tracer {
       case Operation::kOpen:
         if ((flags & O_ACCMODE) == O_RDONLY && RedirectPath(thread_id, tracee, call, path)) return;
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
-        if ((flags & O_TRUNC) != 0 && !IsRankThread(thread_id)) WaitForEarlierExecution(path);
         CopySharedInode(path, static_cast<int>(flags));
         if ((flags & O_CREAT) != 0) follow_creation();
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
@@ -760,8 +794,7 @@ class Tracer {
         break;
       case DescriptorUse::kMap:
         // Units that map one array each write their own part of it.
-        if ((stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0)
-          rules_.MapDescriptor(file.path);
+        if (MapsForWriting(stop)) rules_.MapDescriptor(file.path);
         return false;
       case DescriptorUse::kDuplicate:
         rules_.LoseDescriptor(file.path);
@@ -810,11 +843,16 @@ class Tracer {
     }
     page_.has_report = true;
     if (page_.is_in_attempt && !IsRankThread(thread_id)) return static_cast<void>(kill(thread_id, SIGKILL));
+    RestartRank();
+    kill(thread_id, SIGKILL);
+  }
+
+  // Its running unit loses no attempt.
+  void RestartRank() const {
     ProcessRecord& record = ProcessRecord::Attach();
     record.ClearRunningUnit();
     record.SetExitReason(ExitReason::kRestart);
-    kill(options_.process_id, SIGKILL);
-    kill(thread_id, SIGKILL);
+    if (tracees_.contains(options_.thread_id)) kill(options_.process_id, SIGKILL);
   }
 
   bool IsRankThread(pid_t thread_id) const { return IsThreadOf(options_.process_id, thread_id); }
@@ -899,6 +937,7 @@ class Tracer {
   FileRules rules_;
   ChildCode child_code_;
   CommitGate commit_gate_;
+  FenceGuard fence_{page_.fence, files_, rules_, options_.run_id, options_.directories.temporary};
   CopyOnWrite copy_on_write_;
   PrivateFiles private_files_;
   ProcessorBinding binding_;
@@ -916,7 +955,6 @@ class Tracer {
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
-  bool has_wait_timed_out_ = false;  // See WaitForEarlierExecution.
   std::string interruption_, unobservable_reason_;
 };
 

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "ensemble/observer/commit_gate.h"
+#include "ensemble/observer/fence_guard.h"
 #include "ensemble/observer/file_rules.h"
 
 namespace metacomm {
@@ -43,10 +44,10 @@ struct ObserverPage {
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
-  std::atomic<bool> has_outputs;            // Likewise.
   std::atomic<bool> was_rank_terminated;    // The rank itself got SIGTERM from outside the job.
   std::atomic<int> outside_signal;  // A termination signal that a descendant got from outside the job.
   // In both directions.
+  FencePage fence;
   MessageChunk chunk;
 };
 
@@ -78,7 +79,8 @@ struct ObserverRequest {
   std::optional<std::map<std::string, std::string>> copy_paths;
   std::optional<std::vector<std::string>> old_outputs;
   std::optional<CommitRequest> commit;  // Its reply is a CommitStatus.
-  METACOMM_FIELDS(is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit)
+  std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
+  METACOMM_FIELDS(fence_ending, is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

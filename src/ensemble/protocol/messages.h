@@ -12,6 +12,7 @@
 #include "ensemble/protocol/context_messages.h"
 #include "ensemble/protocol/discard_history.h"
 #include "ensemble/protocol/duration_index.h"
+#include "ensemble/protocol/fence_messages.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
@@ -101,8 +102,9 @@ struct WorkerProgress {
   std::optional<HostTime> host_time;
   std::vector<CheckpointReport> checkpoints;
   bool is_unobserved = false;  // Its units may have side effects that it cannot detect.
+  std::optional<FenceRequest> fence_request;  // While the running unit is blocked.
   METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining,
-                  has_side_effects, latest_unit, host_time, checkpoints, is_unobserved)
+                  has_side_effects, latest_unit, host_time, checkpoints, is_unobserved, fence_request)
 };
 
 // Precedes an urgent Assignment that may take long to arrive. A WorkerProgress answers it at once.
@@ -122,7 +124,8 @@ struct Assignment {
   std::vector<InputBlock> inputs;
   uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
   bool presumes_side_effects = false;  // Units have had any, or no worker of the job could detect them.
-  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects)
+  uint64_t launch_epoch = 0;  // As in SiteDirective, or 0 before the dispatcher has had one.
+  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects, launch_epoch)
 };
 
 enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption, kPreemption };
@@ -244,13 +247,11 @@ struct SiteLoad {
   Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
   bool has_unobserved_workers = false;
-  uint32_t canary_count = 0;  // Of running_count.
-  RangeSet rewritten_units;   // Saved ones, whose execution with side effects has not succeeded here.
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
                   has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
-                  has_unobserved_workers, canary_count, rewritten_units)
+                  has_unobserved_workers)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -294,10 +295,11 @@ struct SiteReport {
   Duration lost_time{};          // Of executions that ended without a result, since their latest checkpoints.
   Duration idle_time{};
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
+  std::vector<FenceRequest> fence_requests;
   METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
                   avoided_units, outlasting_units, refused_units, refusal_messages, attempts, executed_count,
                   execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
-                  links, duplicate_count, lost_time, idle_time, overdue_time)
+                  links, duplicate_count, lost_time, idle_time, overdue_time, fence_requests)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -319,7 +321,6 @@ enum class LeaseKind : uint8_t {
   kOriginal,
   kCopy,     // Run the units even if the site is running them.
   kCanary,   // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
-  kRewrite,  // Of saved units whose files an interrupted execution may have left incomplete.
 };
 
 struct Lease {
@@ -361,9 +362,10 @@ struct SiteDirective {
   DurationClasses changed_durations;
   bool has_observed_site = false;  // Otherwise has_side_effects stays false whatever the units do.
   RangeSet unsaved_units;          // Those of finished_units that are withdrawn or have failed.
+  uint64_t launch_epoch = 0;  // As in LogState.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
-                  has_observed_site, unsaved_units)
+                  has_observed_site, unsaved_units, launch_epoch)
 };
 
 // The master does not know this session.
@@ -489,7 +491,7 @@ using Message =
                  SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
                  MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
                  SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
-                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest>;
+                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest, FenceGrant>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -120,10 +120,8 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   if (PresumesSideEffects()) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
-  if (!rewritten_units_.empty()) {
-    state_.RemoveLease(progress.delivered_units.Intersect(rewritten_units_));
-    rewritten_units_.Erase(progress.delivered_units);
-  }
+  worker.fence_request = progress.fence_request;
+  if (progress.fence_request) HandleFenceRequest(worker, *progress.fence_request);
   worker.unconfirmed_units = worker.reissued_units = {};
   worker.is_draining = worker.is_draining || progress.is_draining;
   // After a checkpoint, start_time is that of the latest one.
@@ -143,27 +141,33 @@ void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   delivered_size_ += update.removed_size;
   session_.pending_report().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
-  // These results are the site's own, so only a repeated unit needs a search of the pool.
-  RangeSet repeated_units = update.saved_units.Intersect(repeated_units_);
-  for (const auto& [begin, end] : update.saved_units.ranges()) {
-    for (auto entry = state_.attempts().lower_bound(begin);
-         entry != state_.attempts().end() && entry->first < end; ++entry)
-      repeated_units.Insert(entry->first);
-  }
-  state_.RemoveLease(update.saved_units.Subtract(repeated_units));
-  EndSavedLeases(repeated_units);
+  state_.RemoveLease(update.saved_units);
 }
 
-// An execution that outlasts its unit's saved one may have truncated the unit's files. If it is interrupted,
-// it must run again. A worker with several units may only have delayed the report of their delivery.
-void SiteDispatcher::EndSavedLeases(const RangeSet& units) {
-  if (PresumesSideEffects() && !units.empty()) {
-    for (const auto& [id, worker] : pool_.workers()) {
-      if (worker.units.size() == 1 && !worker.is_running_canary && units.Contains(worker.units.front()))
-        rewritten_units_.Insert(worker.units);
-    }
+// The master decides between sites, and the dispatcher between its own executions.
+void SiteDispatcher::HandleFenceRequest(Worker& worker, const FenceRequest& request) {
+  if (!state_.leases().units().Contains(request.unit_id)) return StopWorker(worker);
+  // If the worker gives up the unit, it runs behind the queue.
+  worker.copied_units.Insert(request.unit_id);
+  const auto may_deliver = [&](const auto& entry) {
+    const Worker& other = entry.second;
+    return other.units.Contains(request.unit_id) &&
+           (!other.fence_request || other.fence_request->unit_id != request.unit_id);
+  };
+  if (SelectUnfinished(RangeSet::Of(request.unit_id)).empty() ||
+      std::ranges::any_of(pool_.workers(), may_deliver))
+    return;
+  std::vector<FenceRequest>& requests = session_.pending_report().fence_requests;
+  std::erase_if(requests, [&](const FenceRequest& other) { return other.unit_id == request.unit_id; });
+  requests.push_back(request);
+  is_check_due_ = true;
+}
+
+void SiteDispatcher::HandleFenceGrant(const FenceGrant& grant) {
+  for (const auto& [id, worker] : pool_.workers()) {
+    if (worker.connection && worker.fence_request && worker.fence_request->execution_id == grant.execution_id)
+      environment_.Send(*worker.connection, TrafficClass::kControl, grant);
   }
-  state_.RemoveLease(units.Subtract(rewritten_units_));
 }
 
 RangeSet SiteDispatcher::SelectUnfinished(const RangeSet& units) const {
@@ -230,6 +234,7 @@ void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message messa
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
                  [&](const Lease& lease) { HandleLease(lease); },
                  [&](SiteDirective& directive) { HandleDirective(std::move(directive), now); },
+                 [&](const FenceGrant& grant) { HandleFenceGrant(grant); },
                  [&](const SessionRejection&) {
                    EndSession(now + timings_.report_interval);
                    // The master can be reached, and a wait for it is about to succeed.
@@ -254,7 +259,6 @@ void SiteDispatcher::HandleDescription(EnsembleDescription ensemble, TimePoint n
     if (worker.connection) SendDescription(worker, now);
   }
   if (!is_new_generation) return;
-  rewritten_units_.Erase(state_.ensemble().SelectDiscardedUnits(rewritten_units_, previous_generation));
   // Acknowledgements and directives of the previous generation may have ended leases on retried units, so the
   // master needs a new snapshot of the leases.
   const RangeSet units = state_.SubtractHeld(state_.leases().units()).Subtract(pool_.GetAssignedUnits());
@@ -272,7 +276,6 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   window_scale_ = lease.window_scale;
   state_.AddInputs(lease.inputs);
   if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
-  if (lease.kind == LeaseKind::kRewrite) rewritten_units_.Insert(units);
   durations_.SetClasses(lease.durations);
   const RangeSet new_units = units.Subtract(state_.leases().units());
   state_.ClearAttempts(new_units);
@@ -293,13 +296,11 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
 
 void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   is_check_due_ = is_check_due_ || !directive.recalled_units.empty() || load_.needs_health_check;
-  rewritten_units_.Erase(directive.unsaved_units);
   if (!directive.unsaved_units.empty()) {
     unsaved_units_.Insert(directive.unsaved_units);
     unsaved_units_ = unsaved_units_.Intersect(pool_.GetAssignedUnits());
   }
-  state_.RemoveLease(directive.unsaved_units);
-  EndSavedLeases(directive.finished_units.Subtract(directive.unsaved_units));
+  state_.RemoveLease(directive.finished_units);
   // A dead worker's unit does not cross a link, which may be cut, while a restarted worker can take it. The
   // master repeats the recall.
   if (now < reissue_time_ + timings_.restart_time) {
@@ -368,7 +369,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
   Assignment assignment{is_urgent, state_.inputs().Select(units),
-                        attempts.failure_count + attempts.loss_count, PresumesSideEffects()};
+                        attempts.failure_count + attempts.loss_count, PresumesSideEffects(), directive_.launch_epoch};
   if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
         return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
       }))
@@ -448,7 +449,6 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());
   repeated_units_ = repeated_units_.Intersect(state_.leases().units());
-  rewritten_units_ = rewritten_units_.Intersect(state_.leases().units());
   for (auto& [rank, breaker] : pool_.breakers()) {
     if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
     if (now > breaker.confirmation_deadline)
@@ -482,8 +482,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .has_checkpoints = has_checkpoints_,
            .time_limit = load_.time_limit,
            .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
-           .has_unobserved_workers = has_unobserved_workers_,
-           .rewritten_units = rewritten_units_};
+           .has_unobserved_workers = has_unobserved_workers_};
   pool_.CountWorkers(load_);
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;

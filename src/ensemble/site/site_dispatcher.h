@@ -51,6 +51,8 @@ class SiteDispatcher {
   void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
   void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
+  void HandleFenceRequest(Worker& worker, const FenceRequest& request);
+  void HandleFenceGrant(const FenceGrant& grant);
   void SendDescription(Worker& worker, TimePoint now);
   void HandleLease(const Lease& lease);
   void HandleDirective(SiteDirective directive, TimePoint now);
@@ -66,7 +68,7 @@ class SiteDispatcher {
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
   // If so, no unit may run twice at once.
   bool MayHaveSideEffects() const { return directive_.has_side_effects || has_unobserved_workers_; }
-  // If so, no copy is stopped: it may have truncated a file that its unit's other execution has written.
+  // If so, no copy is stopped: it may be writing files that the saved execution has only read.
   bool PresumesSideEffects() const {
     return directive_.has_side_effects || (has_unobserved_workers_ && !directive_.has_observed_site);
   }
@@ -75,7 +77,6 @@ class SiteDispatcher {
            worker.units.Subtract(worker.copied_units).empty();
   }
   void EndSession(std::optional<TimePoint> start_time);
-  void EndSavedLeases(const RangeSet& units);
   void CheckForHang(Worker& worker, TimePoint now);
   void CheckWorker(Worker& worker, TimePoint now);
 
@@ -127,7 +128,6 @@ class SiteDispatcher {
   bool is_check_due_ = true;
   bool has_unobserved_workers_ = false;
   TimePoint prefetch_deadline_;  // Until then, prefetched units may return to the queue, so no copy starts.
-  RangeSet rewritten_units_;     // Saved, but leased until an execution with side effects has succeeded here.
   RangeSet unsaved_units_;       // Assigned, but withdrawn or failed, so their files do not matter.
   // Queued again while a worker may have had them. Only their workers' deaths need a search of the pool.
   RangeSet repeated_units_;

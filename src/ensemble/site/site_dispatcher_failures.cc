@@ -36,6 +36,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   const RangeSet units = unit_return.units.Intersect(worker.units);
   if (units.empty()) return;
   worker.units.Erase(units);
+  if (worker.fence_request && units.Contains(worker.fence_request->unit_id)) worker.fence_request.reset();
   is_check_due_ = true;
   if (unit_return.reason != ReturnReason::kUnstarted || (worker.is_draining && worker.units.empty()))
     session_.pending_report().lost_time += now - worker.start_time;

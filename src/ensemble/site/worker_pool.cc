@@ -92,7 +92,6 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
   std::optional<Duration> time_limit;
   for (const auto& [id, worker] : workers_) {
     load.running_count += worker.connection && !worker.units.empty();
-    load.canary_count += worker.connection && !worker.units.empty() && worker.is_running_canary;
     load.assigned_count += worker.units.size();
     if (!IsAvailable(worker)) continue;
     // A worker reports its limit with its first request.

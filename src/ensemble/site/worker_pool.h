@@ -30,6 +30,7 @@ class WorkerPool {
     bool is_draining = false;
     bool is_running_canary = false;
     RangeSet failed_units;       // In this process.
+    std::optional<FenceRequest> fence_request;  // Of its running unit, as of its latest progress.
     uint64_t hang_check_id = 0;  // The execution_id for which it has got an idle_timeout.
     std::optional<TimePoint> deadline;
     Duration time_limit = Duration::max();

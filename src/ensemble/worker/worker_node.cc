@@ -33,6 +33,10 @@ constexpr size_t kMaxSavedRangeCount = 128;
 constexpr size_t kSocketBufferSize = size_t{16} << 10;
 // A gateway that has been restarted or paused may need this long to open its links and find their rates.
 constexpr Duration kGatewayStartupTime = 5s;
+// The master answers only those requests that it grants.
+constexpr Duration kFenceRequestInterval = 1s;
+// A blocked unit may hold a lock that others need. It waits for this long, or for as long as it has run.
+constexpr Duration kMinBlockedTime = 30s;
 
 // Returns the rank's own gateway, the spares, and then the other gateways.
 std::vector<uint16_t> GetRelayOrder(const SiteDescription& site, Rank rank) {
@@ -130,6 +134,7 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
             if (dispatcher_ != gateway_index) return;
             is_request_pending_ = false;
             site_presumes_side_effects_ = assignment.presumes_side_effects;
+            launch_epoch_ = std::max(launch_epoch_, assignment.launch_epoch);
             // The site had run out of units, as between rounds, which long batches would share
             // unevenly.
             if (was_assignment_short_ && queued_count_ == 0 && !running_unit_) end_time_ = {};
@@ -162,6 +167,10 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
             is_released_ = is_released_ || stop.releases_host;
             BeginDrain();
             stop_tick_count_ = 0;
+          },
+          [&](const FenceGrant& grant) {
+            if (fence_wait_ && fence_wait_->execution_id == grant.execution_id)
+              fence_wait_->granted_epoch = std::max(fence_wait_->granted_epoch, grant.epoch);
           },
           [&](const ProgressRequest&) { must_report_ = true; },
           [&](const CreditGrant& grant) {
@@ -232,6 +241,7 @@ uint64_t WorkerNode::EndExecution() {
   running_time_ = resumed_time_ = {};
   restart_count_ = 0;
   hang_check_.reset();
+  fence_wait_.reset();
   delayed_return_.reset();
   are_timeouts_stopped_ = false;
   stop_tick_count_.reset();
@@ -398,9 +408,41 @@ void WorkerNode::RecordUnobserved() {
   if (!std::exchange(is_unobserved_, true)) must_report_ = needs_flush_ = true;
 }
 
+void WorkerNode::SetFenceStatus(const FenceStatus& status, TimePoint now) {
+  const bool had_request = fence_wait_ && fence_wait_->request;
+  if (!running_unit_ || !status.is_waiting) {
+    fence_wait_.reset();
+  } else {
+    if (!fence_wait_) {
+      fence_wait_ = {.execution_id = ComputeChecksum(Serialize(std::pair(batch_prototype_.rank, ++execution_count_)),
+                                                     batch_prototype_.incarnation),
+                     .deadline = now + std::max(kMinBlockedTime, now - start_time_)};
+    }
+    start_time_ += now - std::max(std::exchange(tick_time_, now), start_time_);
+    if (hang_check_) hang_check_->time = now;
+    RecordSideEffects();
+    fence_wait_->request.reset();
+    if (status.blocker_epoch >= std::max(fence_wait_->granted_epoch, 1U)) {
+      fence_wait_->request = {*running_unit_, batch_prototype_.generation, fence_wait_->execution_id,
+                              status.blocker_epoch, status.blocker_site};
+    }
+  }
+  if (fence_wait_ && fence_wait_->request) {
+    if (now > fence_wait_->deadline) {
+      BeginDrain();
+      Flush();
+      return AbandonUnit(ReturnReason::kUnstarted, "");
+    }
+    if (now < fence_wait_->request_time) return;
+    fence_wait_->request_time = now + kFenceRequestInterval;
+  } else if (!had_request) {
+    return;
+  }
+  must_report_ = needs_flush_ = true;
+}
+
 bool WorkerNode::IsUnitHung(TimePoint now) {
   if (!hang_check_ || now < hang_check_->time + hang_check_->idle_timeout) return false;
-  if (is_unit_unneeded_) return true;
   const HangCheck previous = *hang_check_;
   hang_check_ = {previous.idle_timeout, environment_.MeasureProcessorTime(), now};
   // The progress thread uses less than this share. The time of a process that has left the tree is lost.
@@ -425,7 +467,7 @@ Duration WorkerNode::GetMaxTickInterval() const {
 }
 
 [[gnu::hot]] Duration WorkerNode::GetTickInterval() const {
-  if (queued_count_ > 0 || stop_tick_count_) return kTickInterval;
+  if (queued_count_ > 0 || stop_tick_count_ || fence_wait_) return kTickInterval;
   return std::clamp(unit_timeout_.value_or(Duration::max()) - running_time_, kTickInterval,
                     GetMaxTickInterval());
 }
@@ -477,6 +519,7 @@ void WorkerNode::SendProgress() {
   progress_.running_time = GetRunningTime();
   progress_.has_side_effects = has_side_effects_;
   progress_.is_unobserved = is_unobserved_;
+  if (fence_wait_) progress_.fence_request = fence_wait_->request;
   if (host_deadline_) progress_.host_time = {*host_deadline_ - environment_.GetTime(), host_time_limit_};
   environment_.Send(dispatcher_.value(), std::exchange(progress_, {}));
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "datatype/type.h"
+#include "ensemble/observer/fence_status.h"
 #include "ensemble/observer/input_reporter.h"
 #include "ensemble/protocol/result_outbox.h"
 #include "ensemble/worker/processor_time.h"
@@ -44,6 +45,11 @@ class WorkerNode {
   void AbandonUnit(ReturnReason reason, const std::string& message);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
+  void SetFenceEpoch(uint32_t epoch) {
+    if (epoch == batch_prototype_.fence_epoch) return;
+    CloseBatch();
+    batch_prototype_.fence_epoch = epoch;
+  }
   void SetContextId(uint32_t context_id) { batch_prototype_.context_id = context_id; }
   // The running unit has returned, and its outcome waits for a verdict. No timeout applies to that wait.
   void StopTimeouts() { are_timeouts_stopped_ = true; }
@@ -75,9 +81,13 @@ class WorkerNode {
   // No observer sees all that the units do.
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
-  // If neither its result nor its files are needed, a late unit counts as hung even while it computes.
-  void SetUnitUnneeded(bool is_unneeded) { is_unit_unneeded_ = is_unneeded; }
-  bool IsCompletingUnit() const { return running_unit_ && !delayed_return_; }
+  FenceExecution DescribeExecution() const {
+    return {ensemble_.discards.GetUnitGeneration(running_unit_.value()), launch_epoch_, batch_prototype_.site};
+  }
+  // Precedes each Tick. No timeout applies while the unit waits, but a blocked one is abandoned in the end.
+  void SetFenceStatus(const FenceStatus& status, TimePoint now);
+  // For the running unit, or 0.
+  uint32_t granted_epoch() const { return fence_wait_ ? fence_wait_->granted_epoch : 0; }
   bool HasUndeliveredUnits() const { return !undelivered_units_.empty(); }
 
   // Sends what is due.
@@ -148,6 +158,7 @@ class WorkerNode {
   uint64_t dispatcher_term_ = 0;
   EnsembleDescription ensemble_;
   uint64_t prepared_hash_ = 0;
+  uint64_t launch_epoch_ = 0;  // The latest of any Assignment.
   bool is_finished_ = false;
   bool is_aborted_ = false;
   bool is_draining_ = false;
@@ -185,7 +196,14 @@ class WorkerNode {
   };
   std::optional<HangCheck> hang_check_;
   std::optional<UnitReturn> delayed_return_;  // Of AbandonUnit.
-  bool are_timeouts_stopped_ = false, is_unit_unneeded_ = false;
+  bool are_timeouts_stopped_ = false;
+  struct FenceWait {
+    uint64_t execution_id = 0;
+    TimePoint deadline, request_time;
+    std::optional<FenceRequest> request;
+    uint32_t granted_epoch = 0;
+  };
+  std::optional<FenceWait> fence_wait_;  // While a mutation of the running unit waits.
   RangeSet undelivered_units_, saved_units_;
 
   double unit_seconds_ = 0;                  // Moving average; zero before the first unit.

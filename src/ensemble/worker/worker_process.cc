@@ -159,12 +159,6 @@ class WorkerProcess : private WorkerEnvironment {
     });
   }
 
-  // An attempt with side effects outlasts the job, since it may have truncated a file of its saved unit.
-  [[gnu::hot]] void PublishSideEffects() {
-    record_.SetRunningSideEffects(is_executing_unit_ && node_.IsCompletingUnit() &&
-                                  node_.PresumesSideEffects());
-  }
-
   // Applies a change to the node on the progress thread.
   template <typename Function>
   void Update(Function&& change) {
@@ -176,12 +170,11 @@ class WorkerProcess : private WorkerEnvironment {
     if (node_.is_released()) record_.SetExitReason(ExitReason::kTimeLimit);
     node_.Flush();
     ScheduleTick();
-    PublishSideEffects();
     if (node_.is_finished()) {
       if (node_.is_aborted()) record_.SetAborted();
       record_.SetFinished();
       // The running unit is a duplicate whose result is no longer needed.
-      if (is_computing_ && (node_.is_aborted() || !record_.IsRunningSideEffects())) _exit(0);
+      if (is_computing_) _exit(0);
     }
     if (is_computing_ && node_.IsDrained()) {
       // The node has abandoned the running unit, so the agent must not report it as a crash.
@@ -216,8 +209,11 @@ class WorkerProcess : private WorkerEnvironment {
       tick_interval_ = Duration::max();
       RestoreDrainHandler();
       if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
-      node_.SetUnitUnneeded(record_.IsFinished() && !Observer::GetInstance().MayHaveOutputs());
-      Update([&] { node_.Tick(GetMonotonicTime()); });
+      Update([&] {
+        const TimePoint now = GetMonotonicTime();
+        node_.SetFenceStatus(Observer::GetInstance().UpdateFence(node_.granted_epoch()), now);
+        node_.Tick(now);
+      });
     });
   }
 
@@ -328,6 +324,14 @@ class WorkerProcess : private WorkerEnvironment {
     loop_.RunInline([this] { checkpoints_.DiscardCheckpoints(); });
   }
 
+  [[gnu::hot]] std::optional<uint32_t> EndFence(bool is_success) {
+    const AttemptReport* report = observation_.report();
+    return Observer::GetInstance().EndFence(!is_success ? FenceEnding::kFailure
+                                            : report != nullptr && report->has_side_effects
+                                                ? FenceEnding::kSuccessWithSideEffects
+                                                : FenceEnding::kSuccess);
+  }
+
   bool HasLoadedLibrary(TimePoint now) {
     if (now < next_library_check_time_) return false;
     next_library_check_time_ = now + kLibraryCheckInterval;
@@ -424,8 +428,8 @@ class WorkerProcess : private WorkerEnvironment {
           std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
       checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
       FlushFromComputeThread();
-      is_computing_ = is_executing_unit_ = true;
-      PublishSideEffects();
+      is_computing_ = true;
+      Observer::GetInstance().BeginFence(node_.DescribeExecution());
       lock.unlock();
       result.clear();
       ExecutionOutcome outcome =
@@ -435,13 +439,6 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
-      is_executing_unit_ = false;
-      PublishSideEffects();
-      // At a site that is cut off, only the agent has learned of the job's end.
-      if (record_.IsFinished()) {
-        is_computing_ = false;
-        break;
-      }
       // A failure may be that of a library which the master will not admit.
       const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);
@@ -453,9 +450,13 @@ class WorkerProcess : private WorkerEnvironment {
       const bool is_success = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       checkpoints_.EndAttempt(lock, !is_success && GetReturnReason(outcome.kind) != ReturnReason::kFailure);
       is_computing_ = false;
+      const std::optional<uint32_t> fence_epoch = EndFence(is_success && !checkpoints_.is_retired());
       if (checkpoints_.is_retired()) {
         RetireWorker();
+      } else if (!fence_epoch) {
+        node_.FailUnit(ReturnReason::kUnstarted, "");
       } else if (is_success) {
+        node_.SetFenceEpoch(*fence_epoch);
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now, outcome.peak_memory_size);
       } else {
@@ -498,7 +499,6 @@ class WorkerProcess : private WorkerEnvironment {
   std::optional<TimePoint> host_deadline_;
   std::condition_variable work_available_;
   bool is_computing_ = false;
-  bool is_executing_unit_ = false;  // Unlike is_computing_, it excludes checks and waits.
   bool is_awaiting_verdict_ = false;
   uint64_t deferred_hash_ = 0;  // Of the description for which units run before the verdict.
   EventLoop::TimerId tick_timer_;

@@ -193,11 +193,8 @@ uint64_t ResultLog::AppendAttempts(uint64_t unit_id, AttemptCounts counts) {
   return FinishAppend();
 }
 
-uint64_t ResultLog::AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) {
-  if (state().saved_units.Contains(unit_id)) {
-    store_.Append(RecordType::kAttempts, Serialize(AttemptsRecord{unit_id, EncodeRewrite(site)}));
-  }
-  return FinishAppend();
+uint64_t ResultLog::AppendFenceEpoch(const FenceEpochRecord& record) {
+  return AppendRecord(RecordType::kFenceEpoch, Serialize(record));
 }
 
 uint64_t ResultLog::AppendFailure(const UnitFailure& failure) {

@@ -104,7 +104,7 @@ class ResultLog {
   uint64_t AppendWithdrawal(const WithdrawalRecord& record);
   // A unit that `site` has saved needs a further execution, or with nullopt no longer does. Has no effect on
   // a unit that is not saved.
-  uint64_t AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site);
+  uint64_t AppendFenceEpoch(const FenceEpochRecord& record);
   // AppendAttempts and AppendFailure have no effect on a unit that has an outcome.
   uint64_t AppendAttempts(uint64_t unit_id, AttemptCounts counts);
   uint64_t AppendFailure(const UnitFailure& failure);

@@ -29,10 +29,7 @@ Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
       completeness.context_warnings.push_back(record.message);
     }
   }
-  RangeSet rewritten_units;
-  for (const auto& [unit_id, site] : state.ListPendingRewrites()) {
-    if (required_units.Contains(unit_id)) rewritten_units.Insert(unit_id);
-  }
+  const RangeSet rewritten_units = state.ListPendingRewrites().Intersect(required_units);
   if (!rewritten_units.empty()) {
     completeness.context_warnings.push_back(fmt::format(
         "{0} saved units, such as unit {1}, have a second execution that has not finished, so their files "

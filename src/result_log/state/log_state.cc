@@ -46,13 +46,12 @@ RangeSet LogState::SelectAcceptedUnits(const ResultBatch& batch) const {
   return batch.units.Subtract(saved_units).Subtract(failed_units).Subtract(SelectStaleUnits(batch));
 }
 
-std::map<uint64_t, SiteIndex> LogState::ListPendingRewrites() const {
-  std::map<uint64_t, SiteIndex> sites;
+RangeSet LogState::ListPendingRewrites() const {
+  RangeSet units;
   for (const auto& [unit_id, counts] : attempts) {
-    if (counts.loss_count > 0 && saved_units.Contains(unit_id))
-      sites[unit_id] = static_cast<SiteIndex>(counts.failure_count);
+    if (counts.loss_count > 0 && saved_units.Contains(unit_id)) units.Insert(unit_id);
   }
-  return sites;
+  return units;
 }
 
 const Generation* LogState::FindLaunchGeneration() const {

@@ -71,11 +71,13 @@ struct AttemptCounts {
   bool operator==(const AttemptCounts&) const = default;
   METACOMM_FIELDS(failure_count, loss_count)
 };
-// The counts of a saved unit whose files another, unfinished execution may have truncated. `site` has saved
-// it.
-inline AttemptCounts EncodeRewrite(std::optional<SiteIndex> site) {
-  return site ? AttemptCounts{*site, 1} : AttemptCounts();
-}
+
+// An execution may overwrite the unit's files. No result with side effects and a lower epoch is saved.
+struct FenceEpochRecord {
+  uint64_t unit_id = 0;
+  uint32_t epoch = 0;
+  METACOMM_FIELDS(unit_id, epoch)
+};
 
 struct UnitFailure {
   uint64_t unit_id = 0;
@@ -146,9 +148,13 @@ struct LogState {
   // it.
   std::map<std::string, EnvironmentRecord> environments;  // The latest, by site.
 
+  // The latest FenceEpochRecord of each unit that has had no outcome, discard or new revision since.
+  std::map<uint64_t, uint32_t> fence_epochs;
+
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kEnvironment, state.environments);
+    visit(RecordType::kFenceEpoch, state.fence_epochs);
   }
 
   void Write(ByteWriter& writer) const;
@@ -168,8 +174,9 @@ struct LogState {
   RangeSet ListDependentUnits() const;
   // Returns the first unit that may depend on the outcome of `unit_id`, or the unit count.
   uint64_t FindDependentUnit(uint64_t unit_id) const;
-  // Returns the saved units that have the counts of EncodeRewrite, each with its site.
-  std::map<uint64_t, SiteIndex> ListPendingRewrites() const;
+  // Returns the saved units whose files a second execution may have left incomplete. Format version 3 has
+  // stored that as a loss after the unit's result.
+  RangeSet ListPendingRewrites() const;
   // Returns INT64_MAX if the master has applied no limit.
   uint64_t GetUnitLimit() const;
   // Returns the number of units that are not withdrawn.

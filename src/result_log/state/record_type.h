@@ -31,6 +31,7 @@ enum class RecordType : uint32_t {
   kWithdrawal = 27,
 
   // 28 and 29: the ownership of members' files.
+  kFenceEpoch = 28,
 
   // 30 to 32: contexts and their data files.
 

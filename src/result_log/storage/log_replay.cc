@@ -23,6 +23,7 @@ void MarkSaved(uint64_t begin, uint64_t end, LogState& state) {
   state.saved_units.Insert(begin, end);
   state.failed_units.Erase(begin, end);
   EraseUnits(state.attempts, begin, end);
+  EraseUnits(state.fence_epochs, begin, end);
   EraseUnits(state.partial_results, begin, end);
 }
 
@@ -93,6 +94,7 @@ void ApplyFailure(const Record& record, LogState& state, IndexBuilder& index) {
   index.AddEntry(IndexEntryKind::kFailure, unit_id, record.position);
   state.failed_units.Insert(unit_id);
   state.attempts.erase(unit_id);
+  state.fence_epochs.erase(unit_id);
   state.partial_results.erase(unit_id);
 }
 
@@ -137,6 +139,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
   const bool is_retry = generation.request_id != 0;
   state.contexts.ApplyGeneration(generation.discarded_units,
                                  generation.revision != state.generations.GetRevision());
+  if (generation.revision != state.generations.GetRevision()) state.fence_epochs.clear();
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
   RemoveAppliedRetries(state);
   const uint64_t saved_count = state.saved_units.size();
@@ -148,6 +151,7 @@ void ApplyGeneration(const Record& record, LogState& state) {
   }
   for (const auto& [begin, end] : generation.discarded_units.ranges()) {
     EraseUnits(state.attempts, begin, end);
+    EraseUnits(state.fence_epochs, begin, end);
     EraseUnits(state.partial_results, begin, end);
   }
   if (state.job && generation.round_count > 0) RemoveAddedUnits(generation, state);
@@ -217,6 +221,11 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     case RecordType::kAttempts: {
       const auto attempts = Deserialize<AttemptsRecord>(record.body);
       state.attempts[attempts.unit_id] = attempts.counts;
+      return;
+    }
+    case RecordType::kFenceEpoch: {
+      const auto grant = Deserialize<FenceEpochRecord>(record.body);
+      state.fence_epochs[grant.unit_id] = grant.epoch;
       return;
     }
     case RecordType::kRetry: {

@@ -48,9 +48,6 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
     sites_[index].is_retired = job.sites[index].IsRetired();
   }
   sites_.at(job.master_site).is_remote = false;
-  saving_sites_ = log.ListPendingRewrites();
-  for (const auto& [unit_id, site] : saving_sites_) logged_rewrites_.Insert(unit_id);
-  duplicated_units_ = unleased_rewrites_ = logged_rewrites_;
 }
 
 RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
@@ -200,8 +197,19 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.recalled_units.Erase(returned_units);
   if (!returned_units.empty()) planner_.RecordReturn(returned_units);
   RequeueUnits(returned_units);
-  abandoned_rewrites_.Insert(report.returned_units.Intersect(site.load.rewritten_units));
-  LogRewrites();
+  for (const FenceRequest& request : report.fence_requests) HandleFenceRequest(index, request, now);
+}
+
+void LeaseScheduler::HandleFenceRequest(SiteIndex index, const FenceRequest& request, TimePoint now) {
+  // The blocker's site may be about to claim its lease.
+  if (is_starting_ && request.blocker_site < sites_.size() && IsWaiting(sites_[request.blocker_site])) return;
+  const std::optional<uint32_t> epoch = fences_.GrantEpoch(index, request, now);
+  if (!epoch) return;
+  environment_.AppendFenceEpoch({request.unit_id, *epoch}, [=, this] {
+    const SiteRecord& site = sites_[index];
+    if (site.session)
+      environment_.SendToSite(site.gateway_index, *site.session, FenceGrant{request.execution_id, *epoch});
+  });
 }
 
 void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
@@ -210,7 +218,6 @@ void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size,
        site.transfers.pop_front()) {
     const RangeSet& units = site.transfers.front().units;
     site.leases.SetState(units.Intersect(site.leases[kInTransit]), kStarted);
-    unleased_rewrites_.Erase(units);
     // The directive that announced an outcome may have overtaken the lease.
     site.directive.finished_units.Insert(units.Subtract(SelectWithoutOutcome(units)));
   }
@@ -266,13 +273,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
     if (!leased_units.empty()) {
       site.leases.Erase(leased_units);
       site.directive.finished_units.Insert(leased_units);
-      if (!site_index) {
-        site.withdrawn_units.Insert(leased_units.Intersect(log_.withdrawn_units));
-      } else if (std::cmp_not_equal(&site - sites_.data(), *site_index) && PresumesSideEffects(site)) {
-        duplicated_units_.Insert(leased_units);
-        leased_units.ForEach([&](uint64_t unit_id) { saving_sites_[unit_id] = *site_index; });
-        has_changed_ = true;
-      }
+      if (!site_index) site.withdrawn_units.Insert(leased_units.Intersect(log_.withdrawn_units));
       // Its storage may have limited its queue.
       has_changed_ = has_changed_ || site.leases[kQueued].size() <= site.load.usable_count;
     }
@@ -285,6 +286,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
   for (const auto& [begin, end] : units.ranges())
     refusals_.erase(refusals_.lower_bound(begin), refusals_.lower_bound(end));
   attempts_.EraseRecords(units);
+  fences_.EraseRecords(units);
 }
 
 void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
@@ -358,6 +360,10 @@ bool LeaseScheduler::HasObservedSite() const {
   });
 }
 
+bool LeaseScheduler::PresumesSideEffects(const SiteRecord& site) const {
+  return has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite());
+}
+
 // Until then no site gets units in advance, or the first to connect would get them all.
 void LeaseScheduler::EndStartupIfDue(TimePoint now) {
   const bool is_restart = log_.epochs.size() > 1;
@@ -409,6 +415,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                durations,
                predictor_.ListClasses(std::exchange(site.repredicted_units, {})),
                HasObservedSite()};
+  directive.launch_epoch = log_.launch_epoch;
   directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
@@ -447,8 +454,6 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
                          recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
   UpdateConfirmation(now);
   ResolveDeferredUnits(now);
-  LogRewrites();
-  LeaseRewrite();
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   // A restarted master first learns what the sites have leased from its predecessor.
   const bool awaits_claims = is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
@@ -462,6 +467,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     for (const SiteRecord& site : sites_) {
       if ((!copies_late_units || site.load.has_unobserved_workers) && site.contact == SiteContact::kConnected)
         excluded_units.Insert(site.leases.units());
+      if (site.HasUnfencedWriters()) excluded_units.Insert(site.leases.units());
       // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }
@@ -510,7 +516,7 @@ uint64_t LeaseScheduler::CountStartableUnits(SiteIndex index) const {
     return units.size() - units.Intersect(site.refused_units).size() -
            units.Intersect(site.outlasting_units).size();
   };
-  uint64_t count = count_acceptable(unleased_units_) + unleased_rewrites_.Intersect(round_units_).size();
+  uint64_t count = count_acceptable(unleased_units_);
   for (const SiteRecord& site : sites_) {
     count += site.contact == SiteContact::kConnected
                  ? count_acceptable(site.leases[kInTransit]) + count_acceptable(site.leases[kQueued])

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/leases/attempt_tracker.h"
+#include "ensemble/master/leases/fence_arbiter.h"
 #include "ensemble/master/leases/lease_planner.h"
 
 namespace metacomm {
@@ -39,8 +40,9 @@ class LeaseScheduler {
     virtual void MakeInputs(InputRequest request) = 0;
     // These append to the log, which changes its state at once. A failure ends in HandleOutcomes.
     virtual void AppendAttempts(uint64_t unit_id, AttemptCounts counts) = 0;
-    virtual void AppendRewrite(uint64_t unit_id, std::optional<SiteIndex> site) = 0;
     virtual void AppendFailure(const UnitFailure& failure) = 0;
+    // Appends `record`, and calls `on_durable` once that is durable, unless the scheduler has ended.
+    virtual void AppendFenceEpoch(const FenceEpochRecord& record, std::function<void()> on_durable) = 0;
   };
 
   LeaseScheduler(const JobDescription& job, const LogState& log, EnsembleDescription ensemble,
@@ -62,6 +64,10 @@ class LeaseScheduler {
                     TimePoint now);
   // Results of `total_size` bytes have arrived or, for a large one, have begun to arrive.
   void RecordResults(uint64_t count, uint64_t total_size) { planner_.RecordResults(count, total_size); }
+  // See FenceArbiter. Call it just before the batch is appended.
+  RangeSet RejectOutrankedResults(const ResultBatch& batch) {
+    return fences_.RejectOutrankedResults(batch, plan_time_);
+  }
   // The units have a durable outcome: a result from `site`, or a failure.
   void HandleOutcomes(const RangeSet& units, std::optional<SiteIndex> site);
 
@@ -71,9 +77,6 @@ class LeaseScheduler {
 
   // The oldest first. A unit appears once it has run for a report interval.
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
-  // Whether a connected site without leases still runs a unit that may have side effects. That execution may
-  // be rewriting the files of a saved unit. So must one that an earlier master has left unfinished.
-  bool HasRedundantWriter() const;
   // Why no result can be expected: every worker is quarantined, or no site can run the remaining units.
   std::optional<std::string> GetStallCause() const;
   bool HasStallTimedOut() const { return stall_duration_ > job_.stall_timeout; }
@@ -104,6 +107,8 @@ class LeaseScheduler {
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   bool AreWorkersReserved() const;
   bool HasObservedSite() const;
+  bool PresumesSideEffects(const SiteRecord& site) const;
+  void HandleFenceRequest(SiteIndex index, const FenceRequest& request, TimePoint now);
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
@@ -113,12 +118,6 @@ class LeaseScheduler {
   bool NeedsFeatures() const;
   // Returns whether leases should wait for a preview.
   bool UpdatePredictions(TimePoint now);
-
-  // lease_scheduler_rewrites.cc
-  bool PresumesSideEffects(const SiteRecord& site) const;
-  // Logs which saved units have an unfinished execution, so that the next master repeats that.
-  void LogRewrites();
-  void LeaseRewrite();
 
   // lease_scheduler_failures.cc
   void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
@@ -147,6 +146,7 @@ class LeaseScheduler {
   TimePoint prune_time_, next_preview_time_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
+  FenceArbiter fences_{log_, sites_};
 
   RangeSet round_units_;
   uint64_t open_unit_count_ = 0;
@@ -162,11 +162,6 @@ class LeaseScheduler {
   // Their failures may have counted during an outage. They fail only once no other unit is left, after a
   // success they get their attempts again, and the log does not have their counts.
   RangeSet provisional_units_;
-  RangeSet duplicated_units_;    // Saved while another site had a lease on them, and may have side effects.
-  RangeSet logged_rewrites_;     // Those of them whose other execution is unfinished.
-  RangeSet unleased_rewrites_;   // Those of an earlier master, until a site has them.
-  RangeSet abandoned_rewrites_;  // This master cannot finish them, so they stay in the log.
-  std::map<uint64_t, SiteIndex> saving_sites_;  // Of duplicated_units_.
   Duration stall_duration_{};
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;

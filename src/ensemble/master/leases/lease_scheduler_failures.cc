@@ -216,7 +216,6 @@ void LeaseScheduler::UpdateStallDuration(Duration interval, TimePoint now) {
 void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
   if (request.kind == LeaseKind::kCanary) return;  // ProvideCanary selects another one.
   for (const auto& [unit_id, reason] : request.withholding_reasons) {
-    if (request.kind == LeaseKind::kRewrite) abandoned_rewrites_.Insert(unit_id);
     if (log_.HasOutcome(unit_id)) continue;
     attempts_.RecordWithheldInput(unit_id, reason, now);
     unleased_units_.Erase(unit_id);

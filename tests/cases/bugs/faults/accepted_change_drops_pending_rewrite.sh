@@ -1,11 +1,11 @@
 #!/bin/bash
-# A second execution of a saved member is stuck after it has truncated the member's file. The user cancels, edits the script, and
-# resumes with --accept-changes. The master drops the logged rewrite, since the result is of an earlier revision, and says nothing.
-# Expected: a complete file, or an error or a warning that names the member.
+# During a cut, site s0 starts a member again, which truncates its file, and then s1 delivers the member's result.
+# The user cancels, edits the script, and resumes with --accept-changes.
+# Expected: every saved member has the file of its saved execution.
 # CONTROL=1 does not cut the link.
-source "$(dirname "$0")/../../lib/rewrite.sh"
+source "$(dirname "$0")/../../lib/second_execution.sh"
 
 cancel_second_execution :
 echo '# A comment.' >> model.sh
-resume_job 20 --accept-changes "${command[@]}"
-report_empty_files
+resume_job 60 --accept-changes "${command[@]}"
+report_complete_files

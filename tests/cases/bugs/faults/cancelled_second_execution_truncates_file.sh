@@ -1,42 +1,13 @@
 #!/bin/bash
-# Each member writes its file to a directory that all sites share. A site is cut off, and finishes a member meanwhile. The link
-# returns after another site has started that member again. The first result is saved, and the user cancels and resumes the job.
-# Expected: every saved member has a complete file, and keeps its result.
+# During a cut, site s0 starts a member again, which truncates its file, and then s1 delivers the member's result.
+# The user cancels and resumes the job.
+# Expected: the saved results stay, and every saved member has the file of its saved execution.
 # CONTROL=1 does not cut the link.
-source "$(dirname "$0")/../../lib/barrier.sh"
+source "$(dirname "$0")/../../lib/second_execution.sh"
 
-mkdir peaks
-write_three_sites 1 1 0
-sed -i '1i reissue_timeout = "4s"' sites.toml
-write_table 12
-cat > model.sh <<SCRIPT
-exec 3> $PWD/peaks/\$1.txt
-if [ \$METACOMM_SITE = s1 ]; then
-  touch $barrier_path.\$1
-elif [ -e $barrier_path.\$1 ] && [ ! -e $barrier_path.repeated ]; then
-  touch $barrier_path.repeated
-  sleep 100
-fi
-sleep 1
-echo \$1 >&3
-printf %s \$METACOMM_SITE
-SCRIPT
-command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
-start_job "${command[@]}"
-wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
-if ! is_control; then
-  metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
-  wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no member of s1"
-  metacomm testbed heal out s1 > /dev/null
-fi
-wait_for_saved_count out 12
-metacomm cancel out > /dev/null 2>&1
-wait_for_job
+cancel_second_execution :
 export_saved_rows old_rows.csv
 resume_job 60 "${command[@]}"
-require_success "the resume"
 export_saved_rows new_rows.csv
-cmp -s old_rows.csv new_rows.csv || report_failure "the resume has replaced saved results"
-empty_count=$(find peaks -empty | wc -l)
-((empty_count == 0)) && report_pass "all 12 saved members have complete files"
-report_failure "exit status 0; $empty_count of 12 saved members have an empty file"
+! grep -qvxFf new_rows.csv old_rows.csv || report_failure "the resume has replaced saved results"
+report_complete_files

@@ -1,44 +1,9 @@
 #!/bin/bash
-# Each member removes its old file from a directory that all sites share, computes, and writes the file. A site is cut off,
-# and another site saves its members. The cut-off site then begins one of them, which takes 14 s there. At the job's end,
-# that attempt is killed as hung although it uses the processor, so a saved member has no file.
-# Expected: every saved member has its file, since the attempt neither hangs nor is lost.
-# CONTROL=1 empties the old file instead of removing it.
-source "$(dirname "$0")/../../lib/common.sh"
+# Each member removes its old file from a directory that all sites share, computes, and writes the file.
+# A site is cut off, and begins one member's file after another site has saved it.
+# Expected: the job ends, and every saved member has its complete file.
+# CONTROL=1 does not cut the link.
+# shellcheck disable=SC2016 # The model expands its variables.
+source "$(dirname "$0")/../../lib/stale_execution.sh"
 
-mkdir peaks
-write_three_sites 1 1 0
-sed -i '1i reissue_timeout = "3s"' sites.toml
-{ echo x; seq 30; } > table.csv
-clear_command="rm -f"
-[ -z "${CONTROL:-}" ] || clear_command=": >"
-# The observer ignores paths below /proc.
-marker=/proc/$$/cwd/marker
-cat > model.sh <<SCRIPT
-compute() { head -c 4000000 /dev/zero | cksum > /dev/null; sleep 0.02; }
-if [ \$METACOMM_SITE = s1 ] && [ -e $marker.slow ]; then
-  touch $marker.started
-  until [ -e $marker.\$1 ]; do compute; done
-  $clear_command $PWD/peaks/\$1.txt
-  touch $marker.cleared
-  SECONDS=0
-  while ((SECONDS < 14)); do compute; done
-else
-  $clear_command $PWD/peaks/\$1.txt
-  [ -e $marker.cut ] || sleep 0.5
-fi
-echo \$1 > $PWD/peaks/\$1.txt
-touch $marker.\$1
-SCRIPT
-timeout -k 5 100 metacomm run --quiet --output out --config sites.toml --table table.csv -- bash model.sh '{x}' 2> stderr &
-run_pid=$!
-wait_until 30 has_status out "status['sites'][1]['saved_count'] > 1" || report_setup_error "site s1 has saved no results"
-touch marker.slow
-wait_until 20 test -e marker.started || report_setup_error "site s1 runs no member"
-metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
-touch marker.cut
-wait "$run_pid" || report_setup_error "exit status $?: $(tail -n 1 stderr)"
-[ -e marker.cleared ] || report_setup_error "site s1 has cleared no file after the cut"
-file_count=$(find peaks -type f -size +0 | wc -l)
-((file_count == 30)) && report_pass "all 30 saved members have complete files"
-report_failure "exit status 0; $(count_saved_rows out) members are saved, but $file_count have a file"
+run_stale_execution 'rm -f $file'

@@ -3,7 +3,6 @@
 # stops the member at every such call, although the file was not opened to append. With 10,000 calls, a member of 0.16 s took 0.7 s.
 # Expected: the number of stops does not grow with the number of time steps.
 # CONTROL=1 does not rewind.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 rewind_statement='rewind(10)'

@@ -3,7 +3,7 @@
 # returns without running the unit whose file the cancelled execution has truncated.
 # Expected: every saved unit has a complete file.
 # CONTROL=1 does not cut the link.
-source "$(dirname "$0")/../../lib/python_rewrite.sh"
+source "$(dirname "$0")/../../lib/python_second_execution.sh"
 
 start_script_with_cut '    metacomm.map(simulate, {"x": list(range(8))}, output="out", config="sites.toml", progress=False)
     print_empty_count()'

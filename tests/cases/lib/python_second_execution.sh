@@ -1,8 +1,8 @@
-# Preamble of the cases in which a second execution of a Python call has truncated the file of its saved unit.
+# Preamble of the cases in which a second execution of a Python call has truncated a file that the first one has finished.
 source "$(dirname "${BASH_SOURCE[0]}")/barrier.sh"
 
 # start_script_with_cut MAIN_CODE starts a script whose function `simulate` writes peaks/X.txt. Site s1 is cut off and finishes a
-# call, which s0 has started again. That execution waits for release_barrier. It returns once all 8 units are saved.
+# call, which s0 has started again. That execution waits for release_barrier. It returns once s1 has delivered its results.
 # CONTROL=1 does not cut the link.
 start_script_with_cut() {
   mkdir peaks
@@ -39,5 +39,6 @@ SCRIPT
     wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no call of s1"
     metacomm testbed heal out s1 > /dev/null
   fi
-  wait_for_saved_count out 8
+  wait_until 40 has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
+    status['sites'][1]['backlog_count'] == 0" || report_setup_error "site s1 has not delivered its results"
 }

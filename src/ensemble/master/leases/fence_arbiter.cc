@@ -1,0 +1,50 @@
+#include "ensemble/master/leases/fence_arbiter.h"
+
+namespace metacomm {
+
+uint32_t FenceArbiter::GetLoggedEpoch(uint64_t unit_id) const {
+  const auto entry = log_.fence_epochs.find(unit_id);
+  return entry != log_.fence_epochs.end() ? entry->second : 0;
+}
+
+std::optional<uint32_t> FenceArbiter::GrantEpoch(SiteIndex site, const FenceRequest& request, TimePoint now) {
+  const uint64_t unit_id = request.unit_id;
+  if (log_.HasOutcome(unit_id) || !sites_[site].leases.units().Contains(unit_id) ||
+      !log_.generations.SelectStaleUnits(RangeSet::Of(unit_id), request.generation).empty())
+    return std::nullopt;
+  UnitRecord& record = records_[unit_id];
+  const uint32_t epoch = GetLoggedEpoch(unit_id);
+  if (record.execution_id == request.execution_id && epoch > request.blocker_epoch) return epoch;
+  // The site's dispatcher has waited for its own executions.
+  if (request.blocker_site != site && request.blocker_site < sites_.size()) {
+    const SiteRecord& blocker = sites_[request.blocker_site];
+    const bool may_deliver =
+        blocker.contact == SiteContact::kConnected && blocker.leases.units().Contains(unit_id);
+    // The unit may never end at the other site, whereas this one has finished it before.
+    const bool is_overdue = record.rejected_site == site && now >= record.overdue_time;
+    if (may_deliver && !is_overdue) return std::nullopt;
+  }
+  record = {request.execution_id};
+  return std::max(epoch, request.blocker_epoch) + 1;
+}
+
+RangeSet FenceArbiter::RejectOutrankedResults(const ResultBatch& batch, TimePoint now) {
+  RangeSet units;
+  if (batch.fence_epoch == 0 || log_.fence_epochs.empty()) return units;
+  const Duration unit_time = batch.cost.GetTotalDuration(batch.units.size()) / batch.units.size();
+  batch.units.ForEach([&](uint64_t unit_id) {
+    if (batch.fence_epoch >= GetLoggedEpoch(unit_id)) return;
+    units.Insert(unit_id);
+    UnitRecord& record = records_[unit_id];
+    if (std::exchange(record.rejected_site, batch.site) != batch.site) record.overdue_time = now + unit_time;
+  });
+  return units;
+}
+
+void FenceArbiter::EraseRecords(const RangeSet& units) {
+  if (records_.empty()) return;
+  for (const auto& [begin, end] : units.ranges())
+    records_.erase(records_.lower_bound(begin), records_.lower_bound(end));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "ensemble/master/leases/site_record.h"
+#include "result_log/state/log_state.h"
+
+namespace metacomm {
+
+// Decides which execution of a unit may overwrite the files of another, and which results that outranks
+// (docs/internals/fences.md). No I/O.
+class FenceArbiter {
+ public:
+  // The references must outlive the arbiter.
+  FenceArbiter(const LogState& log, const std::vector<SiteRecord>& sites) : log_(log), sites_(sites) {}
+
+  // Returns the epoch that `request` of `site` gets, if any. The caller logs it before any other call, and
+  // sends it once that is durable.
+  std::optional<uint32_t> GrantEpoch(SiteIndex site, const FenceRequest& request, TimePoint now);
+  // Returns the units of `batch` whose files a later execution may have overwritten. Their results must not
+  // be saved.
+  RangeSet RejectOutrankedResults(const ResultBatch& batch, TimePoint now);
+  // The units have an outcome.
+  void EraseRecords(const RangeSet& units);
+
+ private:
+  struct UnitRecord {
+    uint64_t execution_id = 0;  // Of the latest grant.
+    // A site whose result was rejected since, and when the granted execution has had as long as that took.
+    std::optional<SiteIndex> rejected_site;
+    TimePoint overdue_time;
+  };
+
+  // Returns 0 if the unit has had no grant since it was last discarded.
+  uint32_t GetLoggedEpoch(uint64_t unit_id) const;
+
+  const LogState& log_;
+  const std::vector<SiteRecord>& sites_;
+  std::map<uint64_t, UnitRecord> records_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,108 @@
+#include "ensemble/observer/fence_links.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <random>
+#include <sstream>
+#include <utility>
+
+#include "base/error.h"
+#include "base/system/file_descriptor.h"
+
+namespace metacomm {
+namespace {
+
+// A file server serializes the changes of one directory.
+constexpr uint64_t kTokenDirectoryCount = 64;
+
+std::string GetTokenDirectory(const FenceKey& key) {
+  return fmt::format("{}/units/{}", key.directory, key.unit_id % kTokenDirectoryCount);
+}
+
+std::string GetTokenName(const FenceKey& key) { return fmt::format("{}.{}", key.unit_id, key.index); }
+
+std::string GetTokenPath(const FenceKey& key) { return GetTokenDirectory(key) + '/' + GetTokenName(key); }
+
+std::string FormatToken(const FenceToken& token) {
+  return fmt::format("{} {} {} {}", token.generation, token.epoch, token.site, static_cast<int>(token.state));
+}
+
+// Opening the directory makes an NFS client revalidate its cached entries, including the missing ones.
+std::optional<std::string> ReadUncachedLink(const std::string& directory_path, const std::string& name) {
+  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::array<char, 64> text{};
+  if (!directory || readlinkat(directory.get(), name.c_str(), text.data(), text.size() - 1) < 0)
+    return std::nullopt;
+  return text.data();
+}
+
+bool ReplaceLink(const std::string& path, const std::string& text) {
+  const std::string new_path = fmt::format("{}.new{:x}", path, std::random_device()());
+  return symlink(text.c_str(), new_path.c_str()) == 0 && rename(new_path.c_str(), path.c_str()) == 0;
+}
+
+}  // namespace
+
+bool FenceLinks::HasLaunchEnded(const std::string& directory) const {
+  const std::optional<std::string> text = ReadUncachedLink(directory, "ended");
+  return text && std::strtoull(text->c_str(), nullptr, 10) >= launch_epoch_;
+}
+
+void FenceLinks::EndLaunch(const std::string& directory) const {
+  const std::string tokens = directory + "/units", removed_tokens = fmt::format("{}.{}", tokens, launch_epoch_);
+  std::error_code error;
+  if (launch_epoch_ != 0 && !HasLaunchEnded(directory) && std::filesystem::exists(tokens, error) &&
+      ReplaceLink(directory + "/ended", std::to_string(launch_epoch_)) &&
+      rename(tokens.c_str(), removed_tokens.c_str()) == 0)
+    std::filesystem::remove_all(removed_tokens, error);
+}
+
+std::optional<FenceToken> FenceLinks::ReadToken(const FenceKey& key) {
+  const std::optional<std::string> text = ReadUncachedLink(GetTokenDirectory(key), GetTokenName(key));
+  // The end is stored before the tokens are removed.
+  if (key.index == 0 && HasLaunchEnded(key.directory))
+    return FenceToken{.generation = UINT64_MAX, .state = FenceToken::State::kFinished};
+  if (!text) return std::nullopt;
+  FenceToken token;
+  int state = 0;
+  std::istringstream(*text) >> token.generation >> token.epoch >> token.site >> state;
+  token.state = static_cast<FenceToken::State>(state);
+  return token;
+}
+
+FenceStore::Creation FenceLinks::CreateToken(const FenceKey& key, const FenceToken& token) {
+  const std::string path = GetTokenPath(key), text = FormatToken(token);
+  bool is_created = symlink(text.c_str(), path.c_str()) == 0;
+  if (!is_created && errno == ENOENT) {
+    for (const std::string& directory : {key.directory, key.directory + "/units", GetTokenDirectory(key)})
+      mkdir(directory.c_str(), 0700);
+    is_created = symlink(text.c_str(), path.c_str()) == 0;
+  }
+  if (is_created)
+    return key.index == 0 && HasLaunchEnded(key.directory) ? Creation::kExists : Creation::kCreated;
+  const int error_number = errno;
+  // The first token may have been released since. Any other entry would make the caller loop.
+  if (struct stat status{}; error_number == EEXIST && (lstat(path.c_str(), &status) != 0 || ReadToken(key)))
+    return Creation::kExists;
+  if (!std::exchange(has_logged_failure_, true)) {
+    LogMessage(fmt::format("cannot create the symbolic link {}: {}; two executions of a unit may overwrite "
+                           "each other's files in that file system",
+                           path, std::strerror(error_number)));
+  }
+  return Creation::kFailed;
+}
+
+// A token that stays kRunning only costs time.
+void FenceLinks::ReplaceToken(const FenceKey& key, const FenceToken& token) {
+  ReplaceLink(GetTokenPath(key), FormatToken(token));
+}
+
+void FenceLinks::RemoveToken(const FenceKey& key) { unlink(GetTokenPath(key).c_str()); }
+
+}  // namespace metacomm
