@@ -1,9 +1,12 @@
 """Where the workers' time has gone, for each result and for the job."""
 
+import os
+import signal
 import sys
 
 import pytest
-from table_support import format_numbered_table, run_table
+from harness import wait_until
+from table_support import format_numbered_table, run_table, start_table
 
 # Row 1 is killed once, after a second. Until then, row 0 keeps the other worker from running a copy.
 # Row 2 takes 100 MB.
@@ -40,6 +43,23 @@ def test_results_and_status_account_for_the_workers_time(workspace):
     assert totals["saved"] == pytest.approx(sum(seconds), rel=1e-3)
     assert totals["discarded"] > 0.9 and totals["idle"] > 0
     assert "worker time: " in workspace.run_metacomm("status", "output").stdout
+
+
+def test_crash_of_the_master_loses_no_discarded_time(workspace):
+    # The observer ignores paths below /proc.
+    directory = f"/proc/self/root{workspace.directory}"
+    script = f"echo {{x}} >> {directory}/starts; until [ -e {directory}/release ]; do sleep 0.1; done"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}])
+    job = start_table(workspace, format_numbered_table(1), "sh", "-c", script, configuration=configuration)
+    job.wait_for_status(lambda status: any(unit["age_seconds"] > 3 for unit in status["running_units"]))
+    # The report of the worker's death reaches a master that never reads it.
+    with job.pause_process("master") as master:
+        job.kill_process("worker")
+        wait_until(lambda: len((workspace.directory / "starts").read_text().split()) == 2)
+        os.kill(master["pid"], signal.SIGKILL)
+    workspace.write_file("release", "")
+    job.wait_for_exit()
+    assert job.get_status()["worker_seconds"]["discarded"] > 2.9
 
 
 def test_columns_keep_their_names_and_their_text(workspace):

@@ -31,6 +31,10 @@ std::string GetSyncedStatusPath(const ProcessContext& context) {
   return context.output_directory + "/master_status.synced.json";
 }
 
+std::string FormatDispatcherKey(size_t site_index, const std::pair<Incarnation, uint64_t>& key) {
+  return fmt::format("{}-{}-{}", site_index, key.first, key.second);
+}
+
 // The first units to end are the short ones, so an ETA needs 16 for each worker, or 1% of the job.
 bool HasRepresentativeResults(const JobStatus& status) {
   uint64_t worker_count = 0;
@@ -47,8 +51,7 @@ MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
     const Json previous = Json::parse(
         Json::accept(latest) ? latest : ReadFileIfExists(GetSyncedStatusPath(context)).value_or("{}"));
     previous_status_ = previous.get<JobStatus>();
-    counters_ = previous.get<CarriedCounters>();
-    previous_reissue_count_ = counters_.master_reissue_count;
+    counters_ = previous_counters_ = previous.get<CarriedCounters>();
     last_saved_at_ = previous_status_.last_saved_at;
   } catch (const Json::exception&) {
     LogMessage(
@@ -116,8 +119,8 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   const LeaseScheduler& scheduler = node.scheduler();
   status.saved_count = node.GetSavedCount();
   status.failed_count = node.GetFailedCount();
-  status.duplicate_count += node.duplicate_count() + scheduler.duplicate_count();
-  counters_.master_reissue_count = previous_reissue_count_ + scheduler.reissue_count();
+  status.duplicate_count += node.duplicate_count();
+  counters_.master_reissue_count = previous_counters_.master_reissue_count + scheduler.reissue_count();
   status.sites.clear();
   for (size_t index = 0; index < scheduler.sites().size(); ++index) {
     SiteStatus& site = status.sites.emplace_back(BuildSiteStatus(index, scheduler, now));
@@ -126,9 +129,12 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.rate += site.rate;
     status.running_count += site.running_count;
     for (const auto& [key, counters] : scheduler.sites()[index].counters) {
-      counters_.dispatcher_counters[fmt::format("{}-{}-{}", index, key.first, key.second)] = {
-          counters.death_count, counters.reissue_count};
+      const std::string name = FormatDispatcherKey(index, key);
+      counters_.dispatcher_counters[name] = {counters.death_count, counters.reissue_count};
+      counters_.dispatcher_totals[name] = {counters.totals.success_seconds, counters.totals.lost_seconds,
+                                           counters.totals.idle_seconds, counters.totals.duplicate_count};
     }
+    status.duplicate_count += SumNewTotals(index, scheduler.sites()[index]).duplicate_count;
     const size_t previous_count = status.quarantined_workers.size();
     for (const QuarantinedWorkers& workers : scheduler.sites()[index].quarantined_workers) {
       status.quarantined_hosts.push_back(workers.host);
@@ -158,12 +164,27 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   status.eta_seconds = HasRepresentativeResults(status) ? scheduler.EstimateRemainingSeconds() : std::nullopt;
 }
 
+DispatcherTotals MasterStatus::SumNewTotals(size_t index, const SiteRecord& site) const {
+  DispatcherTotals sum;
+  for (const auto& [key, counters] : site.counters) {
+    const auto entry = previous_counters_.dispatcher_totals.find(FormatDispatcherKey(index, key));
+    const auto previous = entry != previous_counters_.dispatcher_totals.end()
+                              ? std::make_from_tuple<DispatcherTotals>(entry->second)
+                              : DispatcherTotals();
+    sum.success_seconds += counters.totals.success_seconds - previous.success_seconds;
+    sum.lost_seconds += counters.totals.lost_seconds - previous.lost_seconds;
+    sum.idle_seconds += counters.totals.idle_seconds - previous.idle_seconds;
+    sum.duplicate_count += counters.totals.duplicate_count - previous.duplicate_count;
+  }
+  return sum;
+}
+
 void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state,
                                     JobStatus& status) const {
   status.worker_seconds = {};
   for (size_t index = 0; index < status.sites.size(); ++index) {
     SiteStatus& site = status.sites[index];
-    const SiteRecord& record = scheduler.sites()[index];
+    const DispatcherTotals totals = SumNewTotals(index, scheduler.sites()[index]);
     const auto entry = state.site_saved_microseconds.find(index);
     const double saved =
         entry == state.site_saved_microseconds.end() ? 0 : static_cast<double>(entry->second) / 1e6;
@@ -171,9 +192,9 @@ void MasterStatus::SetWorkerSeconds(const LeaseScheduler& scheduler, const LogSt
     const WorkerSeconds& previous = site.worker_seconds;
     const double unsaved = static_cast<double>(site.backlog_count) * site.mean_unit_seconds;
     // A result may be saved before its execution is reported, which must not reduce the other losses.
-    const double duplicated = std::max(previous.saved + record.success_seconds - saved - unsaved, 0.0);
-    site.worker_seconds = {saved, previous.discarded + record.lost_seconds + duplicated,
-                           previous.idle + record.idle_seconds};
+    const double duplicated = std::max(previous.saved + totals.success_seconds - saved - unsaved, 0.0);
+    site.worker_seconds = {saved, previous.discarded + totals.lost_seconds + duplicated,
+                           previous.idle + totals.idle_seconds};
     status.worker_seconds.saved += site.worker_seconds.saved;
     status.worker_seconds.discarded += site.worker_seconds.discarded;
     status.worker_seconds.idle += site.worker_seconds.idle;

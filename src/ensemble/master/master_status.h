@@ -36,10 +36,14 @@ class MasterStatus {
   struct CarriedCounters {
     uint64_t master_reissue_count = 0;
     std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters;  // Deaths and re-issues.
-    METACOMM_JSON_FIELDS(CarriedCounters, master_reissue_count, dispatcher_counters)
+    // The fields of DispatcherTotals that the status includes.
+    std::map<std::string, std::tuple<double, double, double, uint64_t>> dispatcher_totals;
+    METACOMM_JSON_FIELDS(CarriedCounters, master_reissue_count, dispatcher_counters, dispatcher_totals)
   };
 
   SiteStatus BuildSiteStatus(size_t index, const LeaseScheduler& scheduler, TimePoint now);
+  // Returns what the dispatchers of a site have reported beyond the previous master's status.
+  DispatcherTotals SumNewTotals(size_t index, const SiteRecord& site) const;
   void SetWorkerSeconds(const LeaseScheduler& scheduler, const LogState& state, JobStatus& status) const;
   // Returns the latest count, by site, of the saved results beyond the limit. Another thread reads the log
   // for it.
@@ -51,8 +55,7 @@ class MasterStatus {
   StallDetector stall_detector_{context_.job.reissue_timeout};
 
   JobStatus previous_status_;  // The last one of the previous master.
-  CarriedCounters counters_;
-  uint64_t previous_reissue_count_ = 0;
+  CarriedCounters counters_, previous_counters_;
   std::optional<double> first_saved_at_, last_saved_at_;
   std::map<size_t, RateWindow> site_rates_;
   // By site: the results that a log of format version 1 has not counted.

@@ -271,9 +271,18 @@ struct QuarantinedWorkers {
   METACOMM_FIELDS(host, ranks, reason)
 };
 
-// The fields after `load` are changes since the previous report of the session.
+// Since a dispatcher's term began, so that a report that is lost with its master loses nothing.
+struct DispatcherTotals {
+  // Of its workers: in executions with a result, in those without since their latest checkpoints, and in none.
+  double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
+  uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
+  METACOMM_FIELDS(success_seconds, lost_seconds, idle_seconds, duplicate_count)
+};
+
+// The fields after `totals` are changes since the previous report of the session.
 struct SiteReport {
   SiteLoad load;
+  DispatcherTotals totals;
   RangeSet claimed_units;  // The site has them without a Lease in this session.
   RangeSet queued_units, dequeued_units;
   RangeSet returned_units;
@@ -291,15 +300,12 @@ struct SiteReport {
   std::map<uint64_t, Duration> unit_times;  // A sample of the successes.
   std::optional<std::vector<QuarantinedWorkers>> quarantined_workers;
   std::optional<std::vector<LinkReport>> links;
-  uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
-  Duration lost_time{};          // Of executions that ended without a result, since their latest checkpoints.
-  Duration idle_time{};
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   std::vector<FenceRequest> fence_requests;
-  METACOMM_FIELDS(load, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
+  METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
                   avoided_units, outlasting_units, refused_units, refusal_messages, attempts, executed_count,
                   execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
-                  links, duplicate_count, lost_time, idle_time, overdue_time, fence_requests)
+                  links, overdue_time, fence_requests)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.

@@ -116,7 +116,7 @@ void MasterSession::SendReport(SiteLoad load, Duration min_age, TimePoint now) {
   reported_load_ = load;
   report_time_ = now;
   report_.generation = state_.ensemble().generation;
-  report_.idle_time = std::exchange(idle_time_, {});
+  report_.totals = totals_;
   SiteReport report = std::exchange(report_, {});
   send_(id_, is_first ? Message(SiteHello{term_, state_.ensemble().hash, std::move(report),
                                           is_first_after_restart_})

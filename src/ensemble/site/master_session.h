@@ -29,8 +29,8 @@ class MasterSession {
   // See SiteHello. It applies until the master has answered.
   void SetFirstAfterRestart() { is_first_after_restart_ = true; }
   void RecordTransfer(uint64_t size) { received_size_ += size; }
-  // It causes no report of its own.
-  void AddIdleTime(Duration time) { idle_time_ += time; }
+  // A change causes no report of its own.
+  DispatcherTotals& totals() { return totals_; }
   SiteReport& pending_report() { return report_; }
   TimePoint GetHeartbeatTime() const { return report_time_ + timings_.heartbeat_interval; }
   Duration round_trip_time() const { return round_trip_time_; }
@@ -53,7 +53,7 @@ class MasterSession {
   TimePoint contact_time_, report_time_, link_report_time_;
   Duration round_trip_time_{};
   uint64_t received_size_ = 0;
-  Duration idle_time_{};
+  DispatcherTotals totals_;
   SiteReport report_;
   // What the master has been told.
   SiteLoad reported_load_;

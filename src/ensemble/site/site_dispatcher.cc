@@ -106,6 +106,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
     SiteReport& report = session_.pending_report();
     report.executed_count += progress.executed_count;
     report.execution_time += progress.execution_time;
+    session_.totals().success_seconds += ToSeconds(progress.execution_time);
     if (progress.executed_count == 1 && report.unit_times.size() < kMaxUnitTimeCount)
       report.unit_times[progress.latest_unit] = progress.execution_time;
     ResolveFailures(*worker.breaker, FailureKind::kFailure);
@@ -139,7 +140,7 @@ void SiteDispatcher::ClaimUnits(const RangeSet& units) {
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   delivered_size_ += update.removed_size;
-  session_.pending_report().duplicate_count += update.duplicate_count;
+  session_.totals().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
   state_.RemoveLease(update.saved_units);
 }
@@ -443,8 +444,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
                  std::max(timings_.heartbeat_interval / 2, session_.GetHeartbeatTime() - check_time_));
   const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
   if (now < due_time) return due_time;
-  session_.AddIdleTime((load_.worker_count - std::min(load_.running_count, load_.worker_count)) *
-                       (now - check_time_));
+  session_.totals().idle_seconds += (load_.worker_count - std::min(load_.running_count, load_.worker_count)) * ToSeconds(now - check_time_);
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());

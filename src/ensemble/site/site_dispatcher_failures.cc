@@ -39,7 +39,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   if (worker.fence_request && units.Contains(worker.fence_request->unit_id)) worker.fence_request.reset();
   is_check_due_ = true;
   if (unit_return.reason != ReturnReason::kUnstarted || (worker.is_draining && worker.units.empty()))
-    session_.pending_report().lost_time += now - worker.start_time;
+    session_.totals().lost_seconds += ToSeconds(now - worker.start_time);
   if (unit_return.reason == ReturnReason::kUnstarted ||
       !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
     RequeueUnits(SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
@@ -71,7 +71,7 @@ void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<
   }
   RangeSet units = std::exchange(worker->units, {});
   if (!worker->is_running_canary) units = state_.SubtractHeld(std::move(units));
-  if (!units.empty()) session_.pending_report().lost_time += worker->GetRunningTime(now);
+  if (!units.empty()) session_.totals().lost_seconds += ToSeconds(worker->GetRunningTime(now));
   RangeSet reassigned_units = worker->reissued_units;
   // A copy that has started during the worker's silence is its unit's re-issue.
   if (!notice && !units.Intersect(repeated_units_).empty()) {

@@ -155,7 +155,9 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   site.contact = SiteContact::kConnected;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
-  site.counters[{site.session->incarnation, site.term}].reissue_count = site.load.reissue_count;
+  DispatcherCounters& counters = site.counters[{site.session->incarnation, site.term}];
+  counters.reissue_count = site.load.reissue_count;
+  counters.totals = report.totals;
   uint64_t& death_count = site.counters[{site.load.deaths.id, 0}].death_count;
   death_count = std::max(death_count, site.load.deaths.count);
   site.max_worker_count = std::max(site.max_worker_count, site.load.worker_count);
@@ -163,10 +165,6 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (site.saved_count > 0 &&
       (!site.empty_backlog_time || site.load.backlog_delay < timings_.jitter_allowance))
     site.empty_backlog_time = now;
-  duplicate_count_ += report.duplicate_count;
-  site.success_seconds += ToSeconds(report.execution_time);
-  site.lost_seconds += ToSeconds(report.lost_time);
-  site.idle_seconds += ToSeconds(report.idle_time);
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time + report.overdue_time);

@@ -90,8 +90,6 @@ class LeaseScheduler {
   const std::vector<SiteRecord>& sites() const { return sites_; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
   uint64_t reissue_count() const { return reissue_count_; }
-  // The results that gateways have discarded.
-  uint64_t duplicate_count() const { return duplicate_count_; }
 
  private:
   void HandleHello(SiteIndex index, uint16_t gateway_index, const SessionId& session, const SiteHello& hello,
@@ -172,7 +170,7 @@ class LeaseScheduler {
   TimePoint plan_time_ = start_time_ - timings_.report_interval;
   std::map<TimePoint, uint64_t> recent_outcomes_;  // Their number after each recent plan.
   bool has_changed_ = true;                        // Since plan_time_.
-  uint64_t reissue_count_ = 0, duplicate_count_ = 0;
+  uint64_t reissue_count_ = 0;
 };
 
 }  // namespace metacomm

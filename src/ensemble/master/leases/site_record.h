@@ -15,6 +15,7 @@ enum class LeaseState : uint8_t { kInTransit, kQueued, kStarted, kCount };
 
 struct DispatcherCounters {
   uint64_t death_count = 0, reissue_count = 0;
+  DispatcherTotals totals;
 };
 
 // What the master knows about one site.
@@ -59,8 +60,6 @@ struct SiteRecord {
   std::map<std::pair<Incarnation, uint64_t>, DispatcherCounters> counters;
   uint32_t max_worker_count = 0;
   TimePoint worker_time;  // When it last had a worker.
-  // Of its workers under this master: in executions with a result, in those without, and in none.
-  double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
   uint64_t saved_count = 0;
   std::optional<TimePoint>
       empty_backlog_time;  // When it last had no queue of results, after its first saved one.
