@@ -41,7 +41,7 @@ class MasterProcess::Core : public MasterCore {
     process_.RecordOutcomes(units);
     if (!batch.fragment && !process_.IsOutdated()) {
       batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
-        if (units.Contains(unit_id)) 
+        if (units.Contains(unit_id))
           process_.world_.files.RecordResult(process_.world_.history.RecordResult(unit_id, result));
       });
     }

@@ -203,7 +203,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--first-seed", seeds.first_seed);
   application.add_option("--seed-count", seeds.seed_count);
   application.add_flag("--verbose", is_verbose, "Show the processes' log messages");
-  application.add_flag("--mild-additions", seeds.adds_units, "Run programs that add units, under mild faults");
+  application.add_flag("--mild-additions", seeds.adds_units,
+                       "Run programs that add units, under mild faults");
   application.add_flag("--side-effects", seeds.has_side_effects, "Let the units write shared files");
   application.add_flag("--digests", seeds.prints_digests, "Print a digest of each seed's starts of units");
   application.add_option("--workers", scale.worker_counts, "Run one job with this many workers at each site");

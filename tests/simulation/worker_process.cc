@@ -53,7 +53,8 @@ void WorkerProcess::Flush() {
     const Duration duration = world_.workload.GetDuration(unit->id, context.site);
     if (world_.workload.has_side_effects) {
       const uint64_t generation = node_.DescribeExecution().generation;
-      writer_.emplace(Writer{*unit, execution_id, UnitFence(world_.files.tokens, unit->id, generation, context.site),
+      writer_.emplace(Writer{*unit, execution_id,
+                             UnitFence(world_.files.tokens, unit->id, generation, context.site),
                              world_.files.BeginExecution(execution_id, unit->id, generation, context.site),
                              duration, duration * (unit->id % 3) / 2});
       Post(0s, [this] { StepWriter(); });

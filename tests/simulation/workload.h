@@ -30,7 +30,7 @@ struct Workload {
   uint64_t special_unit_period = 0;  // One unit in this many has another behaviour than kSucceeds.
   size_t result_size = 16;
   bool has_variable_sizes = false;
-  bool has_side_effects = false;  // See SharedFiles.
+  bool has_side_effects = false;       // See SharedFiles.
   std::optional<uint64_t> large_unit;  // Its result has several fragments.
   SiteIndex widest_site = 0;           // The one that kFitsOneSite means.
 

@@ -20,8 +20,8 @@ struct FencePage {
   FenceExecution execution;  // It changes only while is_enabled is false.
   std::atomic<uint32_t> granted_epoch;
   // From the observer.
-  std::atomic<bool> is_used;     // The execution must end in FenceGuard::EndExecution.
-  std::atomic<bool> is_waiting;  // A mutation is not admitted yet.
+  std::atomic<bool> is_used;                          // The execution must end in FenceGuard::EndExecution.
+  std::atomic<bool> is_waiting;                       // A mutation is not admitted yet.
   std::atomic<uint32_t> blocker_epoch, blocker_site;  // The epoch is 0 without a blocker.
 };
 

@@ -55,7 +55,8 @@ bool FenceLinks::HasLaunchEnded(const std::string& directory) const {
 }
 
 void FenceLinks::EndLaunch(const std::string& directory) const {
-  const std::string tokens = directory + "/units", removed_tokens = fmt::format("{}.{}", tokens, launch_epoch_);
+  const std::string tokens = directory + "/units",
+                    removed_tokens = fmt::format("{}.{}", tokens, launch_epoch_);
   std::error_code error;
   if (launch_epoch_ != 0 && !HasLaunchEnded(directory) && std::filesystem::exists(tokens, error) &&
       ReplaceLink(directory + "/ended", std::to_string(launch_epoch_)) &&
@@ -91,9 +92,10 @@ FenceStore::Creation FenceLinks::CreateToken(const FenceKey& key, const FenceTok
   if (struct stat status{}; error_number == EEXIST && (lstat(path.c_str(), &status) != 0 || ReadToken(key)))
     return Creation::kExists;
   if (!std::exchange(has_logged_failure_, true)) {
-    LogMessage(fmt::format("cannot create the symbolic link {}: {}; two executions of a unit may overwrite "
-                           "each other's files in that file system",
-                           path, std::strerror(error_number)));
+    LogMessage(
+        fmt::format("cannot create the symbolic link {}: {}; two executions of a unit may overwrite "
+                    "each other's files in that file system",
+                    path, std::strerror(error_number)));
   }
   return Creation::kFailed;
 }

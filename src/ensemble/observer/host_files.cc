@@ -102,7 +102,8 @@ uint64_t ComputeListingDigest(const std::string& path) {
   for (fs::directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
     if (++name_count > kMaxListedNameCount) return kMaxListedNameCount;
     const std::string name = entry->path().filename();
-    if (name != "__pycache__" && !name.starts_with(kFenceDirectoryPrefix)) sum += ComputeChecksum(AsBytes(name));
+    if (name != "__pycache__" && !name.starts_with(kFenceDirectoryPrefix))
+      sum += ComputeChecksum(AsBytes(name));
   }
   return sum;
 }

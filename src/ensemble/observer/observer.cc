@@ -347,7 +347,8 @@ FenceStatus Observer::UpdateFence(uint32_t granted_epoch) const {
   if (!is_active()) return 0;
   page_->fence.is_enabled.store(false, std::memory_order_relaxed);
   if (!page_->fence.is_used) return 0;
-  return Deserialize<std::optional<uint32_t>>(SendRequest(Serialize(ObserverRequest{.fence_ending = ending})));
+  return Deserialize<std::optional<uint32_t>>(
+      SendRequest(Serialize(ObserverRequest{.fence_ending = ending})));
 }
 
 bool Observer::HasFixedOutputPath() const { return is_active() && page_->has_fixed_output_path; }

@@ -78,9 +78,10 @@ struct ObserverRequest {
   std::optional<SharedInodes> shared_inodes;
   std::optional<std::map<std::string, std::string>> copy_paths;
   std::optional<std::vector<std::string>> old_outputs;
-  std::optional<CommitRequest> commit;  // Its reply is a CommitStatus.
+  std::optional<CommitRequest> commit;      // Its reply is a CommitStatus.
   std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
-  METACOMM_FIELDS(fence_ending, is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit)
+  METACOMM_FIELDS(fence_ending, is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs,
+                  commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

@@ -101,7 +101,7 @@ struct WorkerProgress {
   uint64_t latest_unit = 0;       // Of the latest success.
   std::optional<HostTime> host_time;
   std::vector<CheckpointReport> checkpoints;
-  bool is_unobserved = false;  // Its units may have side effects that it cannot detect.
+  bool is_unobserved = false;                 // Its units may have side effects that it cannot detect.
   std::optional<FenceRequest> fence_request;  // While the running unit is blocked.
   METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining,
                   has_side_effects, latest_unit, host_time, checkpoints, is_unobserved, fence_request)
@@ -124,7 +124,7 @@ struct Assignment {
   std::vector<InputBlock> inputs;
   uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
   bool presumes_side_effects = false;  // Units have had any, or no worker of the job could detect them.
-  uint64_t launch_epoch = 0;  // As in SiteDirective, or 0 before the dispatcher has had one.
+  uint64_t launch_epoch = 0;           // As in SiteDirective, or 0 before the dispatcher has had one.
   METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects, launch_epoch)
 };
 
@@ -273,7 +273,8 @@ struct QuarantinedWorkers {
 
 // Since a dispatcher's term began, so that a report that is lost with its master loses nothing.
 struct DispatcherTotals {
-  // Of its workers: in executions with a result, in those without since their latest checkpoints, and in none.
+  // Of its workers: in executions with a result, in those without since their latest checkpoints, and in
+  // none.
   double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
   uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
   METACOMM_FIELDS(success_seconds, lost_seconds, idle_seconds, duplicate_count)
@@ -302,10 +303,10 @@ struct SiteReport {
   std::optional<std::vector<LinkReport>> links;
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   std::vector<FenceRequest> fence_requests;
-  METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation, failed_units,
-                  avoided_units, outlasting_units, refused_units, refusal_messages, attempts, executed_count,
-                  execution_time, failure_time, executions, ended_executions, unit_times, quarantined_workers,
-                  links, overdue_time, fence_requests)
+  METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation,
+                  failed_units, avoided_units, outlasting_units, refused_units, refusal_messages, attempts,
+                  executed_count, execution_time, failure_time, executions, ended_executions, unit_times,
+                  quarantined_workers, links, overdue_time, fence_requests)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -325,8 +326,8 @@ struct SiteHello {
 
 enum class LeaseKind : uint8_t {
   kOriginal,
-  kCopy,     // Run the units even if the site is running them.
-  kCanary,   // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
+  kCopy,    // Run the units even if the site is running them.
+  kCanary,  // Not a lease, but the input of a saved unit, with which the site can check its workers' health.
 };
 
 struct Lease {
@@ -368,7 +369,7 @@ struct SiteDirective {
   DurationClasses changed_durations;
   bool has_observed_site = false;  // Otherwise has_side_effects stays false whatever the units do.
   RangeSet unsaved_units;          // Those of finished_units that are withdrawn or have failed.
-  uint64_t launch_epoch = 0;  // As in LogState.
+  uint64_t launch_epoch = 0;       // As in LogState.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
                   has_observed_site, unsaved_units, launch_epoch)
@@ -490,14 +491,14 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message =
-    std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement, CommitCheck,
-                 WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription, SiteHello,
-                 SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
-                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
-                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
-                 SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
-                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest, FenceGrant>;
+using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
+                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
+                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
+                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
+                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
+                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk,
+                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard,
+                             ContextAnnouncement, ContextTask, ContextResult, ProgressRequest, FenceGrant>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

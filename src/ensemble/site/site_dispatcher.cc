@@ -370,7 +370,8 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
   Assignment assignment{is_urgent, state_.inputs().Select(units),
-                        attempts.failure_count + attempts.loss_count, PresumesSideEffects(), directive_.launch_epoch};
+                        attempts.failure_count + attempts.loss_count, PresumesSideEffects(),
+                        directive_.launch_epoch};
   if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
         return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
       }))
@@ -444,7 +445,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
                  std::max(timings_.heartbeat_interval / 2, session_.GetHeartbeatTime() - check_time_));
   const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
   if (now < due_time) return due_time;
-  session_.totals().idle_seconds += (load_.worker_count - std::min(load_.running_count, load_.worker_count)) * ToSeconds(now - check_time_);
+  session_.totals().idle_seconds +=
+      (load_.worker_count - std::min(load_.running_count, load_.worker_count)) * ToSeconds(now - check_time_);
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   durations_.Prune(state_.leases().units());

@@ -29,9 +29,9 @@ class WorkerPool {
     TimePoint description_time;  // When the latest description has probably arrived.
     bool is_draining = false;
     bool is_running_canary = false;
-    RangeSet failed_units;       // In this process.
+    RangeSet failed_units;                      // In this process.
     std::optional<FenceRequest> fence_request;  // Of its running unit, as of its latest progress.
-    uint64_t hang_check_id = 0;  // The execution_id for which it has got an idle_timeout.
+    uint64_t hang_check_id = 0;                 // The execution_id for which it has got an idle_timeout.
     std::optional<TimePoint> deadline;
     Duration time_limit = Duration::max();
     std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.

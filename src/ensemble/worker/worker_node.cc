@@ -414,9 +414,10 @@ void WorkerNode::SetFenceStatus(const FenceStatus& status, TimePoint now) {
     fence_wait_.reset();
   } else {
     if (!fence_wait_) {
-      fence_wait_ = {.execution_id = ComputeChecksum(Serialize(std::pair(batch_prototype_.rank, ++execution_count_)),
-                                                     batch_prototype_.incarnation),
-                     .deadline = now + std::max(kMinBlockedTime, now - start_time_)};
+      fence_wait_ = {
+          .execution_id = ComputeChecksum(Serialize(std::pair(batch_prototype_.rank, ++execution_count_)),
+                                          batch_prototype_.incarnation),
+          .deadline = now + std::max(kMinBlockedTime, now - start_time_)};
     }
     start_time_ += now - std::max(std::exchange(tick_time_, now), start_time_);
     if (hang_check_) hang_check_->time = now;

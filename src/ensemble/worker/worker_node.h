@@ -82,7 +82,8 @@ class WorkerNode {
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
   FenceExecution DescribeExecution() const {
-    return {ensemble_.discards.GetUnitGeneration(running_unit_.value()), launch_epoch_, batch_prototype_.site};
+    return {ensemble_.discards.GetUnitGeneration(running_unit_.value()), launch_epoch_,
+            batch_prototype_.site};
   }
   // Precedes each Tick. No timeout applies while the unit waits, but a blocked one is abandoned in the end.
   void SetFenceStatus(const FenceStatus& status, TimePoint now);

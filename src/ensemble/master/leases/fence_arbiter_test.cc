@@ -17,8 +17,10 @@ class FenceArbiterTest : public testing::Test {
   }
 
   // Returns 0 without a grant.
-  uint32_t RequestEpoch(SiteIndex site, uint64_t execution_id, uint32_t blocker_epoch, SiteIndex blocker_site) {
-    const auto epoch = arbiter_.GrantEpoch(site, {kUnitId, 0, execution_id, blocker_epoch, blocker_site}, now_);
+  uint32_t RequestEpoch(SiteIndex site, uint64_t execution_id, uint32_t blocker_epoch,
+                        SiteIndex blocker_site) {
+    const auto epoch =
+        arbiter_.GrantEpoch(site, {kUnitId, 0, execution_id, blocker_epoch, blocker_site}, now_);
     if (epoch) log_.fence_epochs[kUnitId] = *epoch;
     return epoch.value_or(0);
   }
