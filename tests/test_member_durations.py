@@ -44,3 +44,18 @@ def test_hung_member_with_side_effects_is_ended_and_never_copied(workspace):
     configuration = workspace.write_configuration([{"name": "home", "workers": 2}], max_attempts=1)
     run_table(workspace, format_numbered_table(6), "sh", "-c", script, configuration=configuration)
     assert len(list(directory.glob("archive-*"))) == 6
+
+
+def test_hung_member_has_ended_before_its_next_attempt_although_its_reaper_is_slow(workspace):
+    directory = workspace.directory
+    script = f"""
+        if [ {{x}} = 3 ] && [ -e {directory}/pids ]; then
+          read member reaper < {directory}/pids
+          grep -s State /proc/$member/status > {directory}/state
+          kill -CONT $reaper
+        elif [ {{x}} = 3 ]; then
+          echo $$ $PPID > {directory}/pids; kill -STOP $PPID; exec sleep 1000
+        fi
+        echo {{x}} > {directory}/archive-{{x}}"""
+    run_table(workspace, format_numbered_table(6), "sh", "-c", script)
+    assert "sleeping" not in (directory / "state").read_text()

@@ -13,6 +13,10 @@ A paused master sends no new task, but a worker keeps the one that it has.
 
 ## Fix
 
+The dispatcher tells its workers of the pause, and they start no repetition until it ends.
+
+In release 0.4.0:
+
 Open, and not attempted: workers do not know of a pause. It costs one execution, and changes no result.
 
 ## Cost

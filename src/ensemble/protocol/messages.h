@@ -101,7 +101,7 @@ struct WorkerProgress {
   uint64_t latest_unit = 0;       // Of the latest success.
   std::optional<HostTime> host_time;
   std::vector<CheckpointReport> checkpoints;
-  bool is_unobserved = false;                 // Its units may have side effects that it cannot detect.
+  bool is_unobserved = false;                 // Its units have side effects that no fence covers.
   std::optional<FenceRequest> fence_request;  // While the running unit is blocked.
   METACOMM_FIELDS(requested_count, delivered_units, executed_count, execution_time, running_time, is_draining,
                   has_side_effects, latest_unit, host_time, checkpoints, is_unobserved, fence_request)
@@ -123,7 +123,7 @@ struct Assignment {
   bool is_urgent = false;  // Runs ahead of prefetched units, and is confirmed by a WorkerProgress.
   std::vector<InputBlock> inputs;
   uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
-  bool presumes_side_effects = false;  // Units have had any, or no worker of the job could detect them.
+  bool presumes_side_effects = false;  // Units have had any.
   uint64_t launch_epoch = 0;           // As in SiteDirective, or 0 before the dispatcher has had one.
   METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects, launch_epoch)
 };
@@ -367,12 +367,11 @@ struct SiteDirective {
   bool has_side_effects = false;
   DurationDirective durations;
   DurationClasses changed_durations;
-  bool has_observed_site = false;  // Otherwise has_side_effects stays false whatever the units do.
   RangeSet unsaved_units;          // Those of finished_units that are withdrawn or have failed.
   uint64_t launch_epoch = 0;       // As in LogState.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
-                  has_observed_site, unsaved_units, launch_epoch)
+                  unsaved_units, launch_epoch)
 };
 
 // The master does not know this session.
@@ -409,8 +408,9 @@ struct GatewayState {
   uint64_t master_epoch = 0;       // The latest that a gateway of the master's site has admitted.
   bool is_finished = false;
   bool is_aborted = false;  // As in EnsembleEnd; valid if is_finished.
+  bool is_paused = false;   // Of a dispatcher: its workers start no ContextTask.
   bool operator==(const GatewayState&) const = default;
-  METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished, is_aborted)
+  METACOMM_FIELDS(is_dispatcher, term, master_connection, master_epoch, is_finished, is_aborted, is_paused)
 };
 
 // What restricts a dispatcher's assignments, also without the master.

@@ -118,7 +118,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
         (!state_.canary() || latest_unit_time_ <= directive_.unit_time))
       state_.SetCanary(progress.latest_unit);
   }
-  if (PresumesSideEffects()) state_.SetCanary(std::nullopt);
+  if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
   load_.assigned_count -= std::min(load_.assigned_count, progress.delivered_units.size());
   worker.units.Erase(progress.delivered_units);
   worker.fence_request = progress.fence_request;
@@ -218,7 +218,7 @@ void SiteDispatcher::RevalidateLeases(bool has_path, TimePoint now) {
 
 // The next session may find a withdrawn unit restored, and must then claim its running execution.
 void SiteDispatcher::EndSession(std::optional<TimePoint> start_time) {
-  if (MayHaveSideEffects() && !unsaved_units_.empty())
+  if (directive_.has_side_effects && !unsaved_units_.empty())
     ClaimUnits(unsaved_units_.Intersect(pool_.GetAssignedUnits()));
   session_.EndSession(start_time);
 }
@@ -370,7 +370,7 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
   Assignment assignment{is_urgent, state_.inputs().Select(units),
-                        attempts.failure_count + attempts.loss_count, PresumesSideEffects(),
+                        attempts.failure_count + attempts.loss_count, directive_.has_side_effects,
                         directive_.launch_epoch};
   if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
         return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
@@ -399,7 +399,7 @@ void SiteDispatcher::CheckForHang(Worker& worker, TimePoint now) {
 
 void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   // A worker may have died silently while it waited, so another also gets what it does not confirm.
-  if (!worker.unconfirmed_units.empty() && !MayHaveSideEffects() &&
+  if (!worker.unconfirmed_units.empty() && !directive_.has_side_effects &&
       now - std::max(worker.assignment_time, worker.description_time) >= timings_.report_interval) {
     worker.reissued_units = std::exchange(worker.unconfirmed_units, {}).Intersect(worker.units);
     ReissueUnits(worker.reissued_units, now);
@@ -410,12 +410,12 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
       return ReleaseWorker(worker);
     return AssignHealthCheck(worker, now);
   }
-  if (MayHaveSideEffects()) CheckForHang(worker, now);
+  if (directive_.has_side_effects) CheckForHang(worker, now);
   // A copy that has lost is ended, unless a restart would take longer. A new master only assumes unit_time,
   // so the copy itself must have run for a part of that.
   const Duration age = now - worker.start_time;
   if (age < timings_.restart_time / 2 || worker.is_running_canary ||
-      (PresumesSideEffects() && !unsaved_units_.Contains(worker.units.front())) ||
+      (directive_.has_side_effects && !unsaved_units_.Contains(worker.units.front())) ||
       state_.leases().units().Contains(worker.units.front()) ||
       !worker.units.Intersect(state_.leases().units()).empty())
     return;

@@ -66,14 +66,8 @@ class SiteDispatcher {
   uint64_t CountStartableUnits(TimePoint now) const;
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
-  // If so, no unit may run twice at once.
-  bool MayHaveSideEffects() const { return directive_.has_side_effects || has_unobserved_workers_; }
-  // If so, no copy is stopped: it may be writing files that the saved execution has only read.
-  bool PresumesSideEffects() const {
-    return directive_.has_side_effects || (has_unobserved_workers_ && !directive_.has_observed_site);
-  }
   bool IsRunningStoppableCopy(const Worker& worker) const {
-    return !PresumesSideEffects() && !worker.units.empty() &&
+    return !directive_.has_side_effects && !worker.units.empty() &&
            worker.units.Subtract(worker.copied_units).empty();
   }
   void EndSession(std::optional<TimePoint> start_time);

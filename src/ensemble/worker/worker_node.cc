@@ -308,17 +308,20 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
 
 void WorkerNode::AbandonUnit(ReturnReason reason, const std::string& message) {
   CloseBatch();
-  if (!running_unit_ || outbox_.entries().empty() || !PresumesSideEffects()) {
+  if (!running_unit_ || !PresumesSideEffects()) {
     FailUnit(reason, message);
-  } else if (!delayed_return_) {
-    delayed_return_ = {.reason = reason, .message = message};
+  } else {
+    if (!delayed_return_) delayed_return_ = {.reason = reason, .message = message};
+    if (outbox_.entries().empty()) SendDelayedReturn();
   }
   BeginDrain();
 }
 
 void WorkerNode::SendDelayedReturn() {
-  if (const auto unit_return = std::exchange(delayed_return_, std::nullopt))
-    FailUnit(unit_return->reason, unit_return->message);
+  const std::optional<UnitReturn> unit_return = std::exchange(delayed_return_, std::nullopt);
+  if (!unit_return) return;
+  environment_.EndUnitProcesses();
+  FailUnit(unit_return->reason, unit_return->message);
 }
 
 void WorkerNode::SetResultType(const Type& type) {

@@ -16,6 +16,8 @@ class WorkerEnvironment {
   virtual void Send(uint16_t gateway_index, const Message& message) = 0;
   virtual TimePoint GetTime() const { return GetMonotonicTime(); }
   virtual Duration MeasureProcessorTime() const { return MeasureProcessTreeTime(); }
+  // Precedes the return of an abandoned unit with side effects, whose next attempt may start at once.
+  virtual void EndUnitProcesses() {}
 };
 
 // The protocol of one ensemble worker, without I/O: it requests units from the site's dispatcher, batches
@@ -61,6 +63,7 @@ class WorkerNode {
     CloseBatch();
   }
   bool is_draining() const { return is_draining_; }
+  bool IsPaused() const { return dispatcher_ && gateways_[*dispatcher_].state.is_paused; }
   // The worker has the shared files of the description with this content hash. Until then it takes no unit.
   void SetPreparedHash(uint64_t content_hash) {
     prepared_hash_ = content_hash;
@@ -78,7 +81,7 @@ class WorkerNode {
   // These are about the running unit.
   void ReportCheckpoint(const CheckpointReport& checkpoint);
   void RecordSideEffects();
-  // No observer sees all that the units do.
+  // The units have side effects that no observer sees.
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
   FenceExecution DescribeExecution() const {

@@ -11,6 +11,7 @@
 #include "ensemble/input/shared_file_client.h"
 #include "ensemble/worker/attempt_observation.h"
 #include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/member_processes.h"
 #include "ensemble/worker/peak_memory.h"
 #include "ensemble/worker/worker_admission.h"
 #include "wire/process_record.h"
@@ -134,6 +135,11 @@ class WorkerProcess : private WorkerEnvironment {
     SendEnsembleMessage(client_, gateway_index, message);
   }
 
+  // The code of other units runs until this process exits.
+  void EndUnitProcesses() override {
+    if (ensemble_.isolates_units) KillMemberProcesses();
+  }
+
   // The running unit continues from its checkpoint on another host.
   void RetireWorker() {
     const std::string message = "the host is about to end";
@@ -186,7 +192,7 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   bool HasContextTask() const {
-    return admission_.task() && node_.ensemble().hash != 0 && !node_.is_draining();
+    return admission_.task() && node_.ensemble().hash != 0 && !node_.is_draining() && !node_.IsPaused();
   }
 
   // Only units may precede a deferred verdict. The gateways have it by the time that it is requested again.

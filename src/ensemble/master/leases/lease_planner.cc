@@ -531,7 +531,8 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
   }
 
   for (Candidate& candidate : candidates) {
-    if (candidate.site->HasUnfencedWriters()) continue;
+    // No fence could keep its executions from the files of the originals.
+    if (candidate.site->load.has_unobserved_workers) continue;
     const bool skips_running_units = count_idle(candidate) > 0 && !may_copy_running(candidate);
     // A late lease or site may yet start its units. Those in a queue are recalled once they are late.
     const bool awaits_recall =

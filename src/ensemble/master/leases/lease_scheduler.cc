@@ -352,16 +352,6 @@ bool LeaseScheduler::HaveAllWorkersStarted(TimePoint now, Duration timeout) cons
   return true;
 }
 
-bool LeaseScheduler::HasObservedSite() const {
-  return std::ranges::any_of(sites_, [](const SiteRecord& site) {
-    return site.saved_count > 0 && !site.load.has_unobserved_workers;
-  });
-}
-
-bool LeaseScheduler::PresumesSideEffects(const SiteRecord& site) const {
-  return has_side_effects_ || (site.load.has_unobserved_workers && !HasObservedSite());
-}
-
 // Until then no site gets units in advance, or the first to connect would get them all.
 void LeaseScheduler::EndStartupIfDue(TimePoint now) {
   const bool is_restart = log_.epochs.size() > 1;
@@ -411,8 +401,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                excluded_hosts_,
                has_side_effects_,
                durations,
-               predictor_.ListClasses(std::exchange(site.repredicted_units, {})),
-               HasObservedSite()};
+               predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
   directive.launch_epoch = log_.launch_epoch;
   directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
@@ -463,9 +452,8 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     const bool is_steady_state = AreWorkersReserved();
     const bool copies_late_units = !has_side_effects_ && !is_steady_state;
     for (const SiteRecord& site : sites_) {
-      if ((!copies_late_units || site.load.has_unobserved_workers) && site.contact == SiteContact::kConnected)
+      if ((!copies_late_units && site.contact == SiteContact::kConnected) || site.load.has_unobserved_workers)
         excluded_units.Insert(site.leases.units());
-      if (site.HasUnfencedWriters()) excluded_units.Insert(site.leases.units());
       // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
       excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
     }

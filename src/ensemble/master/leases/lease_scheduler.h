@@ -104,8 +104,6 @@ class LeaseScheduler {
   void CheckSilence(SiteRecord& site, TimePoint now);
   bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   bool AreWorkersReserved() const;
-  bool HasObservedSite() const;
-  bool PresumesSideEffects(const SiteRecord& site) const;
   void HandleFenceRequest(SiteIndex index, const FenceRequest& request, TimePoint now);
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);

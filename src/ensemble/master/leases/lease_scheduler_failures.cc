@@ -27,7 +27,7 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
       common_units = common_units.Intersect(other.avoided_units);
   }
   // Another site gets a copy of those that this one keeps, if there is one.
-  if (!has_side_effects_ && !site.load.has_unobserved_workers) {
+  if (!has_side_effects_) {
     RangeSet kept_units =
         avoided_units.Subtract(common_units).Subtract(report.returned_units).Intersect({0, open_unit_count_});
     kept_units.Erase(attempts_.deferred_units());
@@ -107,7 +107,7 @@ RangeSet LeaseScheduler::SelectReferenceUnits() const {
 
 // Returns whether the site has a canary, or is about to get one.
 bool LeaseScheduler::ProvideCanary(SiteRecord& site, TimePoint now) {
-  if (PresumesSideEffects(site) || !site.IsActive()) return false;
+  if (has_side_effects_ || !site.IsActive()) return false;
   if (site.load.has_canary) return now < site.worker_time + timings_.silence_timeout;
   if (!site.load.needs_health_check) return false;
   // A program need not be able to make the inputs of an earlier round.

@@ -36,9 +36,6 @@ struct SiteRecord {
 
   bool IsActive() const { return session && contact == SiteContact::kConnected; }
 
-  // No fence can stop its executions, so it neither gets copies nor are its units copied.
-  bool HasUnfencedWriters() const { return load.has_unobserved_workers && load.has_side_effects; }
-
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
   bool is_remote = true;  // False for the master's site.

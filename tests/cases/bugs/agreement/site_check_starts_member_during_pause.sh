@@ -3,7 +3,6 @@
 # The user pauses the job. When the running member ends, the worker starts the repetition, which takes a whole member's time.
 # Expected: running units finish, and no others start (running.md).
 # CONTROL=1 gives both sites the same variables.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '[[site]]\nname = "%s"\nworkers = 1\n' s0 s1 > sites.toml
@@ -27,4 +26,7 @@ wait_until 20 has_status out "status['state'] == 'paused'" || report_setup_error
 (($(wc -l < marker.started) == 4)) || report_pass "the check has started before the pause"
 touch marker.release
 wait_until 4 has_started_count 5 && report_failure "the member with x = $(tail -n 1 marker.started) has started in a paused job"
+metacomm resume out > /dev/null || report_setup_error "the job was not resumed"
+wait $! || report_failure "exit status $? after the pause: $(tail -n 1 stderr)"
+[ -n "${CONTROL:-}" ] || (($(wc -l < marker.started) > 20)) || report_failure "the check has not run after the pause"
 report_pass "no member has started during the pause"
