@@ -222,19 +222,19 @@ BUGS = [
     ),
     (
         "no re-issue after a death",
-        "ensemble/site/site_dispatcher_failures.cc",
+        "ensemble/site/site_dispatcher.cc",
         "ReissueUnits(units.Subtract(reassigned_units), now);",
         "",
     ),
     (
         "a kill counts as a crash",
-        "ensemble/site/site_dispatcher_failures.cc",
+        "ensemble/site/site_dispatcher.cc",
         "notice && notice->IsCrash()",
         "true",
     ),
     (
         "the first assigned unit is blamed",
-        "ensemble/site/site_dispatcher_failures.cc",
+        "ensemble/site/site_dispatcher.cc",
         "if (!notice && !units.empty())",
         "if (!units.empty())",
     ),

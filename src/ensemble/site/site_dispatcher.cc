@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 
 namespace metacomm {
 namespace {
-
-// The results that may wait for a path about which nothing is known.
-constexpr double kMinResultWindowSize = 2 << 20;
 
 // A report has at most this many unit_times.
 constexpr size_t kMaxUnitTimeCount = 256;
@@ -20,8 +18,18 @@ constexpr size_t kCachedWorkerCount = 2048;
 constexpr double kMinWorkerBytesPerSecond = 20e6;
 // A larger input may not arrive within report_interval.
 constexpr size_t kMaxPromptInputSize = 256 << 10;
-// Three default intervals between checkpoints.
-constexpr Duration kCheckpointWarningTime = 6min;
+
+std::string DescribeDeath(const std::optional<ExitNotice>& notice, Duration reissue_timeout) {
+  if (!notice) {
+    return fmt::format("the worker was silent for two thirds of reissue_timeout ({:g} s)",
+                       ToSeconds(reissue_timeout));
+  }
+  std::string text = notice->signal != 0
+                         ? fmt::format("the worker was terminated by signal {} ({})", notice->signal,
+                                       strsignal(notice->signal))
+                         : fmt::format("the worker exited with status {}", notice->exit_status);
+  return notice->error_output.empty() ? text : text + "\n" + notice->error_output;
+}
 
 }  // namespace
 
@@ -37,7 +45,6 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
       environment_(environment),
       pool_(directive_, timings_),
       session_(context, term, state, pool_, environment, timings_, std::move(send_to_master)),
-      result_path_(timings_),
       worker_presence_time_(now),
       usable_worker_time_(now),
       // The first term starts from the disk, whose leases may have been saved since. The master knows which.
@@ -101,21 +108,19 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   }
   if (progress.executed_count > 0) {
     // The master waits for the first duration.
-    is_check_due_ = is_check_due_ || latest_unit_time_ == 0s;
-    latest_unit_time_ = std::max<Duration>(progress.execution_time / progress.executed_count, 1ns);
+    is_check_due_ = is_check_due_ || selector_.latest_unit_time() == 0s;
+    selector_.SetLatestUnitTime(std::max<Duration>(progress.execution_time / progress.executed_count, 1ns));
     SiteReport& report = session_.pending_report();
     report.executed_count += progress.executed_count;
     report.execution_time += progress.execution_time;
     session_.totals().success_seconds += ToSeconds(progress.execution_time);
     if (progress.executed_count == 1 && report.unit_times.size() < kMaxUnitTimeCount)
       report.unit_times[progress.latest_unit] = progress.execution_time;
-    ResolveFailures(*worker.breaker, FailureKind::kFailure);
-    worker.breaker->RecordSuccess();
-    has_latest_execution_failed_ = false;
+    failures_.RecordSuccess(worker);
     worker.is_running_canary = false;
     // A short canary answers sooner.
     if (state_.inputs().units().Contains(progress.latest_unit) &&
-        (!state_.canary() || latest_unit_time_ <= directive_.unit_time))
+        (!state_.canary() || selector_.latest_unit_time() <= directive_.unit_time))
       state_.SetCanary(progress.latest_unit);
   }
   if (directive_.has_side_effects) state_.SetCanary(std::nullopt);
@@ -128,9 +133,94 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   // After a checkpoint, start_time is that of the latest one.
   if (worker.checkpoint_progress == 0s || progress.executed_count > 0)
     pool_.SetStartTime(worker, now - progress.running_time);
-  for (const CheckpointReport& checkpoint : progress.checkpoints) HandleCheckpoint(worker, checkpoint, now);
+  for (const CheckpointReport& checkpoint : progress.checkpoints)
+    failures_.HandleCheckpoint(worker, checkpoint, now);
+  if (failures_.has_checkpoints()) selector_.RecordCheckpoints();
   pool_.AddRequest(worker, progress.requested_count);
   is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
+}
+
+void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now) {
+  const RangeSet units = unit_return.units.Intersect(worker.units);
+  if (units.empty()) return;
+  worker.units.Erase(units);
+  if (worker.fence_request && units.Contains(worker.fence_request->unit_id)) worker.fence_request.reset();
+  is_check_due_ = true;
+  if (unit_return.reason != ReturnReason::kUnstarted || (worker.is_draining && worker.units.empty()))
+    session_.totals().lost_seconds += ToSeconds(now - worker.start_time);
+  if (unit_return.reason == ReturnReason::kUnstarted ||
+      !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
+    RequeueUnits(state_.SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
+    if (worker.is_draining)
+      state_.SetState(units.Intersect(worker.copied_units).Intersect(state_.GetWaitingUnits()), kCopy);
+  } else if (unit_return.reason == ReturnReason::kPreemption) {
+    failures_.RecordPreemption(worker, units.front(), now);
+  } else if (unit_return.reason == ReturnReason::kRefusal) {
+    if (worker.is_running_canary) state_.SetCanary(std::nullopt);
+    state_.SetState(state_.SelectUnfinished(units), kRefused);
+    session_.pending_report().refusal_messages[units.front()] = unit_return.message;
+  } else {
+    failures_.RecordFailure(worker, units.front(), unit_return.reason, unit_return.message, now);
+  }
+  worker.is_running_canary = false;
+  if (worker.units.empty()) pool_.SetStartTime(worker, now);
+}
+
+void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
+                                       TimePoint now) {
+  Worker* worker = pool_.FindWorker(id);
+  const bool is_announced = notice && (notice->is_requested || notice->is_finished);
+  if (worker == nullptr) {
+    // It died with an earlier dispatcher, or while that was silent. ReissueUnaccountedUnits finds its units.
+    // The gateway that acknowledged a repeated notice has counted that death, perhaps under another counter.
+    const bool is_death =
+        id.rank != kMasterRank && !is_announced && (!notice || (notice->signal != 0 && !notice->is_repeated));
+    return state_.RecordWorkerEnd(id, is_death);
+  }
+  RangeSet units = std::exchange(worker->units, {});
+  if (!worker->is_running_canary) units = state_.SubtractHeld(std::move(units));
+  if (!units.empty()) session_.totals().lost_seconds += ToSeconds(worker->GetRunningTime(now));
+  RangeSet reassigned_units = worker->reissued_units;
+  // A copy that has started during the worker's silence is its unit's re-issue.
+  if (!notice && !units.Intersect(repeated_units_).empty()) {
+    for (const auto& [other_id, other] : pool_.workers()) {
+      if (other.connection && other.assignment_time > worker->assignment_time)
+        reassigned_units.Insert(other.units.Intersect(units));
+    }
+  }
+  reassigned_units = reassigned_units.Intersect(state_.leases()[kStarted]);
+  if (!units.empty()) reissue_time_ = now;
+  const bool is_orderly =
+      worker->is_draining || is_announced || (worker->deadline && now >= *worker->deadline);
+  state_.RecordWorkerEnd(id, !is_orderly);
+  // Its last assignment has crossed its report that it drains, so it has started none of `units`.
+  const bool has_drained = std::exchange(worker->is_draining, true) && notice && !notice->running_unit;
+  const std::string description = DescribeDeath(notice, context_.job.reissue_timeout);
+  if (!is_orderly) {
+    LogMessage(fmt::format("rank {} on host {} died with {} units: {}", id.rank, worker->host, units.size(),
+                           description.substr(0, description.find('\n'))));
+  }
+  // Without a notice, the running unit is most likely the first one.
+  std::optional<uint64_t> running_unit = notice ? notice->running_unit : std::nullopt;
+  if (!notice && !units.empty()) running_unit = units.front();
+  if (running_unit && units.Contains(*running_unit) && !worker->discarded_units.Contains(*running_unit)) {
+    units.Erase(*running_unit);
+    if (is_orderly) {
+      failures_.RecordPreemption(*worker, *running_unit, now);
+    } else {
+      if (!notice) state_.ModifyAttempts(*running_unit).has_silent_copy = true;
+      const ReturnReason reason =
+          notice && notice->IsCrash() ? ReturnReason::kFailure : ReturnReason::kInterruption;
+      failures_.RecordFailure(*worker, *running_unit, reason, description, now);
+    }
+  }
+  pool_.RemoveWorker(id);
+  const uint64_t reissue_count = reissue_count_;
+  ReissueUnits(units.Subtract(reassigned_units), now);
+  if (has_drained) reissue_count_ = reissue_count;
+  // Another worker already has these units.
+  state_.SetState(reassigned_units.Intersect(state_.leases()[kRetry]), kStarted);
+  is_check_due_ = true;
 }
 
 void SiteDispatcher::ClaimUnits(const RangeSet& units) {
@@ -139,7 +229,7 @@ void SiteDispatcher::ClaimUnits(const RangeSet& units) {
 }
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
-  delivered_size_ += update.removed_size;
+  window_.RecordDelivery(update.removed_size);
   session_.totals().duplicate_count += update.duplicate_count;
   ClaimUnits(update.added_units.Subtract(update.removed_units));
   state_.RemoveLease(update.saved_units);
@@ -155,7 +245,7 @@ void SiteDispatcher::HandleFenceRequest(Worker& worker, const FenceRequest& requ
     return other.units.Contains(request.unit_id) &&
            (!other.fence_request || other.fence_request->unit_id != request.unit_id);
   };
-  if (SelectUnfinished(RangeSet::Of(request.unit_id)).empty() ||
+  if (state_.SelectUnfinished(RangeSet::Of(request.unit_id)).empty() ||
       std::ranges::any_of(pool_.workers(), may_deliver))
     return;
   std::vector<FenceRequest>& requests = session_.pending_report().fence_requests;
@@ -171,15 +261,11 @@ void SiteDispatcher::HandleFenceGrant(const FenceGrant& grant) {
   }
 }
 
-RangeSet SiteDispatcher::SelectUnfinished(const RangeSet& units) const {
-  return state_.SubtractHeld(units.Intersect(state_.leases().units()));
-}
-
 // Another worker that has one of the units does not count: it may hang, or be silently dead.
 void SiteDispatcher::ReissueUnits(const RangeSet& candidates, TimePoint now) {
-  const RangeSet units = SelectUnfinished(candidates);
+  const RangeSet units = state_.SelectUnfinished(candidates);
   if (!units.empty()) reissue_time_ = now;
-  load_.reissue_count += units.size();
+  reissue_count_ += units.size();
   RequeueUnits(units, kReissued);
 }
 
@@ -188,7 +274,7 @@ void SiteDispatcher::RequeueUnits(const RangeSet& units, UnitState state) {
   for (const auto& [begin, end] : units.ranges()) {
     for (auto entry = state_.attempts().lower_bound(begin);
          entry != state_.attempts().end() && entry->first < end; ++entry) {
-      ScheduleRetry(entry->first);
+      failures_.ScheduleRetry(entry->first);
     }
   }
 }
@@ -274,13 +360,13 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   session_.RecordTransfer(lease.GetSize());
   is_check_due_ = true;
   const RangeSet units = GetUnits(lease.inputs);
-  window_scale_ = lease.window_scale;
+  window_.SetScale(lease.window_scale);
   state_.AddInputs(lease.inputs);
   if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
-  durations_.SetClasses(lease.durations);
+  selector_.SetDurations(lease.durations);
   const RangeSet new_units = units.Subtract(state_.leases().units());
   state_.ClearAttempts(new_units);
-  if (!new_units.empty()) check_unit_id_ = 0;
+  if (!new_units.empty()) selector_.RestartHealthChecks();
   const RangeSet queued_units = lease.kind == LeaseKind::kCopy
                                     ? state_.SubtractHeld(units.Subtract(state_.GetWaitingUnits()))
                                     : new_units;
@@ -290,7 +376,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   for (const auto& [unit_id, record] : lease.attempts) {
     if (!queued_units.Contains(unit_id)) continue;
     state_.ModifyAttempts(unit_id).Merge(record);
-    ScheduleRetry(unit_id);
+    failures_.ScheduleRetry(unit_id);
   }
   ReturnLongUnits();
 }
@@ -318,33 +404,87 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
       (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_))
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
   resume_time_ = directive.is_paused ? TimePoint::max() : now;
-  durations_.SetClasses(std::exchange(directive.changed_durations, {}));
+  selector_.SetDurations(std::exchange(directive.changed_durations, {}));
   directive.has_side_effects = directive.has_side_effects || directive_.has_side_effects;
   if (directive.has_side_effects) state_.SetCanary(std::nullopt);
   directive_ = std::move(directive);
   state_.SetSteering({directive_.is_paused, directive_.excluded_hosts, directive_.has_side_effects});
   ReturnLongUnits();
-  directive_.confirms_failures = directive_.confirms_failures || now < recovery_deadline_;
+  directive_.confirms_failures = directive_.confirms_failures || failures_.IsRecovering(now);
 }
 
-// A computed unit cannot be recalled, so a site computes no further ahead than its path can deliver well
-// before the other sites finish, or than keeps that path busy.
+void SiteDispatcher::ReturnLongUnits() {
+  const RangeSet units = selector_.SelectLongUnits();
+  session_.pending_report().avoided_units.Insert(units);
+  state_.SetState(units, kReturning);
+}
+
+// An outage of the master lifts the window.
 uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
-  const double window_size = result_path_.GetWindowSize(
-      std::max(directive_.unit_time + timings_.GetResponseTime(session_.round_trip_time(), window_scale_),
-               FromSeconds(directive_.durations.finish_seconds / 4)));
-  const double result_size = std::max(static_cast<double>(directive_.result_size), 1.0);
-  // Workers that are slower than the path must not wait for the backlog that an outage has left.
-  const PathRate rate = result_path_.GetRate();
-  const bool is_link_bound = rate.is_capacity && load_.usable_count * result_size >
-                                                     rate.bytes_per_second * ToSeconds(directive_.unit_time);
-  const double backlog_size = static_cast<double>(state_.GetBacklogSize()) -
-                              static_cast<double>(is_link_bound ? 0 : outage_backlog_size_);
-  const double free_size =
-      rate.is_capacity ? window_size - backlog_size - static_cast<double>(load_.assigned_count) * result_size
-                       : std::max(window_size, window_scale_ * kMinResultWindowSize) - backlog_size;
-  return static_cast<uint64_t>(std::clamp(std::ceil(free_size / result_size), 0.0, 1e15));
+  return window_.CountStartableUnits(load_, state_.GetBacklogSize(), session_.round_trip_time());
+}
+
+// Returns whether units remain to be assigned.
+bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
+  const auto& leases = state_.leases();
+  const UnitState state = leases[kQueued].empty() ? kCopy : kQueued;
+  const uint64_t startable_count =
+      leases[state].empty() || (state == kCopy && now < prefetch_deadline_) ? 0 : CountStartableUnits(now);
+  if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
+  if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
+  // A copy may take as long as its late original, so the canary confirms the worker's failures first. The
+  // units that it still has may also fail.
+  if (state == kCopy && leases[kReissued].empty() && state_.canary() &&
+      (!worker.units.empty() || !worker.breaker->unconfirmed_failures.empty()))
+    return true;
+  for (const UnitState source : {kReissued, state}) {
+    // Near the end of the queue, no worker takes more than its share.
+    const uint64_t count =
+        std::clamp<uint64_t>(leases[source].size() / pool_.workers().size(), 1, worker.requested_count);
+    const RangeSet units = environment_.LimitInputSize(selector_.SelectUnits(
+        worker, source, source == kReissued ? count : std::min(count, startable_count), now));
+    if (units.empty()) continue;
+    AssignUnits(worker, units, source == kReissued, now);
+    if (source != kCopy && worker.units.size() > 1)
+      prefetch_deadline_ = now + timings_.GetPrefetchReturnTime();
+    if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
+      worker.copied_units = units;
+    is_check_due_ = is_check_due_ || leases[kQueued].empty();
+    return true;
+  }
+  if (startable_count > 0 && worker.units.empty()) ReleaseWorker(worker);
+  return true;
+}
+
+// Returns whether the worker has got a unit, or is restarted for one.
+bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
+  const std::optional<uint64_t> unit_id = selector_.SelectRetry(worker, now);
+  if (!unit_id) return false;
+  const AttemptRecord& record = state_.GetAttempts(*unit_id);
+  // The last attempt needs another process, unless a health check has shown that bad units are common.
+  if (worker.failed_units.Contains(*unit_id) && record.failure_count > 0 &&
+      record.failure_count + 1 == context_.job.max_attempts && directive_.confirms_failures &&
+      worker.breaker->threshold == kBreakerThreshold) {
+    StopWorker(worker);
+  } else {
+    AssignUnits(worker, RangeSet::Of(*unit_id), true, now);
+  }
+  return true;
+}
+
+// An idle worker runs a health check if its breaker is open, or if failures await its success.
+void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
+  const CircuitBreaker& breaker = *worker.breaker;
+  const bool is_open = pool_.IsOpen(breaker);
+  if (worker.requested_count == 0 || (!is_open && breaker.unconfirmed_failures.empty())) return;
+  if (now < std::max(resume_time_, breaker.next_check_time)) return;
+  std::optional<RangeSet> units =
+      is_open ? selector_.SelectHealthCheck(breaker, session_.IsMasterResponsive(now), now) : RangeSet();
+  if (!units) return;
+  worker.is_running_canary = units->empty() && state_.canary();
+  if (worker.is_running_canary) units = RangeSet::Of(*state_.canary());
+  if (!units->empty()) AssignUnits(worker, *units, false, now);
 }
 
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
@@ -385,13 +525,54 @@ void SiteDispatcher::StopWorker(Worker& worker, const WorkerStop& stop) {
   environment_.Send(*worker.connection, TrafficClass::kBulk, stop);
 }
 
+// The site's time limit may have shrunk, which only a check can show.
+void SiteDispatcher::ReleaseWorker(Worker& worker) {
+  if (worker.start_time < check_time_) StopWorker(worker, {.releases_host = true});
+  is_check_due_ = true;
+}
+
+// A copy gets only an idle worker, but may keep it for long after other units have arrived. The youngest go
+// first.
+void SiteDispatcher::StopCopiesIfStarving(TimePoint now) {
+  const auto& leases = state_.leases();
+  const uint64_t waiting_count = leases[kQueued].size() + leases[kRetry].size() + leases[kReissued].size();
+  if (waiting_count == 0 || load_.idle_count > 0 || now < resume_time_) starvation_time_ = now;
+  if (now - starvation_time_ < std::max(timings_.silence_timeout, 2 * directive_.unit_time)) return;
+  starvation_time_ = now;
+  std::multimap<TimePoint, Worker*, std::greater<>> workers;
+  for (auto& [id, worker] : pool_.workers()) {
+    if (pool_.IsAvailable(worker) && IsRunningStoppableCopy(worker))
+      workers.emplace(worker.assignment_time, &worker);
+  }
+  uint64_t stop_count = 0;
+  for (auto entry = workers.begin(); entry != workers.end() && stop_count++ < waiting_count; ++entry)
+    StopWorker(*entry->second);
+}
+
+WorkerActivity SiteDispatcher::GetActivity(uint64_t connection, const std::string& host) {
+  if (directive_.excluded_hosts.contains(host)) return WorkerActivity::kExcluded;
+  const Worker* worker = pool_.FindWorker(connection);
+  // A quarantined worker is idle because its attempts fail.
+  if (worker == nullptr || !pool_.IsAvailable(*worker) || pool_.IsOpen(*worker->breaker))
+    return WorkerActivity::kBusy;
+  if (worker->IsIdle()) return WorkerActivity::kIdle;
+  return IsRunningStoppableCopy(*worker) ? WorkerActivity::kRunningCopy : WorkerActivity::kBusy;
+}
+
+void SiteDispatcher::PreemptCopy(uint64_t connection) {
+  Worker* worker = pool_.FindWorker(connection);
+  if (worker != nullptr && GetActivity(connection, worker->host) == WorkerActivity::kRunningCopy)
+    StopWorker(*worker);
+}
+
 // A late unit with side effects gets no copy. It is ended if it hangs, each time after twice as long.
 void SiteDispatcher::CheckForHang(Worker& worker, TimePoint now) {
   const Duration age = now - worker.start_time;
   if (age < timings_.silence_timeout || worker.hang_check_id == worker.execution_id) return;
   const auto loss_count = static_cast<int>(state_.GetAttempts(worker.units.front()).loss_count);
-  const double seconds = std::max(PredictSeconds(worker.units.front()), ToSeconds(directive_.unit_time)) *
-                         directive_.durations.max_ratio;
+  const double seconds =
+      std::max(selector_.PredictSeconds(worker.units.front()), ToSeconds(directive_.unit_time)) *
+      directive_.durations.max_ratio;
   if (ToSeconds(age) < std::ldexp(2 * seconds + ToSeconds(timings_.silence_timeout), loss_count)) return;
   worker.hang_check_id = worker.execution_id;
   StopWorker(worker, {.idle_timeout = age / 2});
@@ -406,8 +587,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   }
   if (!pool_.IsAvailable(worker)) return;
   if (worker.units.empty()) {
-    if (worker.IsIdle() && durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now))
-      return ReleaseWorker(worker);
+    if (worker.IsIdle() && selector_.IsTooLateForAnyUnit(worker, now)) return ReleaseWorker(worker);
     return AssignHealthCheck(worker, now);
   }
   if (directive_.has_side_effects) CheckForHang(worker, now);
@@ -431,8 +611,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
 
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const uint64_t backlog_size = state_.GetBacklogSize();
-  result_path_.RecordProgress(backlog_size, std::exchange(delivered_size_, 0), session_.round_trip_time(),
-                              now);
+  window_.UpdatePath(backlog_size, session_.round_trip_time(), now);
   if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
   // A check visits every worker, which takes longer for each once they exceed the processor's cache.
   const size_t worker_count = pool_.workers().size();
@@ -449,41 +628,31 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
       (load_.worker_count - std::min(load_.running_count, load_.worker_count)) * ToSeconds(now - check_time_);
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
-  durations_.Prune(state_.leases().units());
+  selector_.PruneDurations();
   repeated_units_ = repeated_units_.Intersect(state_.leases().units());
-  for (auto& [rank, breaker] : pool_.breakers()) {
-    if (!directive_.confirms_failures) ResolveFailures(breaker, FailureKind::kFailure);
-    if (now > breaker.confirmation_deadline)
-      ResolveFailures(breaker, state_.canary() ? FailureKind::kLoss : FailureKind::kNone);
-  }
+  failures_.ResolveOverdueFailures(now);
   // A host that is killed at its time limit sends no notice.
   for (const ProcessId& id : pool_.ListExpiredWorkers(now)) HandleWorkerDeath(id, std::nullopt, now);
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
   StopCopiesIfStarving(now);
 
   check_time_ = now;
-  const bool is_outage = !session_.IsMasterResponsive(now);
-  outage_backlog_size_ = is_outage ? backlog_size : std::min(outage_backlog_size_, backlog_size);
-  if (is_outage) result_path_.DiscountOutage(timings_.silence_timeout, now);
-  // What an outage has left is no sign of a slow path.
-  const uint64_t judged_size = result_path_.GetRate().is_capacity
-                                   ? backlog_size
-                                   : std::min(backlog_size, backlog_size - outage_backlog_size_ + 1);
+  const Duration backlog_delay = window_.JudgeBacklog(backlog_size, !session_.IsMasterResponsive(now), now);
   load_ = {.backlog_count = state_.GetBacklogCount(),
            .backlog_size = backlog_size,
-           .backlog_delay = FromSeconds(result_path_.EstimateDelay(judged_size, directive_.input_rate, now)),
-           .result_rate = result_path_.GetRate(),
+           .backlog_delay = backlog_delay,
+           .result_rate = window_.GetRate(),
            .input_capacity = state_.GetInputCapacity(),
            .shared_size = state_.GetSharedSize(),
            .missing_shared_size = state_.GetMissingSharedSize(),
            .deaths = state_.deaths(),
-           .reissue_count = load_.reissue_count,
+           .reissue_count = reissue_count_ + failures_.retry_count(),
            .needs_health_check = !state_.leases()[kUnconfirmed].empty(),
            .has_canary = state_.canary().has_value(),
            .has_side_effects = directive_.has_side_effects,
-           .has_checkpoints = has_checkpoints_,
+           .has_checkpoints = failures_.has_checkpoints(),
            .time_limit = load_.time_limit,
-           .warning = now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "",
+           .warning = failures_.GetWarning(now),
            .has_unobserved_workers = has_unobserved_workers_};
   pool_.CountWorkers(load_);
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};

@@ -56,6 +56,10 @@ class SiteState {
 
   // Returns those of `units` whose results no gateway holds.
   RangeSet SubtractHeld(RangeSet units) const;
+  // Likewise, but only leased ones.
+  RangeSet SelectUnfinished(const RangeSet& units) const {
+    return SubtractHeld(units.Intersect(leases_.units()));
+  }
   RangeSet GetHeldUnits() const;
   uint64_t GetBacklogSize() const;
   uint64_t GetBacklogCount() const;

@@ -7,6 +7,9 @@
 
 namespace metacomm {
 
+// A host with this share of its site's time limit left starts any unit, since no other host could do better.
+constexpr double kNewHostShare = 0.9;
+
 // A dispatcher's record of its site's workers: their units, their requests and their health.
 class WorkerPool {
  public:

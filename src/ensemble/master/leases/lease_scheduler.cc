@@ -50,35 +50,30 @@ LeaseScheduler::LeaseScheduler(const JobDescription& job, const LogState& log, E
   sites_.at(job.master_site).is_remote = false;
 }
 
-RangeSet LeaseScheduler::SelectWithoutOutcome(const RangeSet& units) const {
-  return units.Subtract(log_.saved_units).Subtract(log_.failed_units).Subtract(log_.withdrawn_units);
-}
-
 void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   // Units that are added while others lack an outcome join their round.
-  if (unleased_units_.empty() && attempts_.deferred_units().empty() &&
+  if (round_.unleased_units.empty() && attempts_.deferred_units().empty() &&
       std::ranges::all_of(sites_, [&](const SiteRecord& site) {
-        return site.leases.units().empty() || site.leases.units().front() >= open_unit_count_;
+        return site.leases.units().empty() || site.leases.units().front() >= round_.end_unit;
       })) {
-    round_units_ = {};
-    outage_ = {round_start_time_ = plan_time_};
+    round_.units = {};
+    outages_.RecordProgress(round_.start_time = plan_time_);
   }
-  const RangeSet units(std::exchange(open_unit_count_, unit_count), unit_count);
-  round_units_.Insert(units);
-  next_preview_time_ = {};
+  const RangeSet units(std::exchange(round_.end_unit, unit_count), unit_count);
+  round_.units.Insert(units);
+  previews_.RecordNewUnits();
   RequeueUnits(units);
 }
 
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
   SetCurrentGeneration(ensemble_, log_.generations);
-  outage_ = {round_start_time_ = plan_time_};
+  outages_.RecordProgress(round_.start_time = plan_time_);
   attempts_.EraseRecords(units);
+  restrictions_.EraseUnits(units);
   for (SiteRecord& site : sites_) {
-    for (RangeSet* set :
-         {&site.refused_units, &site.avoided_units, &site.outlasting_units, &site.directive.finished_units})
-      set->Erase(units);
+    site.directive.finished_units.Erase(units);
     // The site may still be running them. Its next session claims those, and returns the others.
-    const RangeSet restored_units = SelectWithoutOutcome(site.withdrawn_units.Intersect(units));
+    const RangeSet restored_units = SelectWithoutOutcome(log_, site.withdrawn_units.Intersect(units));
     site.withdrawn_units.Erase(restored_units);
     site.leases.SetState(restored_units, kStarted);
     if (site.session) SendTransfer(site, ensemble_, {}, ensemble_.tail.size());
@@ -210,6 +205,26 @@ void LeaseScheduler::HandleFenceRequest(SiteIndex index, const FenceRequest& req
   });
 }
 
+void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now) {
+  SiteRecord& site = sites_[index];
+  for (const auto& [unit_id, record] : report.attempts) {
+    if (log_.HasOutcome(unit_id) || !site.leases.units().Contains(unit_id)) continue;
+    if (log_.job && unit_id >= log_.job->unit_count) continue;  // A retry has removed its round.
+    const std::optional<AttemptCounts> counts = attempts_.MergeRecord(index, unit_id, record, now);
+    if (counts && !outages_.provisional_units().Contains(unit_id))
+      environment_.AppendAttempts(unit_id, *counts);
+  }
+  outages_.RecordFailedUnits(report.failed_units);
+  RangeSet kept_units = restrictions_.RecordReport(index, report).Intersect({0, round_.end_unit});
+  // Another site gets a copy of those that this one keeps, if there is one.
+  if (has_side_effects_) return;
+  kept_units.Erase(attempts_.deferred_units());
+  for (const SiteRecord& other : sites_) {
+    if (&other != &site) kept_units.Erase(other.leases.units());
+  }
+  round_.unleased_units.Insert(kept_units);
+}
+
 void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
   site.input_path.RecordProgress(site.GetUnconfirmedSize(), delivered_size, site.load.round_trip_time, now);
   for (; !site.transfers.empty() && site.transfers.front().end_offset <= site.load.received_size;
@@ -217,12 +232,12 @@ void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size,
     const RangeSet& units = site.transfers.front().units;
     site.leases.SetState(units.Intersect(site.leases[kInTransit]), kStarted);
     // The directive that announced an outcome may have overtaken the lease.
-    site.directive.finished_units.Insert(units.Subtract(SelectWithoutOutcome(units)));
+    site.directive.finished_units.Insert(units.Subtract(SelectWithoutOutcome(log_, units)));
   }
 }
 
 void LeaseScheduler::ClaimUnits(SiteRecord& site, const RangeSet& units) {
-  const RangeSet open_units = SelectWithoutOutcome(units);
+  const RangeSet open_units = SelectWithoutOutcome(log_, units);
   site.directive.finished_units.Insert(units.Subtract(open_units));
   const RangeSet new_units = open_units.Subtract(site.leases.units());
   // A stale dispatcher, or a restart of the master, can give a unit to two sites.
@@ -232,29 +247,22 @@ void LeaseScheduler::ClaimUnits(SiteRecord& site, const RangeSet& units) {
     for (SiteRecord* holder : {&site, &other}) holder->directive.recalled_units.Insert(shared_units);
   }
   site.leases.SetState(new_units, kStarted);
-  unleased_units_.Erase(new_units);
+  round_.unleased_units.Erase(new_units);
 }
 
 void LeaseScheduler::RequeueUnits(const RangeSet& candidates) {
   has_changed_ = true;
-  RangeSet units = SelectWithoutOutcome(candidates.Intersect({0, open_unit_count_}));
+  RangeSet units = SelectWithoutOutcome(log_, candidates.Intersect({0, round_.end_unit}));
   if (units.empty()) return;
   units.Erase(attempts_.deferred_units());
-  std::optional<RangeSet> refused_units;
-  for (size_t index = 0; index < sites_.size(); ++index) {
-    units.Erase(sites_[index].leases.units());
-    if (job_.sites[index].worker_count == 0 && sites_[index].load.worker_count == 0) continue;
-    refused_units = sites_[index].refused_units.Intersect(refused_units.value_or(units));
-  }
-  unleased_units_.Insert(units);
+  for (const SiteRecord& site : sites_) units.Erase(site.leases.units());
+  round_.unleased_units.Insert(units);
   predictor_.index().SetClasses(predictor_.ListClasses(units.Intersect(predictor_.known_units())));
-  units.Intersect(refused_units.value_or(RangeSet())).ForEach([&](uint64_t unit_id) {
-    FailUnit(UnitFailure(refusals_.at(unit_id)));
-  });
+  for (const UnitFailure& failure : restrictions_.ListRefusals(units)) FailUnit(failure);
 }
 
 void LeaseScheduler::FailUnit(const UnitFailure& failure) {
-  unleased_units_.Erase(failure.unit_id);
+  round_.unleased_units.Erase(failure.unit_id);
   attempts_.EraseRecords(RangeSet::Of(failure.unit_id));
   ++failure_count_;
   if (!log_.HasOutcome(failure.unit_id)) environment_.AppendFailure(failure);
@@ -264,7 +272,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
   recent_outcomes_[plan_time_] += units.size();
   if (site_index && *site_index < sites_.size()) {
     sites_[*site_index].saved_count += units.size();
-    outage_ = {plan_time_};
+    outages_.RecordProgress(plan_time_);
   }
   for (SiteRecord& site : sites_) {
     const RangeSet leased_units = site.leases.units().Intersect(units);
@@ -275,22 +283,18 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
       // Its storage may have limited its queue.
       has_changed_ = has_changed_ || site.leases[kQueued].size() <= site.load.usable_count;
     }
-    for (RangeSet* set : {&site.refused_units, &site.avoided_units, &site.outlasting_units})
-      set->Erase(units);
   }
-  unleased_units_.Erase(units);
-  tried_units_.Erase(units);
-  provisional_units_.Erase(units);
-  for (const auto& [begin, end] : units.ranges())
-    refusals_.erase(refusals_.lower_bound(begin), refusals_.lower_bound(end));
+  round_.unleased_units.Erase(units);
+  outages_.EraseUnits(units);
+  restrictions_.EraseUnits(units);
   attempts_.EraseRecords(units);
   fences_.EraseRecords(units);
 }
 
 void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
-  METACOMM_CHECK(request.units.back() < open_unit_count_);
+  METACOMM_CHECK(request.units.back() < round_.end_unit);
   request.session = site.session.value();
-  request.needs_features = NeedsFeatures();
+  request.needs_features = previews_.NeedsFeatures();
   ++site.input_request_count;
   environment_.MakeInputs(std::move(request));
 }
@@ -299,8 +303,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
                                   Duration production_time, TimePoint now) {
   for (const auto& [unit_id, features] : request.features) predictor_.AddFeatures(unit_id, features);
   if (request.is_preview) {
-    is_previewing_ = false;
-    preview_time_ = std::max<Duration>(production_time / request.units.size(), 1ns);
+    previews_.RecordPreview(request.units.size(), production_time);
     for (SiteRecord& site : sites_)
       site.repredicted_units.Insert(request.units.Intersect(site.leases.units()));
     has_changed_ = true;
@@ -326,6 +329,19 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   ConfirmTransfers(site, 0, now);
 }
 
+// No worker gets a withheld input, so it counts against none.
+void LeaseScheduler::HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now) {
+  if (request.kind == LeaseKind::kCanary) return;  // OutageDetector selects another one.
+  for (const auto& [unit_id, reason] : request.withholding_reasons) {
+    if (log_.HasOutcome(unit_id)) continue;
+    attempts_.RecordWithheldInput(unit_id, reason, now);
+    round_.unleased_units.Erase(unit_id);
+    // The site that was to get a copy may itself have the original, so it keeps the lease.
+    if (request.kind == LeaseKind::kCopy && site.leases[kInTransit].Contains(unit_id))
+      site.leases.SetState(RangeSet::Of(unit_id), kStarted);
+  }
+}
+
 void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size) {
   site.transfers.push_back({std::move(units), site.sent_size += size});
   environment_.SendToSite(site.gateway_index, site.session.value(), message);
@@ -342,32 +358,22 @@ void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
   RequeueUnits(std::exchange(site.leases, {}).units());
 }
 
-// After `timeout`, one worker of each site is enough.
-bool LeaseScheduler::HaveAllWorkersStarted(TimePoint now, Duration timeout) const {
-  for (size_t index = 0; index < sites_.size(); ++index) {
-    const uint32_t count =
-        std::min(job_.sites[index].worker_count, now < start_time_ + timeout ? UINT32_MAX : 1);
-    if (sites_[index].max_worker_count < count) return false;
-  }
-  return true;
-}
-
 // Until then no site gets units in advance, or the first to connect would get them all.
 void LeaseScheduler::EndStartupIfDue(TimePoint now) {
   const bool is_restart = log_.epochs.size() > 1;
-  is_starting_ =
-      now < start_time_ + timings_.restart_time &&
-      (std::ranges::any_of(sites_, IsWaiting) || !HaveAllWorkersStarted(now, timings_.restart_time));
+  is_starting_ = now < start_time_ + timings_.restart_time &&
+                 (std::ranges::any_of(sites_, IsWaiting) ||
+                  !HaveAllWorkersStarted(job_, sites_, now >= start_time_ + timings_.restart_time));
   if (is_starting_ || !is_restart) return;
   // Units are leased in ascending order, so a site that is still silent can only hold units that lie below,
   // or little above, the highest one known to have been leased.
   uint64_t end = log_.saved_units.empty() ? 0 : log_.saved_units.back();
   for (const SiteRecord& site : sites_)
     end = std::max(end, site.leases.units().empty() ? 0 : site.leases.units().back());
-  const RangeSet unclaimed_units = unleased_units_.Intersect({0, end});
+  const RangeSet unclaimed_units = round_.unleased_units.Intersect({0, end});
   for (SiteRecord& site : sites_ | std::views::filter(IsWaiting)) {
     site.leases.SetState(unclaimed_units, kStarted);
-    unleased_units_.Erase(unclaimed_units);
+    round_.unleased_units.Erase(unclaimed_units);
   }
 }
 
@@ -381,7 +387,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
       !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
       durations.due_seconds < 0.8 * directive.durations.due_seconds ||
       durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
-      directive.is_paused != is_paused_ || directive.confirms_failures != outage_.confirms_failures ||
+      directive.is_paused != is_paused_ || directive.confirms_failures != outages_.confirms_failures() ||
       directive.has_side_effects != has_side_effects_ || directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
@@ -397,7 +403,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                static_cast<uint64_t>(costs.result_size),
                site.input_path.GetRate(),
                is_paused_,
-               outage_.confirms_failures,
+               outages_.confirms_failures(),
                excluded_hosts_,
                has_side_effects_,
                durations,
@@ -409,10 +415,66 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   directive.changed_durations = {};
 }
 
+void LeaseScheduler::ProvideCanaries(TimePoint now) {
+  if (std::ranges::none_of(sites_, [](const SiteRecord& site) { return site.load.needs_health_check; }))
+    return;
+  bool has_canary = false;
+  for (SiteRecord& site : sites_) {
+    if (has_side_effects_) break;
+    OutageDetector::CanaryPlan plan = outages_.PlanCanary(site, now);
+    has_canary = has_canary || plan.has_canary;
+    if (plan.units.empty()) continue;
+    site.canaries.Insert(plan.units);
+    RequestInputs(site, {.units = plan.units.TakeFirst(1), .kind = LeaseKind::kCanary});
+  }
+  if (!has_canary) outages_.UpdateConfirmation(now);
+}
+
+void LeaseScheduler::ResolveDeferredUnits(TimePoint now) {
+  if (attempts_.deferred_units().empty()) return;
+  const auto has_queue = [](const SiteRecord& site) {
+    return site.IsActive() && site.load.usable_count > 0 &&
+           site.leases[kQueued].size() > site.load.usable_count;
+  };
+  if (round_.unleased_units.empty() && std::ranges::none_of(sites_, has_queue))
+    RequeueUnits(attempts_.TakeUnitsToRunLast());
+  const bool has_other_work =
+      !SelectWithoutOutcome(log_, round_.units).Subtract(attempts_.deferred_units()).empty();
+  const Duration unit_time = FromSeconds(planner_.EstimateCosts(job_.master_site).seconds);
+  const RangeSet held_units =
+      has_other_work && !outages_.confirms_failures() ? outages_.provisional_units() : RangeSet();
+  RangeSet retried_units;
+  for (const UnitFailure& failure : attempts_.FindFailures(held_units, has_other_work, unit_time, now)) {
+    if (outages_.confirms_failures() && outages_.provisional_units().Contains(failure.unit_id)) {
+      retried_units.Insert(failure.unit_id);
+    } else {
+      FailUnit(failure);
+    }
+  }
+  if (retried_units.empty()) return;
+  attempts_.EraseRecords(retried_units);
+  outages_.EraseUnits(retried_units);
+  RequeueUnits(retried_units);
+}
+
+bool LeaseScheduler::UpdatePredictions(TimePoint now) {
+  if (now >= prune_time_ + timings_.silence_timeout && !predictor_.known_units().empty()) {
+    prune_time_ = now;
+    predictor_.Prune(SelectWithoutOutcome(log_, predictor_.known_units()));
+  }
+  const RangeSet changed_units = predictor_.UpdatePredictions();
+  for (SiteRecord& site : sites_) site.repredicted_units.Insert(changed_units.Intersect(site.leases.units()));
+  if (is_paused_) return false;
+  PreviewPlanner::Plan plan = previews_.PlanPreview(now);
+  if (!plan.units.empty())
+    environment_.MakeInputs({.units = std::move(plan.units), .needs_features = true, .is_preview = true});
+  return plan.delays_leases;
+}
+
 // A program may respond to each outcome with a new unit, so a worker that has just ended one is not spare.
 bool LeaseScheduler::AreWorkersReserved() const {
   if (log_.addition_position == 0) return false;
-  uint64_t busy_count = unleased_units_.size(), usable_count = 0;
+  uint64_t busy_count = round_.unleased_units.size(), usable_count = 0;
   for (const auto& [time, count] : recent_outcomes_) busy_count += count;
   for (const SiteRecord& site : sites_) {
     if (site.contact != SiteContact::kConnected) continue;
@@ -424,8 +486,43 @@ bool LeaseScheduler::AreWorkersReserved() const {
   return busy_count >= usable_count;
 }
 
+std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
+  // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
+  RangeSet excluded_units(round_.end_unit, UINT64_MAX);
+  excluded_units.Insert(attempts_.deferred_units());
+  const bool is_steady_state = AreWorkersReserved();
+  const bool copies_late_units = !has_side_effects_ && !is_steady_state;
+  for (const SiteRecord& site : sites_) {
+    if ((!copies_late_units && site.contact == SiteContact::kConnected) || site.load.has_unobserved_workers)
+      excluded_units.Insert(site.leases.units());
+    // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
+    excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(log_, site.leases.units())));
+  }
+  RangeSet leasable_units =
+      round_.unleased_units.Subtract(restrictions_.SelectUnrunnableUnits(round_.unleased_units));
+  if (job_.measures_links) {
+    const RangeSet trial_units = SelectWithoutOutcome(log_, SelectTrialUnits(round_.end_unit));
+    if (!trial_units.empty()) leasable_units = leasable_units.Intersect(trial_units);
+  }
+  std::vector<RangeSet> health_check_units;
+  health_check_units.reserve(sites_.size());
+  for (const SiteRecord& site : sites_) {
+    OutageDetector::HealthCheckPlan plan = outages_.PlanHealthChecks(site, leasable_units);
+    leasable_units.Erase(plan.leased_units);
+    sites_[plan.donor].RecallUnits(plan.recalled_units);
+    health_check_units.push_back(std::move(plan.leased_units));
+  }
+  std::vector<LeasePlanner::SitePlan> plans =
+      planner_.PlanLeases(std::move(leasable_units), excluded_units,
+                          is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    if (!health_check_units[index].empty()) plans[index] = {health_check_units[index]};
+  }
+  return plans;
+}
+
 TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
-  size_t worker_count = 0, range_count = unleased_units_.ranges().size();
+  size_t worker_count = 0, range_count = round_.unleased_units.ranges().size();
   for (const SiteRecord& site : sites_) {
     worker_count += site.load.worker_count;
     range_count += site.leases[kQueued].ranges().size();
@@ -434,54 +531,32 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   const TimePoint due_time =
       plan_time_ + std::max(min_interval, has_changed_ ? 0s : timings_.report_interval);
   if (now < due_time) return due_time;
-  UpdateStallDuration(now - std::exchange(plan_time_, now), now);
+  const Duration interval = now - std::exchange(plan_time_, now);
+  if (is_paused_) {
+    stalls_.ResetDuration();
+  } else {
+    stalls_.UpdateDuration(interval, outages_.progress_time(), now);
+  }
   for (SiteRecord& site : sites_) CheckSilence(site, now);
   if (is_starting_) EndStartupIfDue(now);
   recent_outcomes_.erase(recent_outcomes_.begin(),
                          recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
-  UpdateConfirmation(now);
+  ProvideCanaries(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
   // A restarted master first learns what the sites have leased from its predecessor.
   const bool awaits_claims = is_starting_ && log_.epochs.size() > 1 && std::ranges::any_of(sites_, IsWaiting);
   const bool awaits_preview = UpdatePredictions(now);
-  if (!is_paused_ && !awaits_claims && !awaits_preview) {
-    // While it replays earlier rounds, the sites hold units whose inputs the program cannot make yet.
-    RangeSet excluded_units(open_unit_count_, UINT64_MAX);
-    excluded_units.Insert(attempts_.deferred_units());
-    const bool is_steady_state = AreWorkersReserved();
-    const bool copies_late_units = !has_side_effects_ && !is_steady_state;
-    for (const SiteRecord& site : sites_) {
-      if ((!copies_late_units && site.contact == SiteContact::kConnected) || site.load.has_unobserved_workers)
-        excluded_units.Insert(site.leases.units());
-      // A unit stays leased until its outcome is durable, which an unreachable replica can delay.
-      excluded_units.Insert(site.leases.units().Subtract(SelectWithoutOutcome(site.leases.units())));
-    }
-    RangeSet leasable_units = unleased_units_.Subtract(SelectUnrunnableUnits());
-    if (job_.measures_links) {
-      const RangeSet trial_units = SelectWithoutOutcome(SelectTrialUnits(open_unit_count_));
-      if (!trial_units.empty()) leasable_units = leasable_units.Intersect(trial_units);
-    }
-    std::vector<RangeSet> health_check_units;
-    health_check_units.reserve(sites_.size());
-    for (const SiteRecord& site : sites_)
-      health_check_units.push_back(ReserveHealthCheckUnits(site, leasable_units));
-    plans = planner_.PlanLeases(std::move(leasable_units), excluded_units,
-                                is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
-    for (size_t index = 0; index < sites_.size(); ++index) {
-      if (!health_check_units[index].empty()) plans[index] = {health_check_units[index]};
-    }
-  }
+  if (!is_paused_ && !awaits_claims && !awaits_preview) plans = PlanLeases(now);
   for (size_t index = 0; index < sites_.size(); ++index) {
     SiteRecord& site = sites_[index];
     LeasePlanner::SitePlan& plan = plans[index];
     if (!site.IsActive()) continue;
-    site.directive.recalled_units.Insert(plan.recalled_units.Subtract(site.recalled_units));
-    site.recalled_units.Insert(plan.recalled_units);
+    site.RecallUnits(plan.recalled_units);
     SendDirective(index, now);
     if (plan.leased_units.empty()) continue;
     if (plan.kind == LeaseKind::kCopy) reissue_count_ += plan.leased_units.size();
-    unleased_units_.Erase(plan.leased_units);
+    round_.unleased_units.Erase(plan.leased_units);
     site.leases.SetState(plan.leased_units, kInTransit);
     RequestInputs(site, {{}, std::move(plan.leased_units), plan.size_limit, plan.kind});
   }
@@ -494,21 +569,6 @@ std::optional<double> LeaseScheduler::EstimateRemainingSeconds() const {
   // The forecasts take each unit for a success.
   return planner_.EstimateRemainingSeconds((1 + failure_seconds_ / success_seconds_) /
                                            (1 + failure_count_ / success_count_));
-}
-
-uint64_t LeaseScheduler::CountStartableUnits(SiteIndex index) const {
-  if (is_paused_) return 0;
-  const auto count_acceptable = [&, &site = sites_[index]](const RangeSet& units) {
-    return units.size() - units.Intersect(site.refused_units).size() -
-           units.Intersect(site.outlasting_units).size();
-  };
-  uint64_t count = count_acceptable(unleased_units_);
-  for (const SiteRecord& site : sites_) {
-    count += site.contact == SiteContact::kConnected
-                 ? count_acceptable(site.leases[kInTransit]) + count_acceptable(site.leases[kQueued])
-                 : count_acceptable(site.leases.units());
-  }
-  return count;
 }
 
 std::vector<RunningUnit> LeaseScheduler::ListRunningUnits(TimePoint now) const {

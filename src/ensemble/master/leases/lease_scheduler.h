@@ -1,8 +1,9 @@
 #pragma once
 
-#include "ensemble/master/leases/attempt_tracker.h"
 #include "ensemble/master/leases/fence_arbiter.h"
-#include "ensemble/master/leases/lease_planner.h"
+#include "ensemble/master/leases/outage_detector.h"
+#include "ensemble/master/leases/preview_planner.h"
+#include "ensemble/master/leases/stall_monitor.h"
 
 namespace metacomm {
 
@@ -77,12 +78,13 @@ class LeaseScheduler {
 
   // The oldest first. A unit appears once it has run for a report interval.
   std::vector<RunningUnit> ListRunningUnits(TimePoint now) const;
-  // Why no result can be expected: every worker is quarantined, or no site can run the remaining units.
-  std::optional<std::string> GetStallCause() const;
-  bool HasStallTimedOut() const { return stall_duration_ > job_.stall_timeout; }
-  std::vector<std::string> ListWarnings() const;
-  // The units that `site` could start now if it had more workers.
-  uint64_t CountStartableUnits(SiteIndex site) const;
+  // See StallMonitor for these four.
+  std::optional<std::string> GetStallCause() const { return stalls_.GetStallCause(); }
+  bool HasStallTimedOut() const { return stalls_.HasTimedOut(); }
+  std::vector<std::string> ListWarnings() const { return stalls_.ListWarnings(); }
+  uint64_t CountStartableUnits(SiteIndex site) const {
+    return is_paused_ ? 0 : stalls_.CountStartableUnits(site);
+  }
   // Until each open unit has an outcome, with the workers and links that the sites have now.
   std::optional<double> EstimateRemainingSeconds() const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
@@ -95,39 +97,25 @@ class LeaseScheduler {
   void HandleHello(SiteIndex index, uint16_t gateway_index, const SessionId& session, const SiteHello& hello,
                    TimePoint now);
   void HandleReport(SiteIndex index, const SiteReport& report, TimePoint now);
+  void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
   void ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now);
   void ClaimUnits(SiteRecord& site, const RangeSet& units);
-  RangeSet SelectWithoutOutcome(const RangeSet& units) const;
   // Makes those of `candidates` available that no site has and that have no outcome.
   void RequeueUnits(const RangeSet& candidates);
   void FailUnit(const UnitFailure& failure);
   void CheckSilence(SiteRecord& site, TimePoint now);
-  bool HaveAllWorkersStarted(TimePoint now, Duration timeout) const;
   bool AreWorkersReserved() const;
   void HandleFenceRequest(SiteIndex index, const FenceRequest& request, TimePoint now);
   void EndStartupIfDue(TimePoint now);
   void RequestInputs(SiteRecord& site, InputRequest request);
+  void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
   void SendTransfer(SiteRecord& site, const Message& message, RangeSet units, uint64_t size);
   void SendDirective(SiteIndex index, TimePoint now);
-
-  // lease_scheduler_prediction.cc
-  bool NeedsFeatures() const;
+  void ProvideCanaries(TimePoint now);
+  void ResolveDeferredUnits(TimePoint now);
   // Returns whether leases should wait for a preview.
   bool UpdatePredictions(TimePoint now);
-
-  // lease_scheduler_failures.cc
-  void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
-  void ResolveDeferredUnits(TimePoint now);
-  RangeSet SelectUnrunnableUnits() const;
-  RangeSet SelectReferenceUnits() const;
-  bool ProvideCanary(SiteRecord& site, TimePoint now);
-  RangeSet ReserveHealthCheckUnits(const SiteRecord& site, RangeSet& leasable_units);
-  bool IsSuccessExpected(TimePoint now) const;
-  void UpdateConfirmation(TimePoint now);
-  // How long after the latest success failures need confirmation without a canary.
-  Duration GetOutageTimeout(uint64_t remaining_unit_count) const;
-  void UpdateStallDuration(Duration interval, TimePoint now);
-  void HandleWithheldInputs(SiteRecord& site, const InputRequest& request, TimePoint now);
+  std::vector<LeasePlanner::SitePlan> PlanLeases(TimePoint now);
 
   const JobDescription& job_;
   const LogState& log_;
@@ -136,29 +124,17 @@ class LeaseScheduler {
   const SchedulerTimings timings_;
   const TimePoint start_time_;
   std::vector<SiteRecord> sites_;
+  OpenRound round_;
   DurationPredictor predictor_;
-  bool is_previewing_ = false;
-  Duration preview_time_{};  // Per unit. Zero before the first preview.
-  TimePoint prune_time_, next_preview_time_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
   FenceArbiter fences_{log_, sites_};
+  PreviewPlanner previews_{job_, timings_, round_, sites_, predictor_, planner_};
+  UnitRestrictions restrictions_{job_, log_, sites_};
+  OutageDetector outages_{job_, log_, timings_, round_, sites_, attempts_, start_time_};
+  StallMonitor stalls_{job_, log_, round_, sites_, attempts_, restrictions_, start_time_};
 
-  RangeSet round_units_;
-  uint64_t open_unit_count_ = 0;
-  RangeSet unleased_units_;
-  std::map<uint64_t, UnitFailure> refusals_;  // The latest of each unit that a site has in refused_units.
-  TimePoint round_start_time_;
-  // As of the latest success, round or generation.
-  struct Outage {
-    TimePoint start_time;
-    bool confirms_failures = true;
-  } outage_;
-  RangeSet tried_units_;  // They have no outcome, and an execution has failed.
-  // Their failures may have counted during an outage. They fail only once no other unit is left, after a
-  // success they get their attempts again, and the log does not have their counts.
-  RangeSet provisional_units_;
-  Duration stall_duration_{};
+  TimePoint prune_time_;  // Of predictor_.
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;
   bool has_side_effects_ = false;

@@ -38,6 +38,12 @@ struct SiteRecord {
 
   uint64_t GetUnconfirmedSize() const { return sent_size - load.received_size; }
 
+  // The next directive names those that no recent one has.
+  void RecallUnits(const RangeSet& units) {
+    directive.recalled_units.Insert(units.Subtract(recalled_units));
+    recalled_units.Insert(units);
+  }
+
   bool is_remote = true;  // False for the master's site.
   SiteContact contact = SiteContact::kWaiting;
   bool is_retired = false;  // It was removed from the configuration, so it holds no lease.

@@ -1,0 +1,93 @@
+#include "ensemble/site/unit_selector.h"
+
+#include <cmath>
+
+namespace metacomm {
+namespace {
+
+// With checkpoints, an attempt needs only this long.
+constexpr Duration kMinCheckpointedTime = 2s;
+// The end of a large allocation leaves thousands of retries, and as many workers whose time is too short.
+constexpr uint32_t kMaxTooLongRetryCount = 16;
+
+RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
+  RangeSet selection;
+  for (auto range = units.ranges().begin(); range != units.ranges().end() && selection.size() < count;
+       ++range)
+    selection.Insert(range->first, std::min(range->second, range->first + count - selection.size()));
+  return selection;
+}
+
+}  // namespace
+
+using enum UnitState;
+
+double UnitSelector::PredictSeconds(uint64_t unit_id) const {
+  if (const auto seconds = durations_.FindSeconds(unit_id))
+    return *seconds * directive_.durations.site_factor;
+  return ToSeconds(directive_.durations.is_measured ? directive_.unit_time : latest_unit_time_);
+}
+
+double UnitSelector::GetAdmittedSeconds(const Worker& worker, TimePoint now) const {
+  if (!worker.deadline) return INFINITY;
+  const Duration remaining_time = *worker.deadline - now;
+  if (remaining_time >= kNewHostShare * load_.time_limit) return INFINITY;
+  if (has_checkpoints_) return remaining_time >= kMinCheckpointedTime ? INFINITY : -1;
+  return ToSeconds(remaining_time) / directive_.durations.likely_ratio;
+}
+
+RangeSet UnitSelector::SelectUnits(const Worker& worker, UnitState state, uint64_t count, TimePoint now) {
+  const double max_seconds = GetAdmittedSeconds(worker, now);
+  const RangeSet& queue = state_.leases()[state];
+  const auto select_longest = [&](double min_seconds) {
+    const double factor = directive_.durations.site_factor;
+    return state == kQueued ? durations_.SelectLongest(queue, min_seconds / factor, max_seconds / factor, 1)
+                            : RangeSet();
+  };
+  if (queue.empty() || count == 0) return {};
+  if (RangeSet units = select_longest(directive_.durations.due_seconds); !units.empty()) return units;
+  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirst(queue, count) : select_longest(0);
+}
+
+std::optional<uint64_t> UnitSelector::SelectRetry(const Worker& worker, TimePoint now) const {
+  const double max_seconds = GetAdmittedSeconds(worker, now);
+  uint32_t too_long_count = 0;
+  for (const auto& [begin, end] : state_.leases()[kRetry].ranges()) {
+    for (uint64_t unit_id = begin; unit_id < end; ++unit_id) {
+      const AttemptRecord& record = state_.GetAttempts(unit_id);
+      if (!pool_.IsSuitableFor(worker, record, now)) continue;
+      // Each preemption shows that the prediction was too short, and hosts near their limit ask most often.
+      if (std::ldexp(PredictSeconds(unit_id), static_cast<int>(record.preemption_count)) <= max_seconds)
+        return unit_id;
+      if (++too_long_count == kMaxTooLongRetryCount) return std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+// The canary may itself be at fault, so every second check is a waiting unit, in descending order.
+std::optional<RangeSet> UnitSelector::SelectHealthCheck(const CircuitBreaker& breaker,
+                                                        bool is_master_responsive, TimePoint now) {
+  const bool takes_waiting_unit = !state_.canary() || breaker.failed_check_count % 2 == 1;
+  RangeSet units = takes_waiting_unit ? state_.GetWaitingUnits() : RangeSet();
+  if (!units.empty() && units.front() >= check_unit_id_) {
+    // Until the master can send a canary, all workers would repeat the same few bad units.
+    if (!state_.canary() && !is_master_responsive && now < check_cycle_time_ + timings_.silence_timeout)
+      return std::nullopt;
+    check_cycle_time_ = now;
+  } else {
+    units.Erase(check_unit_id_, UINT64_MAX);
+  }
+  units = units.TakeLast(1);
+  if (!units.empty()) check_unit_id_ = units.front();
+  return units;
+}
+
+RangeSet UnitSelector::SelectLongUnits() {
+  const DurationDirective& durations = directive_.durations;
+  if (!std::isfinite(durations.max_seconds)) return {};
+  return durations_.SelectLongest(state_.leases()[kQueued], durations.max_seconds / durations.site_factor,
+                                  INFINITY, UINT64_MAX);
+}
+
+}  // namespace metacomm

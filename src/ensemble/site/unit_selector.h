@@ -1,0 +1,64 @@
+#pragma once
+
+#include "ensemble/site/site_state.h"
+#include "ensemble/site/worker_pool.h"
+
+namespace metacomm {
+
+// Selects the waiting units that a worker runs next: by order, by admission under its host's time limit, and
+// for health checks (docs/internals/scheduling.md). It changes no lease.
+class UnitSelector {
+ public:
+  using Worker = WorkerPool::Worker;
+
+  // The references must outlive the selector. Of `load`, it reads the time limit.
+  UnitSelector(const SchedulerTimings& timings, const SiteDirective& directive, const SiteLoad& load,
+               const SiteState& state, const WorkerPool& pool)
+      : timings_(timings), directive_(directive), load_(load), state_(state), pool_(pool) {}
+
+  void SetDurations(const DurationClasses& classes) { durations_.SetClasses(classes); }
+  // Forgets the durations of the units that are no longer leased.
+  void PruneDurations() { durations_.Prune(state_.leases().units()); }
+  void SetLatestUnitTime(Duration time) { latest_unit_time_ = time; }
+  // From now on, a host near its time limit may start any unit.
+  void RecordCheckpoints() { has_checkpoints_ = true; }
+  // New units are leased, so the health checks begin again at the highest one.
+  void RestartHealthChecks() { check_unit_id_ = 0; }
+
+  // Zero before the first success.
+  Duration latest_unit_time() const { return latest_unit_time_; }
+  double PredictSeconds(uint64_t unit_id) const;
+  // Whether all units are predicted alike, and the worker's host would interrupt them.
+  bool IsTooLateForAnyUnit(const Worker& worker, TimePoint now) const {
+    return durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now);
+  }
+
+  // Returns at most `count` units of `state`: in id order, unless a long one is due or the first does not
+  // fit.
+  RangeSet SelectUnits(const Worker& worker, UnitState state, uint64_t count, TimePoint now);
+  std::optional<uint64_t> SelectRetry(const Worker& worker, TimePoint now) const;
+  // Returns a waiting unit for a worker with an open breaker, an empty set if it should run the canary, and
+  // nullopt if it should wait.
+  std::optional<RangeSet> SelectHealthCheck(const CircuitBreaker& breaker, bool is_master_responsive,
+                                            TimePoint now);
+  // Returns the queued units that another site would end in time, and this one would not.
+  RangeSet SelectLongUnits();
+
+ private:
+  // Returns the longest predicted duration that the worker's host will probably not interrupt.
+  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
+
+  const SchedulerTimings& timings_;
+  const SiteDirective& directive_;
+  const SiteLoad& load_;
+  const SiteState& state_;
+  const WorkerPool& pool_;
+
+  DurationIndex durations_;
+  Duration latest_unit_time_{};
+  bool has_checkpoints_ = false;
+  uint64_t check_unit_id_ = 0;  // The latest waiting unit that was selected as a health check.
+  TimePoint check_cycle_time_;  // When those last began again at the highest waiting unit.
+};
+
+}  // namespace metacomm

@@ -1,0 +1,57 @@
+#include "ensemble/site/unit_selector.h"
+
+#include <gtest/gtest.h>
+
+namespace metacomm {
+namespace {
+
+// Units take 10 minutes, and allocations an hour.
+class UnitSelectorTest : public testing::Test {
+ protected:
+  UnitSelectorTest() {
+    state_.AddInputs({{.unit_count = 10}});
+    state_.SetState({0, 10}, UnitState::kQueued);
+    selector_.SetLatestUnitTime(10min);
+  }
+
+  RangeSet SelectWithin(Duration remaining_time) {
+    worker_.deadline = TimePoint(remaining_time);
+    return selector_.SelectUnits(worker_, UnitState::kQueued, 2, {});
+  }
+
+  const SchedulerTimings timings_;
+  const SiteDirective directive_;
+  const SiteLoad load_{.time_limit = 1h};
+  SiteState state_;
+  WorkerPool pool_{directive_, timings_};
+  WorkerPool::Worker& worker_ = pool_.AttachWorker(1, {.rank = 1});
+  UnitSelector selector_{timings_, directive_, load_, state_, pool_};
+};
+
+TEST_F(UnitSelectorTest, HostStartsOnlyUnitsThatFitUnlessTheyHaveCheckpoints) {
+  EXPECT_EQ(SelectWithin(11min), RangeSet(0, 2));
+  EXPECT_TRUE(SelectWithin(9min).empty());
+  EXPECT_TRUE(selector_.IsTooLateForAnyUnit(worker_, {}));
+  selector_.RecordCheckpoints();
+  EXPECT_EQ(SelectWithin(9min), RangeSet(0, 2));
+}
+
+TEST_F(UnitSelectorTest, EachPreemptionDoublesTheTimeThatARetryNeeds) {
+  state_.SetState({3, 5}, UnitState::kRetry);
+  state_.ModifyAttempts(3).preemption_count = 2;
+  state_.ModifyAttempts(4).preemption_count = 1;
+  for (const auto& [time, unit_id] : {std::pair(41min, 3), {39min, 4}, {19min, -1}}) {
+    worker_.deadline = TimePoint(time);
+    EXPECT_EQ(selector_.SelectRetry(worker_, {}).value_or(-1), unit_id);
+  }
+}
+
+TEST_F(UnitSelectorTest, HealthChecksAlternateBetweenTheCanaryAndDescendingUnits) {
+  state_.SetCanary(20);
+  EXPECT_EQ(selector_.SelectHealthCheck({.failed_check_count = 1}, true, {}), RangeSet::Of(9));
+  EXPECT_EQ(selector_.SelectHealthCheck({.failed_check_count = 2}, true, {}), RangeSet());
+  EXPECT_EQ(selector_.SelectHealthCheck({.failed_check_count = 3}, true, {}), RangeSet::Of(8));
+}
+
+}  // namespace
+}  // namespace metacomm
