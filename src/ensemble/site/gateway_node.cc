@@ -356,7 +356,8 @@ void GatewayNode::ShareChanges() {
 void GatewayNode::PublishState() {
   state_.is_paused = dispatcher_ && site_state_.steering() && site_state_.steering()->is_paused;
   if (state_ == published_state_) return;
-  const bool concerns_workers = state_.is_dispatcher != published_state_.is_dispatcher || state_.is_paused != published_state_.is_paused || state_.is_finished;
+  const bool concerns_workers = state_.is_dispatcher != published_state_.is_dispatcher ||
+                                state_.is_paused != published_state_.is_paused || state_.is_finished;
   published_state_ = state_;
   for (const auto& [gateway, other] : gateways_) {
     if ((gateway.site == id_.site || id_.site == context_.job.master_site) &&

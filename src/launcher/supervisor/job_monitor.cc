@@ -19,8 +19,6 @@ constexpr uint32_t kUnreachableReissuedFailureCount = 8;
 constexpr uint32_t kMaximumWarningsPerGroup = 5;
 // After the last result, workers have nothing to deliver, and only those inside a duplicate unit are slow.
 constexpr Duration kFinalDrainTimeout = 300ms;
-// An agent that is silent for this long has been lost with its workers.
-constexpr Duration kSideEffectReportTimeout = 5s;
 
 std::pair<ProcessRole, uint32_t> GetPlannedIdentity(const ProcessState& state) {
   if (!state.holder_index) return {state.role, state.index};
@@ -98,7 +96,6 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   entry.state = state;
   entry.state.has_run = has_run;
   entry.is_unreachable = false;
-  entry.has_new_state = true;
   directive_.mode = std::max(directive_.mode, state.mode);
   ++revision_;
   if (outcome_) return;
@@ -271,25 +268,6 @@ bool JobMonitor::IsDrained() const {
   });
 }
 
-// A site that is cut off may be rewriting the files of units that another site has saved.
-bool JobMonitor::AwaitsSideEffects(TimePoint now) {
-  const Entry* awaited_worker = nullptr;
-  for (auto& [key, group] : groups_) {
-    for (auto& [index, entry] : group) {
-      if (entry.state.pid == 0 || !entry.state.has_side_effects) continue;
-      awaited_worker = &entry;
-      if (std::exchange(entry.has_new_state, false)) side_effect_report_time_ = now;
-    }
-  }
-  if (awaited_worker == nullptr || now - side_effect_report_time_ >= kSideEffectReportTimeout) return false;
-  if (now - kSideEffectReportTimeout > end_time_ && !std::exchange(has_announced_wait_, true)) {
-    warnings_.push_back(
-        fmt::format("waiting for host {} of site {}, which still runs a unit with side effects",
-                    awaited_worker->state.host, awaited_worker->agent->site));
-  }
-  return true;
-}
-
 Directive JobMonitor::UpdateDirective(TimePoint now) {
   if (!outcome_ && std::exchange(checked_revision_, revision_) != revision_) {
     for (const auto& [key, group] : groups_) {
@@ -302,11 +280,8 @@ Directive JobMonitor::UpdateDirective(TimePoint now) {
   directive_.outcome = outcome_;
   const bool is_interrupted = outcome_->exit_status == kExitInterrupted;
   const Duration elapsed = now - *end_time_;
-  const bool awaits_side_effects =
-      outcome_->exit_status <= kExitFailure && options_.drain_timeout > 0s && AwaitsSideEffects(now);
   const bool has_drained =
-      IsDrained() ||
-      (!awaits_side_effects && elapsed >= (is_interrupted ? options_.drain_timeout : kFinalDrainTimeout));
+      IsDrained() || elapsed >= (is_interrupted ? options_.drain_timeout : kFinalDrainTimeout);
   const bool has_lingered =
       (outcome_->exit_status > kExitFailure && !always_lingers_) || elapsed >= options_.linger;
   directive_.stop_stage = std::max(

@@ -64,7 +64,6 @@ class JobMonitor {
     const AgentPlan* agent;
     ProcessState state;
     bool is_unreachable = false;  // Its agent has not answered for a long time.
-    bool has_new_state = false;   // Since the latest call of AwaitsSideEffects.
   };
   // The processes of one planned role at one site, by index. A holder of the log may have the other role.
   using GroupKey = std::pair<ProcessRole, std::string>;
@@ -78,7 +77,6 @@ class JobMonitor {
   void CheckStartFailures(const Group& group);
   void CheckRanks();
   bool IsDrained() const;
-  bool AwaitsSideEffects(TimePoint now);
 
   const std::vector<AgentPlan>& agents_;
   JobMonitorOptions options_;
@@ -87,8 +85,6 @@ class JobMonitor {
   std::optional<JobOutcome> outcome_;
   std::optional<JobOutcome> first_rank_failure_;
   std::optional<TimePoint> end_time_;
-  TimePoint side_effect_report_time_;
-  bool has_announced_wait_ = false;
   bool always_lingers_ = false;
   bool has_master_moved_ = false;
   bool awaits_committed_end_ = false;

@@ -55,25 +55,6 @@ TEST_F(JobMonitorTest, ReissuedRankThatItsAgentHasStoppedEndsNothing) {
   EXPECT_NE(UpdateDirective(), StopStage::kRunning);
 }
 
-TEST_F(JobMonitorTest, EndWaitsForSideEffectsUntilTheirAgentIsSilent) {
-  StartRanks(kEnsemble);
-  monitor_.EndJob({});
-  for (int count = 0; count < 60; ++count) {
-    ReportState({.index = 1, .pid = 100, .mode = kEnsemble, .has_side_effects = true});
-    EXPECT_EQ(UpdateDirective(1s), StopStage::kDraining);
-  }
-  EXPECT_THAT(monitor_.TakeWarnings(), testing::ElementsAre(HasSubstr("side effects")));
-  EXPECT_EQ(UpdateDirective(5s), StopStage::kTerminating);
-}
-
-TEST_F(JobMonitorTest, InterruptionEndsTheWaitForSideEffects) {
-  ReportState({.index = 1, .pid = 100, .mode = kEnsemble, .has_side_effects = true});
-  monitor_.EndJob({});
-  EXPECT_EQ(UpdateDirective(), StopStage::kDraining);
-  monitor_.InterruptJob();
-  EXPECT_EQ(UpdateDirective(1s), StopStage::kTerminating);
-}
-
 TEST_F(JobMonitorTest, MapsTheFinalStateOfTheMasterToAnExitStatus) {
   for (const auto& [job_state, exit_status] : std::map<JobState, int>{{JobState::kComplete, 0},
                                                                       {JobState::kFailed, 1},
