@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 import stat
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +18,7 @@ from typing import Any, NoReturn
 from . import _worker
 from ._function.modules import compute_digest
 from ._job import find_unbound_processors
+from ._library import Client
 from ._processes import execute_in_children, fork_process
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
@@ -28,6 +30,9 @@ POLL_SECONDS = 0.1
 LONG_UNIT_SECONDS = 5
 # It lists the functions for which that has been done.
 CHECKED_FUNCTIONS_FILE = "checked_functions"
+# It lists the functions that a RowSampler has refused, each with its row.
+REFUSED_ROWS_FILE = "refused_rows"
+MAX_PRINTED_SIZE = 1 << 20  # Up to this, what an execution prints stays in a buffer, and is no write.
 
 
 @contextlib.contextmanager
@@ -73,17 +78,27 @@ def count_affordable_children() -> int:
     return max(min(len(os.sched_getaffinity(0)), available_kib // (2 * child_kib)), 1)
 
 
-def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
-    """Answers each row with the result's type and bytes, or with None."""
+def count_written_bytes() -> float:
+    """By this process and its ended children. Returns NaN if the kernel does not count them."""
+    with contextlib.suppress(OSError), open("/proc/self/io") as file:
+        return next(int(line.split()[1]) for line in file if line.startswith("wchar:"))
+    return math.nan
 
-    def execute() -> tuple[Any, bytes]:
-        call = _worker.Call(header, function, memoryview(shared_inputs), lambda description: description)
-        return call.pack_result(call.run_function(row))
+
+def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
+    """Answers each row with the result's type and bytes and whether it has written anything, or with None."""
+
+    def execute() -> tuple[Any, bytes, bool]:
+        written_size = count_written_bytes()
+        return *_worker.execute_row(
+            header, function, shared_inputs, row
+        ), count_written_bytes() != written_size
 
     try:
         os.setsid()
         detach_descriptors(connection.fileno())
-        _worker.is_worker = True
+        _worker.is_worker = sys.dont_write_bytecode = True
+        sys.stdout = sys.stderr = open(os.devnull, "w", buffering=MAX_PRINTED_SIZE, errors="replace")  # noqa: SIM115
         repetitions: list[Any] = []
         while True:
             row, repetition_count = connection.recv()
@@ -97,6 +112,16 @@ def serve_executions(connection: Any, header: Any, function: Any, shared_inputs:
             connection.send(results.pop(0) if results else None)
     finally:
         os._exit(1)
+
+
+def describe_difference(verdict: dict[str, Any]) -> str:
+    return (
+        f"the script's own process does not reproduce the saved unit {verdict['unit_id']}: it changes "
+        f"{verdict['changed_numbers']}. If a setting of this process does not reach the workers, such "
+        "as a parameter inside a compiled library, set it in the function. If an environment variable "
+        "has changed, restore it, or add recompute=True to compute the saved units again, or "
+        "accept_changes=True to keep them"
+    )
 
 
 class ScriptCheck:
@@ -115,6 +140,11 @@ class ScriptCheck:
         self.connection, child_connection = multiprocessing.connection.Pipe()
         self.child_id: int | None = None
         self.has_passed = False
+        # Whether the latest check has needed only one execution, which has written nothing.
+        self.is_repeatable = False
+        self.function_digest = compute_digest(
+            json.dumps(call.header["code_digests"], sort_keys=True).encode()
+        )
         self.has_new_results = session.recomputes
         try:
             # Without the memory for a copy, the call goes on unchecked.
@@ -130,75 +160,109 @@ class ScriptCheck:
         self.elapsed_seconds = time.monotonic() - start_time  # By which it has delayed the script.
 
     def execute_row(
-        self, row: bytearray, is_interrupted: Callable[[], bool], repetition_count: int, unit_seconds: float
+        self, row: bytearray, repetition_count: int, timeout: float, is_interrupted: Callable[[], bool]
     ) -> tuple[bytes, ...]:
-        deadline = time.monotonic() + BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * unit_seconds
+        deadline = time.monotonic() + timeout
         with contextlib.suppress(OSError, EOFError):
             self.connection.send((bytes(row), repetition_count))
             while time.monotonic() < deadline and not is_interrupted():
                 if self.connection.poll(POLL_SECONDS):
-                    return tuple(self.connection.recv() or ())
+                    *result, has_written = self.connection.recv() or [True]
+                    self.is_repeatable &= not has_written
+                    return tuple(result)
+        self.is_repeatable = False
         return ()
+
+    def reach_verdict(
+        self,
+        client: Client,
+        reply: Any,
+        row: bytearray,
+        is_interrupted: Callable[[], bool],
+        has_timeout: bool = True,
+    ) -> dict[str, Any]:
+        """`reply` and `row` are from the request begin_check."""
+        self.is_repeatable, execution_count = True, 0
+        while "unit_seconds" in reply:
+            timeout = (
+                BASE_TIMEOUT_SECONDS + TIMEOUT_FACTOR * reply["unit_seconds"] if has_timeout else math.inf
+            )
+            result = self.execute_row(row, reply["repetition_count"], timeout, is_interrupted)
+            reply, row = client.send_request("continue_check", result)
+            execution_count += 1
+        self.is_repeatable &= execution_count == 1
+        return reply
+
+    def find_refused_row(self) -> int | None:
+        path = self.session.output_directory / REFUSED_ROWS_FILE
+        entries = [line.split() for line in path.read_text().splitlines()] if path.exists() else []
+        return next(
+            (int(entry[1]) for entry in reversed(entries) if entry[:-1] == [self.function_digest]), None
+        )
+
+    def refuse_row(self, verdict: dict[str, Any]) -> NoReturn:
+        """The next script begins its check with this row."""
+        with (
+            contextlib.suppress(OSError),
+            (self.session.output_directory / REFUSED_ROWS_FILE).open("a") as file,
+        ):
+            print(self.function_digest, verdict["unit_id"], file=file)
+        self.session.job.stop()
+        raise RefusedError(describe_difference(verdict))
 
     def check_unit(
         self,
-        unit_id: int = 0,
+        unit_id: int | None = None,
         row_index: int = 0,
         may_refuse: bool = True,
         is_interrupted: Callable[[], bool] = bool,
-    ) -> None:
-        """Raises RefusedError if the results differ. For a table it selects the unit, if one is saved."""
+    ) -> int | None:
+        """Raises RefusedError if the results differ. Without `unit_id`, it selects a saved row of a table.
+
+        Returns the unit that it has repeated.
+        """
         if self.child_id is None:
             self.has_passed = True
-            return
-        path = self.session.output_directory / CHECKED_FUNCTIONS_FILE
-        line = compute_digest(json.dumps(self.call.header["code_digests"], sort_keys=True).encode()) + "\n"
-        start_time = time.monotonic()
+        if self.has_passed:
+            return None
+        path, line = self.session.output_directory / CHECKED_FUNCTIONS_FILE, self.function_digest + "\n"
+        start_time, fields = time.monotonic(), {"unit_id": unit_id, "row_index": row_index}
         try:
-            verdict, row = self.session.send_call(
-                "begin_check", self.call, unit_id=unit_id, row_index=row_index
-            )
+            verdict, row = self.session.send_call("begin_check", self.call, **fields)
             unit_seconds = verdict.get("unit_seconds", 0)
             is_long = unit_seconds >= LONG_UNIT_SECONDS
             if unit_seconds > self.max_unit_seconds or (
                 is_long and not self.has_new_results and path.exists() and line in path.read_text()
             ):
                 verdict, is_long = {"has_unit": True}, False
-            while "unit_seconds" in verdict:
-                verdict, row = self.session.client.send_request(
-                    "continue_check", self.execute_row(row, is_interrupted, **verdict)
-                )
+            verdict = self.reach_verdict(self.session.client, verdict, row, is_interrupted)
         except Error:  # The call itself reports or repairs an unreadable log.
-            return
+            return None
         self.elapsed_seconds += time.monotonic() - start_time
-        if verdict["has_unit"]:
-            self.close()
         if is_interrupted():
-            return
-        self.has_passed = not (verdict.get("is_refused") and may_refuse)
+            return None
+        self.has_passed = verdict["has_unit"] and not (verdict.get("is_refused") and may_refuse)
         if is_long and not verdict["is_refused"]:
             with contextlib.suppress(OSError), path.open("a") as file:
                 file.write(line)
-        if not verdict.get("changed_numbers"):
-            return
-        message = (
-            f"the script's own process does not reproduce the saved unit {verdict['unit_id']}: it changes "
-            f"{verdict['changed_numbers']}. If a setting of this process does not reach the workers, such "
-            "as a parameter inside a compiled library, set it in the function. If an environment variable "
-            "has changed, restore it, or add recompute=True to compute the saved units again, or "
-            "accept_changes=True to keep them"
-        )
-        if verdict["is_refused"] and may_refuse:
-            self.session.job.stop()
-            raise RefusedError(message)
-        warn_of_results([message])
+        if verdict.get("changed_numbers"):
+            self.is_repeatable = False
+            if verdict["is_refused"] and may_refuse:
+                self.session.job.stop()
+                raise RefusedError(describe_difference(verdict))
+            warn_of_results([describe_difference(verdict)])
+        return verdict.get("unit_id")
 
-    def close(self) -> None:
-        self.connection.close()
+    def kill_child(self) -> None:
         if self.child_id is not None:
             for kill in (os.kill, os.killpg):
                 with contextlib.suppress(ProcessLookupError):
                     kill(self.child_id, signal.SIGKILL)
+
+    def close(self) -> None:
+        self.connection.close()
+        self.kill_child()
+        if self.child_id is not None:
             with contextlib.suppress(ChildProcessError):
                 os.waitpid(self.child_id, 0)
         self.child_id = None

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from ._columns import pack_table, store_table_index
 from ._job import LaunchedJob
 from ._progress import ProgressBar
+from ._row_sampler import RowSampler
 from ._script_check import ScriptCheck
 from ._session import FIRST_CALL_FILE, Options, Session, make_failure_error
 from .errors import Error
@@ -32,6 +33,9 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
     checked_count, was_call_replaced = 0, False
+    sampler: RowSampler | None = None
+    refused_row = check.find_refused_row()
+    check.has_new_results |= refused_row is not None
     path = session.output_directory / FIRST_CALL_FILE
     progress_bar = ProgressBar(row_count) if session.shows_progress else None
     start_time, start_count, stamp = time.monotonic(), 0, read_file_stamp(path)
@@ -59,6 +63,8 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 stamp, was_call_replaced = current_stamp, True
             if progress_bar:
                 progress_bar.update(**progress | {"has_ended": progress["has_ended"] and not was_running})
+            if sampler and sampler.refusal:
+                check.refuse_row(sampler.refusal)
             has_ended = not was_running and progress["has_ended"]
             if has_ended and not (must_start or start_count):
                 has_ended = not session.client.send_request("has_provisional_outcomes")[0]
@@ -66,12 +72,17 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 if error := session.job.wait_for_end():
                     raise error
                 session.check_command_line()
-                return check.check_unit() if progress["saved_count"] else None
+                if progress["saved_count"]:
+                    check.check_unit(refused_row)
+                return
             # A job that accepts changes may still replace the saved results.
             if progress["saved_count"] > 2 * checked_count and not session.accepts_changes:
                 checked_count = progress["saved_count"]
                 session.check_command_line()
-                check.check_unit()
+                if (checked_row := check.check_unit(refused_row)) is not None and check.is_repeatable:
+                    sampler = RowSampler(check, checked_row)
+                elif check.has_passed and not sampler:
+                    check.close()
             if not was_running:
                 # That master's call may have fewer rows.
                 if was_call_replaced:
@@ -82,6 +93,8 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
             now = time.monotonic()
             time.sleep(min(max((now - start_time) / 200, (now - poll_time) * 4, 0.0005), 0.25))
     finally:
+        if sampler:
+            sampler.stop()
         if progress_bar:
             progress_bar.close()
 

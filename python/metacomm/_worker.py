@@ -99,6 +99,14 @@ class Call:
         return result_type[0], result_type[1](value)
 
 
+def execute_row(
+    header: dict[str, Any], function: Any, shared_inputs: bytes, row: bytes
+) -> tuple[bytes, bytes]:
+    """Outside a worker: returns the description of the result's type, and its bytes."""
+    call = Call(header, function, memoryview(shared_inputs), lambda description: description)
+    return call.pack_result(call.run_function(row))
+
+
 class Worker:
     def __init__(self) -> None:
         self.call: Call | None = None

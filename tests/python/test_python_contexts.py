@@ -1,5 +1,7 @@
 """A script gets the results that its own process would compute, or a refusal."""
 
+import os
+
 import pytest
 from harness import DEFAULT_TIMEOUT, wait_until
 from python_scripts import write_script
@@ -182,3 +184,39 @@ def test_later_calls_are_not_repeated_beyond_the_time_budget(run_script):
             assert [pool.map(simulate, [flow]) for flow in range(2)] == [[0], [1]]
         assert sum(name.startswith("check") for name in os.listdir()) == 1
     """)
+
+
+SAMPLED_SCRIPT = """
+    import decimal
+
+    def simulate(index):
+        # The last row keeps the job running until the script has repeated the others.
+        if "METACOMM_RANK" not in os.environ:
+            os.makedirs(f"repeated/{index}", exist_ok=True)
+        while index == 5 and not os.path.exists("may_end"):
+            time.sleep(0.05)
+        return 1.0 + (EXPRESSION if index == 4 else 0)
+
+    decimal.getcontext().prec = 1
+    print(metacomm.map(simulate, {"index": range(6)}, output="output", workers=2)["value"][4])
+"""
+
+
+def test_setting_that_affects_only_a_later_row_is_refused(workspace, run_script):
+    script = SAMPLED_SCRIPT.replace("EXPRESSION", "decimal.getcontext().prec")
+    assert "does not reproduce the saved unit 4" in run_script(script, expected_status=1).stderr
+    workspace.write_file("may_end", "")
+    assert "does not reproduce the saved unit 4" in run_script(script, expected_status=1).stderr
+
+
+def test_later_row_that_a_new_interpreter_does_not_reproduce_either_is_no_difference(workspace, python):
+    script = SAMPLED_SCRIPT.replace("EXPRESSION", '("METACOMM_RANK" in os.environ)')
+    script = script.replace('repeated/{index}"', 'repeated/{index}/{decimal.getcontext().prec}"')
+    process = workspace.start_command(
+        python, write_script(workspace, script), environment={"OPENBLAS_NUM_THREADS": "1"}
+    )
+    wait_until((workspace.directory / "repeated/4/28").exists)
+    # The sampler's thread ends with its verdict.
+    wait_until(lambda: len(os.listdir(f"/proc/{process.pid}/task")) == 1 or process.poll() is not None)
+    workspace.write_file("may_end", "")
+    assert process.wait(DEFAULT_TIMEOUT) == 0 and process.log_path.read_text().endswith("2.0\n")

@@ -121,4 +121,10 @@ Json CallClient::GetProgress(uint64_t row_count, bool tolerates_damage) {
   return {{"saved_count", saved_count}, {"failed_count", failed_count}, {"has_ended", has_ended}};
 }
 
+std::vector<uint64_t> CallClient::SelectSavedUnits(std::vector<uint64_t> unit_ids) {
+  const RangeSet units = RefreshLog(true) ? reader_->state().saved_units : RangeSet();
+  std::erase_if(unit_ids, [&](uint64_t unit_id) { return !units.Contains(unit_id); });
+  return unit_ids;
+}
+
 }  // namespace metacomm::python

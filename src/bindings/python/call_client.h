@@ -23,6 +23,8 @@ class CallClient {
   void CheckFirstCall(const StoredCall& call) const;
   // `has_ended` is whether each unit has its final outcome.
   Json GetProgress(uint64_t row_count, bool tolerates_damage);
+  // Returns those of `unit_ids` that have results.
+  std::vector<uint64_t> SelectSavedUnits(std::vector<uint64_t> unit_ids);
   // Whether a master may still discard or refuse saved outcomes: those of `metacomm retry`, or of a context
   // that has failed its check or awaits it. It may also have to run a saved unit again for its files.
   bool HasProvisionalOutcomes();

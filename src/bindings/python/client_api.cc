@@ -98,8 +98,13 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
   if (operation == "read_call_rows") return ReadCallRows(client.output_directory, request.at("location"));
   if (operation == "has_provisional_outcomes") return {client.calls.HasProvisionalOutcomes()};
   if (operation == "list_parsed_arguments") return {client.calls.ListParsedArguments()};
-  if (operation == "begin_check")
-    return client.check.Begin(client.output_directory, call, request.at("unit_id"), request.at("row_index"));
+  if (operation == "select_saved_units") return {client.calls.SelectSavedUnits(request.at("unit_ids"))};
+  if (operation == "begin_check") {
+    const Json& unit_id = request.at("unit_id");
+    return client.check.Begin(client.output_directory, call,
+                              unit_id.is_null() ? std::nullopt : std::optional(unit_id.get<uint64_t>()),
+                              request.at("row_index"));
+  }
   if (operation == "continue_check") return client.check.AddExecution(parts);
   if (operation == "add_call") {
     call.definition.function = SharedBytes::Copy(call.definition.function);

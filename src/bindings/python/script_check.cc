@@ -32,14 +32,14 @@ bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
 
 }  // namespace
 
-Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& call, uint64_t unit_id,
-                         uint64_t row_index) {
+Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& call,
+                         std::optional<uint64_t> unit_id, uint64_t row_index) {
   const double tolerance =
       ParseJobDescription(ReadFile(output_directory + "/" + kJobDirectory + "/" + kJobFile)).result_tolerance;
   ResultReader reader(output_directory);
   const LogState& state = reader.state();
   RangeSet units =
-      call.is_table ? SelectReferenceUnits(state).Intersect({0, call.row_count}) : RangeSet::Of(unit_id);
+      unit_id ? RangeSet::Of(*unit_id) : SelectReferenceUnits(state).Intersect({0, call.row_count});
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
   if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state))
     return {{{"has_unit", !units.empty()}}};

@@ -12,8 +12,8 @@ namespace metacomm::python {
 // `unit_seconds` asks for an execution of the row in its data. Any other one is the verdict.
 class ScriptCheck {
  public:
-  // Selects the saved unit of the call's row or, for a table, any saved unit.
-  Reply Begin(const std::string& output_directory, const StoredCall& call, uint64_t unit_id,
+  // Selects the saved unit of the call's row or, without `unit_id`, any saved row of a table.
+  Reply Begin(const std::string& output_directory, const StoredCall& call, std::optional<uint64_t> unit_id,
               uint64_t row_index);
   // `output` has the argument of ParseResultType and the result, or nothing if the function has failed.
   Reply AddExecution(std::span<const mc_array> output);
