@@ -48,7 +48,7 @@ def compute_baseline(
     libraries: dict[str, str],
 ) -> Baseline:
     """In the new interpreter. `libraries` has the name of each extension module, by its path."""
-    unpack_function(function, 0)
+    unpack_function(load_pickle(function))
     finder = SlotFinder(modules, declarations)
     slot_digests = [finder.compute_digests(*definition) for definition in load_pickle(definitions)]
     for path, module_name in libraries.items():

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _worker
+from ._function.loading import load_pickle
 from ._function.unpacking import unpack_function
 from ._library import Client
 from ._new_interpreter import call_in_new_interpreter
@@ -24,7 +25,7 @@ IDLE_NICENESS = 19
 
 
 def execute_like_worker(header: Any, function: bytes, shared_inputs: bytes, row: bytes) -> tuple[Any, bytes]:
-    return _worker.execute_row(header, unpack_function(function, 0), shared_inputs, row)
+    return _worker.execute_row(header, unpack_function(load_pickle(function)), shared_inputs, row)
 
 
 class RowSampler:

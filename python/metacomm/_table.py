@@ -32,7 +32,7 @@ def read_file_stamp(path: Path) -> tuple[int, int] | None:
 
 def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_start: bool) -> None:
     """Returns once each row has an outcome, and the job has ended."""
-    checked_count, was_call_replaced = 0, False
+    next_check_time, was_call_replaced = 0.0, False
     sampler: RowSampler | None = None
     refused_row = check.find_refused_row()
     check.has_new_results |= refused_row is not None
@@ -76,8 +76,9 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                     check.check_unit(refused_row)
                 return
             # A job that accepts changes may still replace the saved results.
-            if progress["saved_count"] > 2 * checked_count and not session.accepts_changes:
-                checked_count = progress["saved_count"]
+            if progress["saved_count"] and poll_time >= next_check_time and not session.accepts_changes:
+                # A saved unit becomes a reference only once its context has a verdict.
+                next_check_time = 2 * poll_time - start_time
                 session.check_command_line()
                 if (checked_row := check.check_unit(refused_row)) is not None and check.is_repeatable:
                     sampler = RowSampler(check, checked_row)

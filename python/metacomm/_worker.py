@@ -2,14 +2,18 @@
 
 import ctypes
 import errno
+import importlib.machinery
 import json
 import sys
 import traceback
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from ._checkpoints import loaded_digests
 from ._fields import choose_stored_schema, prepare_result
 from ._function import command_line, loading
+from ._function.modules import source_finder
+from ._function.process_version import ProcessVersion
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
@@ -109,6 +113,7 @@ def execute_row(
 
 class Worker:
     def __init__(self) -> None:
+        self.version = ProcessVersion()
         self.call: Call | None = None
         self.call_arguments: tuple[dict[str, Any], bytes, memoryview]
 
@@ -120,7 +125,9 @@ class Worker:
         try:
             if (call := self.call) is None:
                 header, packed_function, shared_inputs = self.call_arguments
-                function = unpack_function(packed_function, header["file_change_count"])
+                if not self.version.add_package(package := loading.load_pickle(packed_function)):
+                    return check_status(library.mc_python_replace_process())
+                function = unpack_function(package)
                 call = self.call = Call(header, function, shared_inputs, register_result_type)
                 call.observe_command_line()
             loaded_digests.clear()
@@ -131,12 +138,38 @@ class Worker:
             report_exception(error, is_returned=not self.call_arguments[0]["is_table"])
 
 
+def mark_module_search(search: Callable[..., Any]) -> Callable[..., Any]:
+    def search_modules(*arguments: Any, **keywords: Any) -> Any:
+        is_outermost = library.mc_python_begin_module_search()
+        try:
+            return search(*arguments, **keywords)
+        finally:
+            if is_outermost:
+                library.mc_python_end_module_search()
+
+    return search_modules
+
+
+def mark_module_searches() -> None:
+    """They list the script's directory, where a new file must not count as a change."""
+    path_finder: Any = importlib.machinery.PathFinder
+    find_distributions = path_finder.find_distributions
+    path_finder.find_spec = staticmethod(mark_module_search(path_finder.find_spec))
+    path_finder.find_distributions = staticmethod(
+        mark_module_search(
+            lambda *arguments, **keywords: iter(list(find_distributions(*arguments, **keywords)))
+        )
+    )
+    vars(source_finder)["find_spec"] = mark_module_search(source_finder.find_spec)
+
+
 def run_worker(runs_script: bool) -> NoReturn:
     global is_worker
     is_worker = True
     # The library ends the process without finalizing the interpreter.
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
     share_script_definitions()
+    mark_module_searches()
     worker = Worker()
     callbacks = PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
     check_status(library.mc_python_run_worker(*callbacks, runs_script))

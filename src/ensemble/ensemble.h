@@ -29,6 +29,7 @@ struct ExecutionOutcome {
     kHostFault,
     // A signal from outside ended or reached the execution. It counts like the killing of a worker.
     kInterruption,
+    kUnstarted,  // Another process must run the unit, which counts toward nothing.
   };
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
@@ -140,10 +141,9 @@ struct EnsembleDefinition {
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.
   std::function<void(const Type& type, Bytes& input, double factor)> scale_input;
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.
-  // Optional. Called before a unit if a data file that an earlier one has read has changed since.
-  std::function<void()> forget_files;
-  // With forget_files: whether the unit may have been added after all that this worker has run.
-  std::function<bool(uint64_t unit_id)> may_be_added_later;
+  // The user's code arrives with the units, and those of a later call may read what earlier ones have
+  // written.
+  bool runs_python_calls = false;
   // Appends the packed result to `output`. `type` is the master's input type.
   std::function<ExecutionOutcome(uint64_t unit_id, const TypePtr& type, ByteView input, Bytes& output)>
       compute_result;

@@ -1,4 +1,4 @@
-"""The workers of a Pool drop a cache when the script clears it or its file changes, and only then."""
+"""The workers of a Pool are replaced when the script changes what they may have cached, and only then."""
 
 import pytest
 
@@ -67,4 +67,66 @@ def test_database_that_another_function_updates_is_read_again(workspace, run_scr
             for rain in 1, 2, 3:
                 pool.submit(lambda rain: call_function("write", rain), rain).result()
                 assert pool.submit(lambda: call_function("read")).result() == rain
+    """)
+
+
+VERSION_MODULE = """
+import os, pathlib, tempfile
+
+SCALE, OFFSET = 1, 0
+
+def simulate(index):
+    import colorsys, importlib.metadata
+
+    importlib.metadata.entry_points()
+    with tempfile.TemporaryDirectory() as directory:
+        for path in pathlib.Path(directory, "depth"), pathlib.Path("work"), pathlib.Path(f"result{index}"):
+            path.exists()
+            path.write_text(str(SCALE * index))
+            path.read_text()
+    os.path.exists("optional"), pathlib.Path("rain").read_text(), os.listdir("gauges")
+    return os.getpid()
+
+def get_process_id(index):
+    return os.getpid() + OFFSET
+"""
+
+
+def test_process_is_replaced_exactly_when_its_version_changes(workspace, run_script):
+    workspace.write_file("basin.py", VERSION_MODULE)
+    workspace.write_file("rain", "1")
+    workspace.write_file("job.toml", 'result_tolerance = inf\n[[site]]\nname = "lab"\nworkers = 1\n')
+    run_script("""
+        import basin
+
+        os.mkdir("gauges")
+        with metacomm.Pool(config="job.toml") as pool:
+            process_id = pool.submit(basin.simulate, 0).result()
+            for index, (statement, is_replaced) in enumerate([
+                ("", False),
+                ("open('unrelated', 'w').close()", False),
+                ("assert pool.submit(basin.get_process_id, 0).result() == process_id", False),
+                ("basin.OFFSET = 1", False),
+                ("basin.SCALE = 2", True),
+                ("open('rain', 'r+b', buffering=0).write(b'2')", True),
+                ("os.mkdir('optional')", True),
+                ("os.mkdir('gauges/north')", True),
+                ("os.remove('work')", True),
+                ("os.environ['SCENARIO'] = 'wet'", True),
+                ("", False),
+            ], 1):
+                exec(statement)
+                previous_id, process_id = process_id, pool.submit(basin.simulate, index).result()
+                assert (process_id != previous_id) == is_replaced, statement
+    """)
+
+
+def test_process_is_replaced_once_the_checks_of_its_files_outweigh_its_work(run_script):
+    run_script("""
+        def find_gauges(count):
+            return sum(os.path.exists(f"gauges/{index}") for index in range(count)) + os.getpid()
+
+        with metacomm.Pool(workers=1) as pool:
+            process_id = pool.submit(find_gauges, 10000).result()
+            assert any(pool.submit(find_gauges, 0).result() != process_id for _ in range(5000))
     """)

@@ -3,7 +3,7 @@
 import pytest
 
 MODULE = """
-import argparse, enum, functools, operator
+import argparse, decimal, enum, functools, operator
 
 SCALE, ALIASED, FORMATTED, LOOKED_UP, __private = 1, 1, 1, 1, 1
 SETTINGS = {"rain": 1}
@@ -55,6 +55,21 @@ def multiply(factor):
         call.set_factor = set_factor
         return call
     return decorate
+
+class Limited:
+    def __init__(self, function):
+        functools.update_wrapper(self, function)
+        self.options, self.call_count = {"limit": 1, "is_ready": False}, 0
+
+    def __call__(self):
+        if not self.options["is_ready"]:
+            decimal.getcontext().prec, self.options["is_ready"] = 5, True
+        self.call_count += 1
+        return min(self.__wrapped__(), self.options["limit"]), decimal.getcontext().prec
+
+@Limited
+def get_limit():
+    return 3
 
 Gauge = make_class()
 get_stage, set_stage = make_accessors(1)
@@ -130,7 +145,7 @@ SCRIPT = """
         return (
             MainChannel().describe(), basin.SETTINGS["rain"], basin.get_scale(), basin.get_product(),
             basin.get_slope(), basin.get_length(), basin.Gauge.offset, basin.get_stage(),
-            basin.Soil.CLAY.conductivity, basin.read_indirectly(),
+            basin.Soil.CLAY.conductivity, basin.read_indirectly(), basin.get_limit(),
         )
 
     def read_process_state(item):
@@ -168,7 +183,7 @@ SCRIPT = """
         "basin.Channel.depth = property(lambda self, value=value: value)",
         "basin.Channel.__call__ = lambda self, value=value: value", "patch_length(value)",
         "basin.get_slope.__defaults__ = (value,)", "basin.set_stage(value)",
-        "basin.get_product.set_factor(value)",
+        "basin.get_product.set_factor(value)", "basin.get_limit.options['limit'] = value",
         "basin.ALIASED = value", "basin.FORMATTED = value", "basin.LOOKED_UP = value",
         "basin.__private = value", "basin.Soil.CLAY.conductivity = value",
         "set_variable('SCENARIO', value)", "set_variable('BASIN', value)", "set_variable('stage', value)",
@@ -179,7 +194,9 @@ SCRIPT = """
     generator, pending_calls = random.Random(int(os.environ["SEED"])), []
     # A script that only calls map is also refused if a call does not match its saved one.
     uses_only_map = int(os.environ["SEED"]) % 2
-    with metacomm.Pool(output="output", workers=2, progress=False, send=["basin.get_product.factor"]) as pool:
+    options = dict(send=["basin.get_product.factor", "basin.get_limit.options.limit"])
+    options.update(per_process=["basin.get_limit.options.is_ready", "basin.get_limit.call_count"])
+    with metacomm.Pool(output="output", workers=2, progress=False, **options) as pool:
         for step in range(150):
             value = generator.randrange(1, 4)
             for change in generator.sample(CHANGES, generator.randrange(4)):
@@ -213,3 +230,80 @@ def test_pool_returns_what_a_direct_call_does(workspace, run_script, seed):
     environment = {"SEED": str(seed), "SCENARIO": "1"}
     outputs = [run_script(SCRIPT, environment=environment).stdout for _ in range(2)]
     assert outputs == ["150\n"] * 2
+
+
+CACHING_MODULE = """
+import functools, os, pathlib
+
+SCALE, values = 1, {}
+
+def memoize(function):
+    results = {}
+
+    @functools.wraps(function)
+    def call(*arguments):
+        if arguments not in results:
+            results[arguments] = function(*arguments)
+        return results[arguments]
+
+    call.clear = results.clear
+    return call
+
+@functools.cache
+def read_file(name):
+    try:
+        return SCALE * pathlib.Path(name).read_text()
+    except FileNotFoundError:
+        return "missing"
+
+@memoize
+def list_files():
+    return " ".join(sorted(os.listdir("gauges")))
+
+def has_file(name):
+    return values.setdefault(name, os.path.exists(name))
+
+def simulate(name):
+    return read_file(name), list_files(), has_file(name + ".flag")
+
+def change_file(name, text):
+    path = pathlib.Path(name)
+    if text == "0":
+        path.unlink(missing_ok=True)
+    elif text == "1":
+        pathlib.Path("new").write_text(text)
+        os.rename("new", path)
+    else:
+        path.write_text(text)
+    return text
+"""
+
+CACHING_SCRIPT = """
+    import basin, random
+
+    # The Pool does not see these calls.
+    clear_functions = basin.read_file.cache_clear, basin.list_files.clear, basin.values.clear
+    generator, names = random.Random(int(sys.argv[1])), ["rain", "gauges/north", "gauges/south"]
+    os.mkdir("gauges")
+    with metacomm.Pool(config="job.toml", per_process=["basin.list_files.results", "basin.values"]) as pool:
+        for step in range(30):
+            change = generator.choice(names) + generator.choice(["", ".flag"]), str(generator.randrange(4))
+            match generator.randrange(5):
+                case 0 | 1:
+                    basin.change_file(*change)
+                case 2:
+                    pool.submit(basin.change_file, *change).result()
+                case 3:
+                    basin.SCALE = generator.randrange(1, 3)
+            for clear_cache in clear_functions:
+                clear_cache()
+            assert pool.map(basin.simulate, names * 2) == list(map(basin.simulate, names * 2)), step
+"""
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_caches_of_files_give_what_cleared_ones_do(workspace, run_script, seed):
+    workspace.write_file("basin.py", CACHING_MODULE)
+    # Without the script's own check, only the workers' replacement gives the right values.
+    workspace.write_file("job.toml", 'result_tolerance = inf\n[[site]]\nname = "lab"\nworkers = 2\n')
+    run_script(CACHING_SCRIPT, seed)

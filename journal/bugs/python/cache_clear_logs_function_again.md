@@ -13,10 +13,7 @@ The id of that call is part of the function's package, as a changed variable wou
 
 ## Fix
 
-Open: it is the cost of python/pool_keeps_cache_of_directory_listing, a wrong answer. A call's other parts are the key by
-which a repeated script finds it, so the id needs a new field in the log. That was not attempted.
-
-To avoid it: pass large arrays as `shared`.
+The id of the clearing is in the call's record, not in the function: 5 MB instead of 77 MB (python-process-version.md).
 
 ## Cost
 

@@ -15,15 +15,7 @@ A checkpoint is not continued if a global variable that its functions use has ch
 
 ## Fix
 
-Open: `cache[key] = library.function(key)` looks alike for three functions. For a pure one, any treatment is right. If it
-sets the library up, a restored dict skips the set-up; that was tried
-(python/checkpoint_restores_setup_flag_of_dead_worker). If it draws a number, an empty dict changes the unit's draws
-in mid-run. Only a new start is right for all.
-
-Calling the function again for each saved key, and comparing the values, was rejected without code. If they differ, the
-new start must keep those entries for a set-up, and drop them for `storage[cell] += 1`.
-
-To avoid it: keep lambdas and local functions out of the checkpoint, or use `functools.cache`.
+The first due checkpoint is refused with the name; with `per_process`, the unit continues (python-leaving-code.md).
 
 ## Cost
 

@@ -15,12 +15,7 @@ does not show, such as one in another module, is missed too.
 
 ## Fix
 
-Open: it is what python/decorator_lazy_default_hides_setting has left. The same statements describe a script that loads
-other options and makes a trial call, which stores the result of a library's set-up. That must not travel
-(python/cache_with_invalidation_skips_worker_setup), and a refusal would reject a correct script. bed895e0 sent such a value if
-the script names its key, which was undone (python/decorator_state_of_trial_call_skips_worker_setup).
-
-To avoid it: keep settings in a variable of the module.
+The call is refused with the name, and `send` makes the setting travel (python-unnamed-state.md).
 
 ## Cost
 

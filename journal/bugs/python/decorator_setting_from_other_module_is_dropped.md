@@ -14,10 +14,7 @@ The call is refused only if that affects the unit that the script repeats.
 
 ## Fix
 
-Open. A search of all the script's modules was undone, since it delayed each start by seconds
-(python/decorator_parses_unrelated_package).
-
-To avoid it: assign the setting in the script, or keep it in a module variable.
+The call is refused with the name, and `send` makes the setting travel (python-unnamed-state.md).
 
 ## Cost
 

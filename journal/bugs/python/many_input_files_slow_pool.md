@@ -14,14 +14,7 @@ It checks all those files before its first unit of each call.
 
 ## Fix
 
-Open: any call may use a cache of any file. Checking a subset gave wrong answers (python/pool_keeps_cache_of_middle_file),
-as did dropping the caches (files/own_input_files_repeat_library_setup).
-
-Two more designs were rejected without code. inotify misses writes through a mapping and from other hosts, and so gives
-wrong answers. Restarting a worker once its checks have taken as long as its other work would be correct and linear, but
-needs a new way for a worker to end without a failure.
-
-To avoid it: pass many items to one `map` call.
+The observer checks the files without a stop for each, and the worker is replaced once the checks outweigh its work (python-process-version.md).
 
 ## Cost
 

@@ -18,15 +18,7 @@ never ends. Release 0.3.0 continued it, with a copy of the dict.
 
 ## Fix
 
-Open: a cache cannot be told from a unit's state, or from the record of a process's set-up. Restoring the variables gave
-wrong answers, and copies for the lambda would skip a set-up too
-(python/checkpoint_restores_setup_flag_of_dead_worker).
-
-cff92059 restored only dicts of numbers or arrays that no other function uses, and was undone. It detached the unit's
-references to their arrays (python/restored_cache_detaches_work_array), and copied large caches into each checkpoint
-(python/checkpoint_copies_cached_terrain).
-
-To avoid it: keep lambdas and local functions out of the checkpoint, or use `functools.cache`.
+The first due checkpoint is refused with the name; with `per_process`, the unit continues (python-leaving-code.md).
 
 ## Cost
 

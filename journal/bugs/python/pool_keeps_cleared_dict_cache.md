@@ -15,9 +15,7 @@ the directories that they have listed.
 
 ## Fix
 
-Open. Watching listed directories is no alternative (pool_keeps_cache_of_directory_listing). Nothing else was attempted.
-
-To avoid it: use `functools.cache` and `function.cache_clear()`, or pass the file names as an argument.
+A worker is replaced once a directory that it has listed changes (python-process-version.md).
 
 ## Cost
 

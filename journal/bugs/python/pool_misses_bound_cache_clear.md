@@ -14,9 +14,7 @@ before the Pool's first call.
 
 ## Fix
 
-Open, and not attempted.
-
-To avoid it: write `function.cache_clear()` each time.
+A worker is replaced once a directory that it has listed changes (python-process-version.md).
 
 ## Cost
 

@@ -15,12 +15,7 @@ A result refers to its class by name, so the method reads the script's variable,
 
 ## Fix
 
-Open: pickle and multiprocessing do the same. A worker that refused a result whose methods read a changed variable was
-tried, and undone. It also refused the same script when that only reads `result().rate`, which is correct. The two differ
-only in what the script does after it has the result. A copy of the class would break `isinstance` and equality in the
-script, and the script's one variable cannot have the values of several results.
-
-To avoid it: keep the value in an attribute of the object.
+The result is refused with the name of the variable (python-leaving-code.md).
 
 ## Cost
 

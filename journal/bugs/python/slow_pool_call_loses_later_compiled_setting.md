@@ -16,9 +16,7 @@ After a function's first call, a Pool repeats calls in the script only within 5%
 
 ## Fix
 
-Open; no code was tried. The state of compiled code cannot be read, so only a repetition shows a change, and the setter
-can precede any call. The script would have to repeat every call, which is slower than a serial loop. To avoid it: call
-the setter in the function.
+Each call compares the library's static data with a fresh import (python-unnamed-state.md).
 
 ## Cost
 

@@ -16,9 +16,7 @@ runs only after the job's end.
 
 ## Fix
 
-Open, and not attempted. The fix of upgraded_pool_computes_new_calls_with_old_argument covers only a Pool's calls.
-
-To avoid it: use `recompute=True`, or a new output directory.
+Other arguments are always a difference in such a run, so the new revision stores the current function (python-upgrade.md).
 
 ## Cost
 

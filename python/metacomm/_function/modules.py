@@ -218,10 +218,6 @@ class SourceFinder(importlib.abc.MetaPathFinder):
     def __init__(self) -> None:
         self.sources: dict[str, tuple[str, bytes]] = {}
 
-    def unload_modules(self) -> None:
-        for name in self.sources:
-            sys.modules.pop(name, None)
-
     def find_spec(self, fullname: str, path: Any = None, target: Any = None) -> Any:
         if fullname in self.sources:
             loader = SourceLoader(*self.sources[fullname])
@@ -253,6 +249,4 @@ def install_modules(modules: ModuleSet) -> None:
             raise ImportError(f"{path} has changed since the run started")
     if source_finder not in sys.meta_path:
         sys.meta_path.insert(0, source_finder)
-    if not modules.sources.items() <= source_finder.sources.items():
-        source_finder.sources |= modules.sources
-        source_finder.unload_modules()
+    source_finder.sources |= modules.sources

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from .definitions import (
+    INTROSPECTION_NAMES,
     WorkerObject,
     check_loaded_code,
     list_module_variables,
@@ -41,6 +42,7 @@ from .modules import (
 )
 from .pickler import DefinitionPickler
 from .process_state import JobState, capture_process_state
+from .process_version import PROCESS_STATE_KEY, VARIABLE_PREFIX
 from .unpacking import FunctionPackage, get_global_namespace, make_array_view
 
 # These take the name of an attribute as a string.
@@ -165,6 +167,7 @@ class FunctionPacker:
         self.unpicklable_globals: dict[str, Any] = {}
         # For assign_variable, after a worker has imported the modules.
         self.assignments: list[tuple[Any, str, Any]] = []
+        self.module_values: list[tuple[str, Any]] = []  # With their descriptions.
         self.modules = ModuleSet()
         self.has_handles = False
         self.follow_references()
@@ -262,7 +265,9 @@ class FunctionPacker:
             self.add_indirect_names()
             for variable in list_module_variables(self.modules, references):
                 if (variable.owner_id, variable.name) not in self.visited_keys:
-                    value = splitter.split_value(f"variable {variable.description}", variable.value)
+                    description = VARIABLE_PREFIX + variable.description
+                    value = splitter.split_value(description, variable.value)
+                    self.module_values.append((description, value))
                     self.assignments.append((variable.owner, variable.name, value))
                 self.visited_keys.add((variable.owner_id, variable.name))
 
@@ -291,6 +296,15 @@ class FunctionPacker:
                 )
         return str(path.resolve()), source
 
+    def compute_version_digests(self, pickle_value: Callable[[Any], bytes]) -> dict[str, str]:
+        """Unlike its digest, the pickle of a variable covers the global variables of the functions in it."""
+        digests = self.modules.digests | {
+            PROCESS_STATE_KEY: compute_digest(ascii(self.process_state).encode())
+        }
+        for description, value in self.module_values:
+            digests[description] = digests.get(description, "") + compute_digest(pickle_value(value))
+        return digests | ({"script": self.digests["script"]} if self.script else {})
+
     def pack(self) -> PackedFunction:
         references = self.references
         unpicklable_names = {id(value): name for name, value in self.unpicklable_globals.items()}
@@ -308,13 +322,15 @@ class FunctionPacker:
         script_variables = {
             key[1]: value for key, value in references.variables.items() if key[0] == script_id
         }
+        used_names = references.used_names
         parts = self.function, self.assignments, references.script_definitions, script_variables
         package = FunctionPackage(
             pickled_function=pickle_value(parts),
             python_version=sys.version_info[:2] if references.function_names else None,
             modules=self.modules,
             process_state=self.process_state,
-            state_digest=compute_digest(pickle_value(self.assignments) + ascii(self.process_state).encode()),
+            version_digests=self.compute_version_digests(pickle_value),
+            used_names=None if used_names & INTROSPECTION_NAMES else tuple(sorted(used_names)),
             script=self.script,
             digests=dict(sorted(self.digests.items())),
             declarations=references.declarations,

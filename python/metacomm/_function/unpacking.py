@@ -15,7 +15,7 @@ from . import loading
 from .declarations import Declarations
 from .handles import get_parts, merge_value
 from .loading import DefinitionUnpickler, forget_script, get_namespace
-from .modules import ModuleSet, install_modules, source_finder
+from .modules import ModuleSet, install_modules
 
 SCRIPT_MODULE_NAME = "__metacomm_main__"
 RANDOM_MODULE_NAMES = ("random", "numpy.random")
@@ -39,9 +39,12 @@ class FunctionPackage:
     python_version: tuple[int, ...] | None  # Set if the pickle has bytecode.
     modules: ModuleSet
     process_state: ProcessState
-    state_digest: str  # Of what the modules may have seen: their variables and the process state.
     script: tuple[str, bytes] | None  # Its path and source, if workers must import it.
     digests: dict[str, str] | None = None  # A package of an earlier release lacks them.
+    # For ProcessVersion: the digests of what the modules may see, and the names that the function may read
+    # of those, or None for any.
+    version_digests: dict[str, str] | None = None
+    used_names: tuple[str, ...] | None = None
     declarations: Declarations = Declarations()  # noqa: RUF009
 
 
@@ -151,8 +154,6 @@ def assign_variable(owner: Any, name: str, value: Any) -> None:
 
 
 get_job_directory = functools.cache(os.getcwd)
-# The worker's own values of the environment variables that the previous function set.
-replaced_environment: dict[str, str | None] = {}
 get_own_search_path = functools.cache(lambda: list(sys.path))
 
 
@@ -161,9 +162,7 @@ def restore_process_state(state: ProcessState) -> None:
     sys.path[:] = dict.fromkeys([*leading_paths, *get_own_search_path(), *state.search_path])
     sys.argv = state.arguments
     os.chdir(os.path.join(get_job_directory(), state.directory))
-    for name in state.environment:
-        replaced_environment.setdefault(name, os.environ.get(name))
-    for name, value in (replaced_environment | state.environment).items():
+    for name, value in state.environment.items():
         if value is None:
             os.environ.pop(name, None)
         else:
@@ -187,15 +186,7 @@ def keep_working_directory() -> Iterator[None]:
         os.chdir(directory)
 
 
-@functools.lru_cache(maxsize=1)
-def reset_modules(state_digest: str, file_change_count: int) -> None:
-    """Acts if an argument has changed, since modules keep an earlier call's variables and caches."""
-    source_finder.unload_modules()
-    import_script.cache_clear()
-
-
-def unpack_function(data: bytes, file_change_count: int) -> Any:
-    package: FunctionPackage = loading.load_pickle(data)
+def unpack_function(package: FunctionPackage) -> Any:
     if package.python_version not in (None, sys.version_info[:2]):
         raise ImportError(
             "the function is bytecode of Python {}.{}, and this worker has {}.{}; ".format(
@@ -204,7 +195,6 @@ def unpack_function(data: bytes, file_change_count: int) -> Any:
             + "use one version at every site, or define the function in a module"
         )
     restore_process_state(package.process_state)
-    reset_modules(package.state_digest, file_change_count)
     install_modules(package.modules)
     forget_script()
 

@@ -90,7 +90,7 @@ def convert_function(client: Client, job: JobState, entry: dict[str, Any]) -> li
     functions: dict[tuple[int, ...], ConvertedFunction] = {}
     # What cannot be loaded here matches only a script with the stored digests.
     with contextlib.suppress(Exception):
-        function, calls = unpack_function(data, 0), list[list[bytes]]()
+        function, calls = unpack_function(load_pickle(data)), list[list[bytes]]()
         for location in entry["row_locations"] if has_pickled_arguments(json.loads(entry["options"])) else ():
             row_counts, rows = client.send_request("read_call_rows", location=location)
             calls += decode_argument_rows(rows, row_counts)

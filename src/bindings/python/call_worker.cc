@@ -13,6 +13,7 @@
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
 #include "mpi/datatype/datatype.h"
+#include "wire/process_record.h"
 
 namespace metacomm::python {
 namespace {
@@ -21,8 +22,16 @@ using namespace std::string_literals;
 
 // Precedes the first unit of each call. `header` is JSON. The buffers stay valid until the next time.
 using PrepareFunction = void (*)(const char* header, const mc_array* function, const mc_array* shared_inputs);
-// Must call mc_python_set_result or mc_python_set_failure.
+// Must call mc_python_set_result, mc_python_set_failure or mc_python_replace_process.
 using ComputeFunction = void (*)(const void* input, size_t size);
+
+constexpr Duration kProcessStartTime = 500ms;
+
+// The unit returns to its dispatcher, and the agent starts this rank again.
+ExecutionOutcome RequestNewProcess() {
+  ProcessRecord::Attach().SetExitReason(ExitReason::kRestart);
+  return {ExecutionOutcome::Kind::kUnstarted};
+}
 
 class CallWorker {
  public:
@@ -33,11 +42,7 @@ class CallWorker {
     ensemble.accept_shared_input = std::bind_front(&CallWorker::AcceptSharedInput, this);
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
     ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
-    ensemble.forget_files = [this] {
-      ++file_change_count_;
-      input_converter_.reset();
-    };
-    ensemble.may_be_added_later = [this](uint64_t unit_id) { return unit_id >= known_unit_count_; };
+    ensemble.runs_python_calls = true;
     return ensemble;
   }
 
@@ -70,9 +75,7 @@ class CallWorker {
     if (definition.function.empty()) definition.function = first_definition_.function;
     Observer::GetInstance().SetFunction(ComputeChecksum(definition.function));
     input_converter_.emplace(ParseType(definition.input_type), GetNativeAbi());
-    const Json header = {{"options", Json::parse(definition.options)},
-                         {"is_table", is_table},
-                         {"file_change_count", file_change_count_}};
+    const Json header = {{"options", Json::parse(definition.options)}, {"is_table", is_table}};
     const mc_array function = MakeArray(definition.function), shared_inputs = MakeArray(shared_inputs_);
     prepare_(header.dump().c_str(), &function, &shared_inputs);
   }
@@ -87,23 +90,40 @@ class CallWorker {
         factor);
   }
 
+  // Whether this process may run the unit: the script may change files, and clear caches, between two calls.
+  bool ContinueWithCall(const PoolInput& input) {
+    Observer& observer = Observer::GetInstance();
+    const bool is_first_unit = known_unit_count_ == 0, is_later_call = input.end_unit > known_unit_count_;
+    known_unit_count_ = std::max(known_unit_count_, input.end_unit);
+    if (is_first_unit) {
+      clearing_id_ = input.clearing_id;
+      observer.RecordSeenFiles();
+      return true;
+    }
+    if (input.clearing_id != clearing_id_) return false;
+    if (!is_later_call) return true;
+    // A new process has no files to check, and has to repeat at most the work of this one.
+    if (!observer.is_active() || check_time_ > work_time_ + kProcessStartTime) return false;
+    const TimePoint start_time = GetMonotonicTime();
+    const bool has_changed_file = observer.HasChangedSeenFile();
+    check_time_ += GetMonotonicTime() - start_time;
+    return !has_changed_file;
+  }
+
   ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {
     const bool is_table = type->kind() == Type::Kind::kRecord;
     // The script of a Pool may rebuild its model between two calls.
     Observer::GetInstance().SetChildCodePinning(is_table);
     const PoolInput input = is_table ? PoolInput{.row = {nullptr, packed}} : ParsePoolInput(packed);
-    // Only a Pool's later units may use a new version of a file.
-    known_unit_count_ = is_table ? UINT64_MAX : std::max(known_unit_count_, input.end_unit);
-    if (std::exchange(clearing_id_, input.clearing_id) != input.clearing_id) {
-      ++file_change_count_;
-      input_converter_.reset();
-    }
+    if (!is_table && !ContinueWithCall(input)) return RequestNewProcess();
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);
     output_ = &output;
     outcome_.reset();
+    const TimePoint start_time = is_table ? TimePoint() : GetMonotonicTime();
     compute_(row.data(), row.size());
+    if (!is_table) work_time_ += GetMonotonicTime() - start_time;
     if (outcome_) return std::move(*outcome_);
     return {ExecutionOutcome::Kind::kFailure, "the Python worker could not report the outcome"};
   }
@@ -115,8 +135,8 @@ class CallWorker {
   SharedBytes changed_definition_;
   std::optional<AbiConverter> input_converter_;  // Unset until a call is prepared.
   std::deque<AbiConverter> result_converters_;
-  uint64_t file_change_count_ = 0;
-  uint64_t known_unit_count_ = 0, clearing_id_ = 0;
+  uint64_t known_unit_count_ = 0, clearing_id_ = 0;  // As in the latest PoolInput.
+  Duration work_time_{}, check_time_{};              // Of a Pool's units, and of the checks of their files.
   Bytes* output_ = nullptr;
   std::optional<ExecutionOutcome> outcome_;
 };
@@ -161,6 +181,16 @@ int mc_python_set_failure(const char* message, int is_host_fault) {
     return MC_SUCCESS;
   });
 }
+
+int mc_python_replace_process() {
+  return GuardApiCall([&] {
+    running_worker->SetOutcome(RequestNewProcess());
+    return MC_SUCCESS;
+  });
+}
+
+int mc_python_begin_module_search() { return Observer::GetInstance().BeginModuleSearch() ? 1 : 0; }
+void mc_python_end_module_search() { Observer::GetInstance().EndModuleSearch(); }
 
 // Call it if mc_is_checkpoint_due.
 int mc_python_save_checkpoint(const uint8_t* contents, size_t size) {

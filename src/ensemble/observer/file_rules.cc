@@ -789,15 +789,7 @@ bool FileRules::Input::WasEditedInPlace(const FileState& current, uint64_t curre
 
 void FileRules::FinishInput(const Input& input) {
   const ObservedFile& file = input.file;
-  if (outputs_.contains(input.state.path)) {
-    report_.output_reads[file.path] = 0;
-    return report_.files.push_back({Kind::kOutput, file.path});
-  }
-  if (file.kind == Kind::kOutput && ClassifyReadFile(file.path) == Kind::kData) {
-    if (const std::optional<WriterMark> mark = FindCoveringMark(input.state);
-        mark && !mark->is_running && mark->function_id != function_id_)
-      report_.output_reads[file.path] = input.state.stamp;
-  }
+  if (outputs_.contains(input.state.path)) return report_.files.push_back({Kind::kOutput, file.path});
   const FileState current = file.is_input() ? environment_.ReadState(input.state.path) : FileState();
   // flock(1) opens its lock file for reading.
   if (file.is_input() && current.size == 0 && locked_files_.contains(current.path)) return;

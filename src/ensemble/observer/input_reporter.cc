@@ -37,13 +37,6 @@ void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
   }
 }
 
-void InputReporter::RemoveProcessFiles(const std::vector<ObservedFile>& files) {
-  for (const ObservedFile& file : files) {
-    process_files_.erase(ComputeKey(file));
-    unlogged_keys_.erase(ComputeKey(file));
-  }
-}
-
 void InputReporter::UpdateCommonInputs() {
   std::set<uint64_t> paths;
   for (const ObservedFile& file : attempt_files_) {

@@ -15,7 +15,6 @@ class InputReporter {
  public:
   // Every later result depends on these files.
   void AddProcessFiles(const std::vector<ObservedFile>& files);
-  void RemoveProcessFiles(const std::vector<ObservedFile>& files);
   // From now on, batches tell which inputs all attempts have read. `start_time` is that of the worker,
   // since the Unix epoch.
   void TrackCommonInputs(Duration start_time) { start_time_ = start_time; }

@@ -263,7 +263,23 @@ void Observer::SetFunction(uint64_t digest) {
   if (is_active()) page_->function_id = digest % kMaxFunctionId + 1;
 }
 
-uint32_t Observer::GetFunctionId() const { return is_active() ? page_->function_id.load() : 0; }
+void Observer::RecordSeenFiles() {
+  if (is_active()) page_->records_seen_files = true;
+}
+
+bool Observer::HasChangedSeenFile() {
+  return is_active() && page_->has_seen_files &&
+         Deserialize<bool>(SendRequest(Serialize(ObserverRequest{.checks_seen_files = true})));
+}
+
+bool Observer::BeginModuleSearch() {
+  const auto thread_id = static_cast<pid_t>(syscall(SYS_gettid));
+  return is_active() && page_->searching_thread_id.exchange(thread_id) != thread_id;
+}
+
+void Observer::EndModuleSearch() {
+  if (is_active()) page_->searching_thread_id = 0;
+}
 
 [[gnu::hot]] void Observer::BeginAttempt(uint64_t unit_id) {
   if (declared_inputs_ && !std::exchange(is_in_declared_attempt_, true)) declared_inputs_->BeginAttempt();

@@ -62,7 +62,13 @@ class Observer {
   void SetChildCodePinning(bool is_enabled);
   // The following units call the Python function with this `digest`.
   void SetFunction(uint64_t digest);
-  uint32_t GetFunctionId() const;
+  // See SeenFiles. HasChangedSeenFile costs no system call if the rank has seen none.
+  void RecordSeenFiles();
+  bool HasChangedSeenFile();
+  // Until the end, the calling thread's paths are no seen files. Returns false if its search has begun
+  // before.
+  bool BeginModuleSearch();
+  void EndModuleSearch();
   void BeginAttempt(uint64_t unit_id);
   // Also ends the attempt, if one has begun. Throws kSystem if the calling thread is not traced.
   AttemptReport TakeReport();

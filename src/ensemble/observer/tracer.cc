@@ -34,6 +34,7 @@
 #include "ensemble/observer/path_redirection.h"
 #include "ensemble/observer/private_files.h"
 #include "ensemble/observer/processor_binding.h"
+#include "ensemble/observer/seen_files.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer_process.h"
 #include "wire/process_record.h"
@@ -66,7 +67,7 @@ struct Tracee {
   bool is_forking = false;
   bool is_in_call = false;                     // Its next stop at a call is that at the exit.
   std::optional<SystemCallStop> checked_call;  // See PrivateFiles::HasLittleSpace.
-  std::optional<int> parked_status;  // Of the stop at which it waits for the fence.
+  std::optional<int> parked_status;            // Of the stop at which it waits for the fence.
   bool is_killed_by_job = false;
   std::optional<uint64_t> max_processor_seconds;  // The hard RLIMIT_CPU, if a tracee has set it.
   InterruptedCall interrupted_call;
@@ -325,8 +326,9 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit, fence_ending] =
-        Deserialize<ObserverRequest>(std::move(request));
+    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit, fence_ending,
+          checks_seen_files] = Deserialize<ObserverRequest>(std::move(request));
+    if (checks_seen_files) return Serialize(seen_files_.HasChangedPath([this] { ContinueExemptCalls(); }));
     if (fence_ending) return Serialize(fence_.EndExecution(*fence_ending));
     if (commit) {
       page_.has_report = true;
@@ -395,6 +397,7 @@ class Tracer {
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
     commit_gate_.EndAttempt();
+    seen_files_.EndAttempt();
     step_count_ = 0;
     copy_paths_.clear();
     attempt_start_time_.reset();
@@ -661,9 +664,26 @@ class Tracer {
     }
   }
 
+  void RecordSeenPath(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
+                      const std::string& path) {
+    uint64_t flags = stop.arguments[call.argument_index + 1];
+    if (call.operation == Operation::kOpenWithStructure &&
+        !ReadTraceeMemory(thread_id, flags, &flags, sizeof flags))
+      return;
+    const bool has_new_path = call.operation == Operation::kRename || call.operation == Operation::kLink;
+    seen_files_.RecordCall(
+        call.operation,
+        has_new_path ? FindHostPath(thread_id, ReadPathArgument(thread_id, stop, call, 1)) : path,
+        static_cast<int>(flags));
+    page_.has_seen_files = !seen_files_.empty();
+    if (seen_files_.needs_attempt_end()) page_.has_report = true;
+  }
+
   void HandlePathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop, const FilteredCall& call,
                       const std::string& path) {
     uint64_t flags = stop.arguments[call.argument_index + 1];
+    if (page_.records_seen_files && page_.searching_thread_id != thread_id)
+      RecordSeenPath(thread_id, stop, call, path);
     const auto follow_creation = [&] {
       if (private_files_.Contains(path)) tracee.created_path = path;
     };
@@ -936,6 +956,7 @@ class Tracer {
   HostFiles files_;
   FileRules rules_;
   ChildCode child_code_;
+  SeenFiles seen_files_{[this](const std::string& path) { return rules_.IsExempt(path); }};
   CommitGate commit_gate_;
   FenceGuard fence_{page_.fence, files_, rules_, options_.run_id, options_.directories.temporary};
   CopyOnWrite copy_on_write_;

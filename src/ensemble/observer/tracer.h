@@ -40,9 +40,12 @@ struct ObserverPage {
   std::atomic<uint32_t> function_id;          // See FileRules::SetFunctionId.
   std::atomic<bool> records_abandoned_files;  // See AttemptSnapshot. It costs a stop per process.
   std::atomic<bool> pins_child_code;          // See Observer::SetChildCodePinning.
+  std::atomic<bool> records_seen_files;
+  std::atomic<pid_t> searching_thread_id;  // See Observer::BeginModuleSearch.
   // From the observer. The rank clears the last one.
   std::atomic<uint32_t> architecture;  // For InstallSystemCallFilter.
   std::atomic<bool> has_report;
+  std::atomic<bool> has_seen_files;
   std::atomic<bool> has_fixed_output_path;  // See FileRules.
   std::atomic<bool> was_rank_terminated;    // The rank itself got SIGTERM from outside the job.
   std::atomic<int> outside_signal;  // A termination signal that a descendant got from outside the job.
@@ -80,8 +83,9 @@ struct ObserverRequest {
   std::optional<std::vector<std::string>> old_outputs;
   std::optional<CommitRequest> commit;      // Its reply is a CommitStatus.
   std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
-  METACOMM_FIELDS(fence_ending, is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs,
-                  commit)
+  bool checks_seen_files = false;           // Its reply is the value of SeenFiles::HasChangedPath.
+  METACOMM_FIELDS(checks_seen_files, fence_ending, is_snapshot, paths, program_paths, shared_inodes,
+                  copy_paths, old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

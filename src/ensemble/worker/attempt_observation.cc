@@ -11,7 +11,7 @@ void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
   process_files_ = observer_.TakeReport().files;
   retained_inputs_.AddFiles(process_files_);
   // Neither a table's worker nor Python's has run any of the user's code.
-  if (!ensemble_.isolates_units && !ensemble_.forget_files)
+  if (!ensemble_.isolates_units && !ensemble_.runs_python_calls)
     std::ranges::move(observer_.TakeNewDeclaredInputs(), std::back_inserter(process_files_));
   checkpoint_inputs.AddSetupFiles(process_files_);
   observer_.PrepareForLog(process_files_);
@@ -24,10 +24,7 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
   const bool is_own_process = !outcome.observation;
   retained_inputs_.ReopenEditedFiles();
   report_ = is_own_process ? observer_.TakeReport() : *std::move(outcome.observation);
-  if (is_own_process) {
-    retained_inputs_.AddFiles(report_.files);
-    retained_inputs_.AddOutputReads(report_.output_reads);
-  }
+  if (is_own_process) retained_inputs_.AddFiles(report_.files);
   observer_.PrepareForLog(report_.files);
   if (is_own_process) {
     if (const int number = observer_.GetOutsideSignal()) report_.interruption = DescribeOutsideSignal(number);
@@ -43,8 +40,6 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
 void AttemptObservation::KeepAttemptFiles() {
   if (!has_report_ || ensemble_.isolates_units) return;
   std::ranges::copy(report_.files, std::back_inserter(process_files_));
-  std::ranges::copy_if(report_.files, std::back_inserter(kept_data_files_),
-                       [](const ObservedFile& file) { return file.kind == Kind::kData; });
 }
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {
@@ -54,7 +49,6 @@ void AttemptObservation::ReportToNode(WorkerNode& node) {
         std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0)
       node.RecordUnobserved();
   }
-  node.input_reporter().RemoveProcessFiles(std::exchange(forgotten_files_, {}));
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects || observer_.has_declared_side_effects()) node.RecordSideEffects();

@@ -25,19 +25,13 @@ class AttemptObservation {
     // The units with which a job begins run in any order, so none of them can depend on another.
     const bool is_added =
         (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
-    observer_.SetRevision(revision_, ensemble_.forget_files || is_added);
+    observer_.SetRevision(revision_, ensemble_.runs_python_calls || is_added);
     observer_.SetChildCodePinning(!is_added);
-    if (ensemble_.forget_files && ensemble_.may_be_added_later(unit_id) &&
-        retained_inputs_.ForgetChangedFiles()) {
-      ensemble_.forget_files();
-      std::ranges::move(std::exchange(kept_data_files_, {}), std::back_inserter(forgotten_files_));
-    }
     observer_.BeginAttempt(unit_id);
   }
   // Makes `outcome` an interruption if the attempt must be discarded.
   void EndAttempt(ExecutionOutcome& outcome) {
-    has_report_ = outcome.observation || !retained_inputs_.empty() || !forgotten_files_.empty() ||
-                  !observer_.EndEmptyAttempt();
+    has_report_ = outcome.observation || !retained_inputs_.empty() || !observer_.EndEmptyAttempt();
     if (has_report_) TakeReport(outcome);
     if (observer_.WasRankTerminated()) RecordObservedTermination();
     if (HasProgramHandledTermination())
@@ -61,9 +55,7 @@ class AttemptObservation {
   bool has_report_ = false;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_;
-  // Those of KeepAttemptFiles. Once the process has dropped its caches, they may be of an earlier version.
-  std::vector<ObservedFile> kept_data_files_, forgotten_files_;
-  RetainedInputs retained_inputs_{ensemble_.forget_files != nullptr};
+  RetainedInputs retained_inputs_;
 };
 
 }  // namespace metacomm

@@ -43,6 +43,8 @@ ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
       return ReturnReason::kHostFault;
     case ExecutionOutcome::Kind::kInterruption:
       return ReturnReason::kInterruption;
+    case ExecutionOutcome::Kind::kUnstarted:
+      return ReturnReason::kUnstarted;
     default:
       return ReturnReason::kFailure;
   }

@@ -3,7 +3,6 @@
 # that it has waited for work, so a call that reads no file at all becomes many times slower, for the rest of the job.
 # Expected: 100 such calls take at most 10 times the worker's processor time that they took before.
 # CONTROL=1 lets all items read one file.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 mkdir gauges

@@ -4,7 +4,6 @@
 # check repeats only a call's first row, whose factor is 0.
 # Expected: 1 3 6, as in a serial loop, or a refusal before the script gets a wrong value.
 # CONTROL=1 uses functools.cache, and looks up its cache_clear in each cycle.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 function_name=${FUNCTION_NAME:-load_from_dict}
