@@ -1,6 +1,5 @@
 """A table run keeps the installed programs, libraries and modules that it started with."""
 
-import platform
 import sys
 
 import pytest
@@ -22,8 +21,6 @@ if not os.path.exists(os.path.dirname(__file__) + "/../data.txt"):
 ONE_WORKER = '[[site]]\nname = "local"\nworkers = 1\n'
 RELOCATABLE_KINDS = ["library", "shared_input_library", "nice", "shell", "absolute", "script", "module"]
 FIXED_KINDS = ["rpath", "absolute_in_shell", "script_with_own_path", "variables", "sys_path"]
-# On other processors, a member that opens the changed path itself waits until the file is restored.
-HAS_PATH_REDIRECTION = platform.machine() == "x86_64"
 
 
 class Model:
@@ -115,9 +112,6 @@ def test_rebuild_does_not_reach_a_running_job(workspace, kind):
     job.wait_for_saved_count(1)
     model.install_version("newer")
     model.gate.touch()
-    if kind == "sys_path" or (kind in FIXED_KINDS and not HAS_PATH_REDIRECTION):
-        job.wait_for_status(lambda status: "has changed since the run started" in str(status))
-        model.install_version("old")
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 8
 
@@ -162,10 +156,8 @@ def test_program_that_is_installed_earlier_in_the_path_is_not_used(workspace):
     model.environment["PATH"] = f"{workspace.directory}/first:{model.environment['PATH']}"
     job = model.start_job(8)
     job.wait_for_saved_count(1)
-    path = workspace.write_file("first/tool", "#!/bin/sh\necho newer\n", 0o755)
+    workspace.write_file("first/tool", "#!/bin/sh\necho newer\n", 0o755)
     model.gate.touch()
-    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
-    path.unlink()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 8
 
@@ -240,10 +232,6 @@ def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocati
     link.unlink()
     link.symlink_to("newer")
     gate.touch()
-    if not HAS_PATH_REDIRECTION:
-        job.wait_for_status(lambda status: "has changed since the run started" in str(status))
-        link.unlink()
-        link.symlink_to("old")
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 2
 
@@ -349,7 +337,6 @@ def test_binary_behind_a_replaced_link_still_finds_its_library(workspace):
     assert list_column(job, "stdout") == ["3"] * 4
 
 
-@pytest.mark.skipif(not HAS_PATH_REDIRECTION, reason="paths are redirected only on x86-64")
 def test_edited_script_can_be_copied(workspace):
     model = Model(workspace, "absolute_in_shell")
     tool = model.installation / "bin/tool"
@@ -371,7 +358,6 @@ def test_job_leaves_no_bytecode_of_the_old_version_for_an_edited_module(workspac
     model.install_version("new")
     workspace.run_command("touch", "-d", "2001-01-01", model.installation / "package/constants.py")
     model.gate.touch()
-    job.wait_for_status(lambda status: "has changed since the run started" in str(status))
-    workspace.run_metacomm("cancel", job.output_directory)
-    job.wait_for_exit(3)
+    job.wait_for_exit()
+    assert list_column(job, "stdout") == ["old\n"] * 8
     assert workspace.run_command(*model.command, environment={"WAIT": "true"}).stdout == "new\n"

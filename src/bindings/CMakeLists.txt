@@ -95,6 +95,3 @@ write_basic_package_version_file(${package_directory}/metacomm-config-version.cm
 install(TARGETS metacomm ARCHIVE DESTINATION lib)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/include DESTINATION .)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/lib/cmake ${CMAKE_BINARY_DIR}/lib/pkgconfig DESTINATION lib)
-
-# The command links this file, whose neighbours would bring the constructor that starts the observer.
-set_source_files_properties(python/stored_call.cc TARGET_DIRECTORY metacomm PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

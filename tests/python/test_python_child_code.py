@@ -1,12 +1,8 @@
 """The processes that Python units start keep the code that the launch began with."""
 
-import platform
-
 import pytest
 from harness import Job
 from python_scripts import write_script
-
-pytestmark = pytest.mark.skipif(platform.machine() != "x86_64", reason="paths are redirected only on x86-64")
 
 # Units after the first wait for `gate`. The observer ignores paths below /proc.
 SCRIPT = """
@@ -44,6 +40,7 @@ WRITE_MODULE = """
 # The command that installs $VERSION, and the one that prints it.
 MODELS = {
     "program": (BUILD_PROGRAM, "bin/model"),
+    "link": (f"{BUILD_PROGRAM}$VERSION; ln -sf model$VERSION bin/model", "bin/model"),
     "library": (BUILD_WITH_LIBRARY, "./link"),
     "script": (WRITE_SCRIPT, "./link"),
     "copied_script": ('echo "echo $VERSION" > model.sh', "cp model.sh $1.sh; sh $1.sh; rm $1.sh"),
@@ -82,16 +79,9 @@ def test_removed_program_still_runs(workspace, python):
     assert str([1] * 6) in run_with_change(workspace, python, install_command, "bin/model")
 
 
-@pytest.mark.parametrize(
-    ("install_command", "unit_command"),
-    [
-        (f"{BUILD_PROGRAM}$VERSION; ln -sf model$VERSION bin/model", "bin/model"),
-        (f"{BUILD_PROGRAM}; echo $VERSION > rain", "bin/model; cat rain"),
-    ],
-    ids=["link", "data"],
-)
-def test_other_change_is_refused(workspace, python, install_command, unit_command):
-    assert "RefusedError" in run_with_change(workspace, python, install_command, unit_command, 1)
+def test_change_of_data_is_refused(workspace, python):
+    install_command = f"{BUILD_PROGRAM}; echo $VERSION > rain"
+    assert "RefusedError" in run_with_change(workspace, python, install_command, "bin/model; cat rain", 1)
 
 
 def test_unit_runs_its_own_build(workspace, python):

@@ -112,10 +112,10 @@ class CallWorker {
 
   ExecutionOutcome ComputeResult(uint64_t /*unit_id*/, const TypePtr& type, ByteView packed, Bytes& output) {
     const bool is_table = type->kind() == Type::Kind::kRecord;
-    // The script of a Pool may rebuild its model between two calls.
-    Observer::GetInstance().SetChildCodePinning(is_table);
     const PoolInput input = is_table ? PoolInput{.row = {nullptr, packed}} : ParsePoolInput(packed);
     if (!is_table && !ContinueWithCall(input)) return RequestNewProcess();
+    // The script of a Pool may rebuild its model between two calls.
+    Observer::GetInstance().SetCodeRound(is_table ? 0 : input.end_unit);
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);

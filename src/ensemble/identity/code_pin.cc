@@ -9,7 +9,6 @@
 #include <array>
 #include <fstream>
 #include <functional>
-#include <iomanip>
 #include <set>
 #include <sstream>
 
@@ -18,7 +17,6 @@
 #include "base/system/file_descriptor.h"
 #include "base/text.h"
 #include "ensemble/identity/fingerprint.h"
-#include "ensemble/observer/host_files.h"
 
 namespace metacomm {
 namespace {
@@ -27,12 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kCopiesDirectory = "files";
 constexpr const char* kRevisionFile = "revision";
-constexpr const char* kVersionsDirectory = "versions";
-constexpr std::string_view kPartialSuffix = ".partial-copy", kRejectionSuffix = ".rejected",
-                           kLinkSuffix = ".link";
-// A member waits while the versions of one directory are recorded.
-constexpr size_t kMaxListedEntryCount = 1000;
-constexpr uint64_t kMaxDigestedCodeSize = 64 << 20;
+constexpr std::string_view kPartialSuffix = ".partial-copy";
 
 fs::path ResolvePath(const fs::path& path, const fs::path& working_directory) {
   std::error_code error;
@@ -98,39 +91,6 @@ bool HasSameContents(const fs::path& original, const fs::path& copy) {
           ComputeFileDigest(original) == ComputeFileDigest(copy));
 }
 
-// Returns a line with the change time, the digest and the quoted name of each program, script and library.
-std::string FormatCodeVersions(const fs::path& directory) {
-  std::ostringstream lines;
-  std::error_code error;
-  uint64_t entry_count = 0, digested_size = 0;
-  for (fs::directory_iterator entry(directory, error), end;
-       entry != end && ++entry_count <= kMaxListedEntryCount; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const FileState file = ReadFileState(entry->path(), true);
-    if (file.type != FileState::Type::kRegular || digested_size + file.size > kMaxDigestedCodeSize ||
-        (!HasScriptExtension(name) && name.find(".so") == std::string::npos &&
-         access(file.path.c_str(), X_OK) != 0))
-      continue;
-    digested_size += file.size;
-    const std::optional<uint64_t> digest = ComputeFileChecksum(file.path);
-    if (digest && ReadFileState(file.path, true).stamp == file.stamp)
-      lines << fmt::format("{} {} ", file.change_time.count(), *digest) << std::quoted(name) << '\n';
-  }
-  return lines.str();
-}
-
-// Returns the change time of `original` in the lines at `list_path` if it had the contents of `copy`, and
-// otherwise its current one.
-Duration FindVersionTime(const fs::path& list_path, const fs::path& original, const fs::path& copy) {
-  std::ifstream lines(list_path);
-  Duration::rep time = 0;
-  uint64_t digest = 0;
-  for (std::string name; lines >> time >> digest >> std::quoted(name);) {
-    if (name == original.filename() && digest == ComputeFileChecksum(copy)) return Duration(time);
-  }
-  return ReadFileState(original, true).change_time;
-}
-
 }  // namespace
 
 bool IsRegularFile(const fs::path& path) {
@@ -186,19 +146,21 @@ fs::path GetMirrorPath(const fs::path& mirror_directory, const fs::path& path) {
   return mirror_directory / path.lexically_normal().relative_path();
 }
 
-void LinkOriginalTree(const fs::path& mirror_directory, const std::set<fs::path>& copied_paths) {
-  std::set<fs::path> directories;
-  for (fs::path path : copied_paths) {
-    while (path.has_relative_path()) directories.insert(path = path.parent_path());
-  }
-  for (const fs::path& directory : directories) {
+fs::path MirrorExecutable(const fs::path& mirror_directory, const fs::path& path, const fs::path& copy_path) {
+  fs::path executable = GetMirrorPath(mirror_directory, path);
+  if (IsRegularFile(executable)) return executable;
+  fs::create_directories(executable.parent_path());
+  for (fs::path directory = path; directory.has_relative_path();) {
     std::error_code error;
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-      // A new package would take precedence over the module that it has replaced.
-      if (entry.path().filename() != "__pycache__" && !copied_paths.contains(entry.path().native() + ".py"))
+    for (const fs::directory_entry& entry :
+         fs::directory_iterator(directory = directory.parent_path(), error)) {
+      if (entry.path() != path)
         fs::create_symlink(entry.path(), GetMirrorPath(mirror_directory, entry.path()), error);
     }
   }
+  if (link(copy_path.c_str(), executable.c_str()) != 0 && errno != EEXIST)
+    fs::copy_file(copy_path, executable, fs::copy_options::skip_existing);
+  return executable;
 }
 
 fs::path CodePin::GetCopyPath(const fs::path& path) const {
@@ -212,11 +174,6 @@ fs::path CodePin::GetOriginalPath(const fs::path& path) const {
 }
 
 void CodePin::PinFile(const fs::path& path) const {
-  CopyOriginal(path, [](const fs::path&) {});
-}
-
-void CodePin::CopyOriginal(const fs::path& path,
-                           const std::function<void(const fs::path&)>& on_copied) const {
   const fs::path copy = GetCopyPath(path);
   if (directory_.empty() || path.native().starts_with(directory_.native()) || IsRegularFile(copy)) return;
   const fs::path partial_copy = copy.native() + std::string(kPartialSuffix);
@@ -225,57 +182,11 @@ void CodePin::CopyOriginal(const fs::path& path,
     // Of the processes that share the directory, the one that creates this file makes the copy.
     if (!FileDescriptor(open(partial_copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) return;
     fs::copy_file(path, partial_copy, fs::copy_options::overwrite_existing);
-    on_copied(partial_copy);
     fs::rename(partial_copy, copy);
   } catch (const fs::filesystem_error& error) {
     unlink(partial_copy.c_str());
     LogMessage("cannot keep a copy of " + path.string() + ": " + error.code().message());
   }
-}
-
-fs::path CodePin::GetVersionPath(const fs::path& path) const {
-  return directory_ / kVersionsDirectory / fmt::format("{:016x}", ComputePathKey(path));
-}
-
-void CodePin::PinInstalledFile(const fs::path& path) const {
-  const fs::path list_path = GetVersionPath(path.parent_path());
-  bool is_copied = false;
-  CopyOriginal(path, [&](const fs::path& copy) {
-    fs::create_directory(list_path.parent_path());
-    std::ofstream(GetVersionPath(path)) << FindVersionTime(list_path, path, copy).count() << '\n';
-    is_copied = true;
-  });
-  if (is_copied && FileDescriptor(open(list_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
-    std::ofstream(list_path) << FormatCodeVersions(path.parent_path());
-}
-
-bool CodePin::IsLaterVersion(const fs::path& path, const fs::path& other_path) const {
-  const Duration other_time = ReadFileState(GetCopyPath(other_path), true).modification_time;
-  if (other_time == Duration::zero()) return false;
-  // Another process is still making the copy.
-  if (IsRegularFile(GetCopyPath(path).concat(kPartialSuffix)) && !IsRegularFile(GetCopyPath(path)))
-    return FindVersionTime(GetVersionPath(path.parent_path()), path, path) > other_time;
-  if (ReadFileState(GetCopyPath(path), true).modification_time <= other_time) return false;
-  Duration::rep change_time = 0;
-  return !(std::ifstream(GetVersionPath(path)) >> change_time) || Duration(change_time) > other_time;
-}
-
-void CodePin::RejectCopy(const fs::path& path) const {
-  const std::ofstream marker(GetVersionPath(path) += kRejectionSuffix);
-}
-
-bool CodePin::IsCopyRejected(const fs::path& path) const {
-  return IsRegularFile(GetVersionPath(path) += kRejectionSuffix);
-}
-
-void CodePin::RecordLink(const fs::path& path, const fs::path& resolved_path) const {
-  std::error_code error;
-  fs::create_symlink(resolved_path, GetVersionPath(path) += kLinkSuffix, error);
-}
-
-fs::path CodePin::FindLinkDestination(const fs::path& path) const {
-  std::error_code error;
-  return fs::read_symlink(GetVersionPath(path) += kLinkSuffix, error);
 }
 
 void CodePin::PinCommand(const std::vector<std::string>& command, const fs::path& working_directory) const {

@@ -3,9 +3,7 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -45,9 +43,10 @@ std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command
 // tree. So a program finds its libraries and data by any relative path.
 std::filesystem::path GetMirrorPath(const std::filesystem::path& mirror_directory,
                                     const std::filesystem::path& path);
-// Adds the missing links to a mirror that has the copies of `copied_paths`.
-void LinkOriginalTree(const std::filesystem::path& mirror_directory,
-                      const std::set<std::filesystem::path>& copied_paths);
+// Makes such a mirror for the program at `path`, and returns its path there. Throws filesystem_error.
+std::filesystem::path MirrorExecutable(const std::filesystem::path& mirror_directory,
+                                       const std::filesystem::path& path,
+                                       const std::filesystem::path& copy_path);
 
 // The copies lie below the directory at the absolute paths of their originals, so that a script finds its
 // modules, and an executable its libraries. Many processes may share the directory. No method throws: without
@@ -59,8 +58,6 @@ class CodePin {
 
   // Copies the file unless it has a copy. `path` is absolute.
   void PinFile(const std::filesystem::path& path) const;
-  // Also records its version, and those of the other code in its directory, for IsLaterVersion.
-  void PinInstalledFile(const std::filesystem::path& path) const;
   // Pins the command's script or, without one, its executable.
   void PinCommand(const std::vector<std::string>& command,
                   const std::filesystem::path& working_directory) const;
@@ -73,16 +70,6 @@ class CodePin {
   std::filesystem::path GetOriginalPath(const std::filesystem::path& path) const;
   std::filesystem::path GetCopyPath(const std::filesystem::path& path) const;
   std::vector<std::filesystem::path> ListOriginals() const;
-  // Whether the copy of `path` has a version that was written after the copy of `other_path` was made. The
-  // two copies may then be of different builds. A recorded version keeps its time if it is written again.
-  bool IsLaterVersion(const std::filesystem::path& path, const std::filesystem::path& other_path) const;
-  // Marks the copy of `path` as one of a later build, which must not replace a restored original.
-  void RejectCopy(const std::filesystem::path& path) const;
-  bool IsCopyRejected(const std::filesystem::path& path) const;
-  // Records that `path` leads to the pinned file at `resolved_path`, unless it has a record.
-  void RecordLink(const std::filesystem::path& path, const std::filesystem::path& resolved_path) const;
-  // Returns that `resolved_path`, or an empty path.
-  std::filesystem::path FindLinkDestination(const std::filesystem::path& path) const;
   // Returns the originals that exist and differ from their copies.
   std::vector<std::filesystem::path> ListChangedOriginals() const;
 
@@ -93,13 +80,6 @@ class CodePin {
   void RemoveCopies(uint32_t revision) const;
 
  private:
-  // Calls `on_copied` with the temporary path of a new copy, which no other process uses yet.
-  void CopyOriginal(const std::filesystem::path& path,
-                    const std::function<void(const std::filesystem::path&)>& on_copied) const;
-  // For a pinned file, this has the change time of the copied version. For its directory, it has the change
-  // times and digests of the code there.
-  std::filesystem::path GetVersionPath(const std::filesystem::path& path) const;
-
   std::filesystem::path directory_;
 };
 

@@ -149,6 +149,9 @@ class FileRules {
   }
   // Whether `file` is missing or differs from `copy`, and the job has not caused that.
   bool IsChangedInput(const FileState& file, const FileState& copy);
+  bool IsWrittenByJob(const FileState& file) {
+    return outputs_.contains(file.path) || FindCoveringMark(file);
+  }
   void RecordUnobserved(std::string reason) {
     report_.files.push_back({ObservedFile::Kind::kUnobserved, std::move(reason)});
   }

@@ -60,6 +60,13 @@ struct ObservedFile {
 
 inline uint64_t ComputePathKey(const std::string& path) { return ComputeChecksum(AsBytes(path)); }
 
+// Which code the units of a round get from its snapshot.
+enum class CodeScope : uint8_t {
+  kAll,
+  kUsed,  // Each file from its first use on, since the master may still write scripts for later units.
+  kNone,
+};
+
 // What a rank and its descendants have done since the previous report.
 struct AttemptReport {
   std::vector<ObservedFile> files;

@@ -157,6 +157,7 @@ void Observer::StartInJob(Scope scope, const JobDescription& job) {
                             data_directory, GetEnvironmentVariable("METACOMM_RANK") == "0"),
                         .run_id = run.empty() ? 0 : ParseRunIdentity(run).id,
                         .unobservable_path = fs::absolute(launch_directory / "unobservable"),
+                        .working_directory = working_directory_,
                         .pin_directory = GetMemberCodeDirectory(),
                         .has_declared_files = declaration.is_declared,
                         .is_rank_filtered = scope == Scope::kRank};
@@ -241,10 +242,6 @@ void Observer::SetSharedInodes(SharedInodes inodes) {
   if (is_active()) SendRequest(Serialize(ObserverRequest{.shared_inodes = std::move(inodes)}));
 }
 
-void Observer::RedirectPaths(std::map<std::string, std::string> copy_paths) {
-  if (is_active()) SendRequest(Serialize(ObserverRequest{.copy_paths = std::move(copy_paths)}));
-}
-
 void Observer::WatchOldOutputs(std::vector<std::string> paths) {
   if (is_active() && !paths.empty()) SendRequest(Serialize(ObserverRequest{.old_outputs = std::move(paths)}));
 }
@@ -255,8 +252,14 @@ void Observer::SetRevision(uint32_t revision, bool allows_changes) {
   page_->allows_changes.store(allows_changes, std::memory_order_relaxed);
 }
 
-void Observer::SetChildCodePinning(bool is_enabled) {
-  if (is_active()) page_->pins_child_code.store(is_enabled, std::memory_order_relaxed);
+void Observer::SetCodeRound(uint64_t round) {
+  if (!is_active()) return;
+  page_->code_round_low.store(static_cast<uint32_t>(round), std::memory_order_relaxed);
+  page_->code_round_high.store(static_cast<uint32_t>(round >> 32), std::memory_order_relaxed);
+}
+
+void Observer::SetCodeScope(CodeScope scope) {
+  if (is_active()) page_->code_scope.store(scope, std::memory_order_relaxed);
 }
 
 void Observer::SetFunction(uint64_t digest) {

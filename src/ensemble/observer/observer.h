@@ -29,7 +29,7 @@ class Observer {
 
   enum class Scope : uint8_t {
     kRank,
-    kMembers,  // Only the descendants that call InstallFilter. Their installed code is pinned.
+    kMembers,  // Only the descendants that call InstallFilter.
   };
   // Starts the process that traces the calling thread and its future descendants. Only the first call has an
   // effect.
@@ -50,16 +50,13 @@ class Observer {
   void SetPrivateDirectories(const std::vector<std::string>& directories);
   // See CopyOnWrite.
   void SetSharedInodes(SharedInodes inodes);
-  // Until the next report, processes that read or execute a key of `copy_paths` get its value, where
-  // possible.
-  void RedirectPaths(std::map<std::string, std::string> copy_paths);
   // The next report tells whether the attempt has appended to these private files, whose paths have no links.
   void WatchOldOutputs(std::vector<std::string> paths);
   // See FileRules::SetRevision.
   void SetRevision(uint32_t revision, bool allows_changes);
-  // Whether ChildCode applies to the units of a kRank. It must not if the job may change code for later
-  // units.
-  void SetChildCodePinning(bool is_enabled);
+  // The following units get their code from the snapshot of `round`; see CodeView.
+  void SetCodeRound(uint64_t round);
+  void SetCodeScope(CodeScope scope);
   // The following units call the Python function with this `digest`.
   void SetFunction(uint64_t digest);
   // See SeenFiles. HasChangedSeenFile costs no system call if the rank has seen none.

@@ -77,6 +77,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {kFaccessat2Call, kReadStatus, 1, true},
     {SYS_symlinkat, kSymbolicLink, 2, true},
     {SYS_linkat, kLink, 1, true},
+    {SYS_readlinkat, kReadLink, 1, true},
     {SYS_flock, kLockFile},
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLK}}},
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLKW}}},
@@ -101,7 +102,6 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_stat64, kReadStatus},
     {SYS_lstat64, kReadStatus},
     {SYS_truncate64, kTruncate},
-    {SYS_ftruncate, kTruncateDescriptor},
     {kSignalWaitTime64Call, kWaitForSignal, 1},
     {kFcntlCall, kLockRange, 0, false, {{1, kSetLock32}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kWaitForLock32}}},
@@ -124,6 +124,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_mkdir, kCreateDirectory},
     {SYS_symlink, kSymbolicLink, 1},
     {SYS_link, kLink},
+    {SYS_readlink, kReadLink},
     {SYS_fork, kFork},
     {SYS_vfork, kVfork},
 #endif

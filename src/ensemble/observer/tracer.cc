@@ -17,7 +17,6 @@
 #include <cstring>
 #include <deque>
 #include <fstream>
-#include <future>
 #include <random>
 #include <ranges>
 #include <thread>
@@ -26,7 +25,7 @@
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
-#include "ensemble/observer/child_code.h"
+#include "ensemble/observer/code_view.h"
 #include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
 #include "ensemble/observer/interrupted_call.h"
@@ -51,8 +50,6 @@ constexpr int kFilterStatus = kSeccompEvent << 16 | W_STOPCODE(SIGTRAP);
 // The stops with which one attempt's descriptors are followed: about 20 ms.
 constexpr int kMaxStepCount = 2000;
 constexpr size_t kMaxUnreportedFileCount = 200'000;
-// Each member may have a program of its own.
-constexpr size_t kMaxPinnedFileCount = 1000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
 
@@ -99,14 +96,6 @@ bool IsWarningSignal(int signal_number) {
   return signal_number == SIGUSR1 || signal_number == SIGUSR2 || signal_number == SIGXCPU;
 }
 
-// Whether the call reads the status of the file that open(2) would give. Both must get the same version: cp
-// compares the inodes, and Python caches bytecode under the source's time.
-bool ReadsTargetStatus(const SystemCallStop& stop, const FilteredCall& call, const std::string& path) {
-  if (call.operation != Operation::kReadStatus) return false;
-  const FileState::Type type = ReadFileState(path, FollowsLink(stop)).type;
-  return type == FileState::Type::kRegular || type == FileState::Type::kMissing;
-}
-
 bool MapsForWriting(const SystemCallStop& stop) {
   return (stop.arguments[2] & PROT_WRITE) != 0 && (stop.arguments[3] & MAP_SHARED) != 0;
 }
@@ -125,14 +114,17 @@ class Tracer {
         page_(page),
         files_(options_.table_directory, options_.run_id, [this] { ContinueExemptCalls(); }),
         rules_(files_, options_.directories, uint64_t{std::random_device()()} << 32),
-        child_code_(options_.pin_directory, files_, rules_),
+        code_view_({options_.pin_directory, options_.working_directory, [this] { ContinueExemptCalls(); }},
+                   files_, rules_),
         commit_gate_({[this] {
                         const auto thread_ids = std::views::keys(tracees_);
                         return std::vector(thread_ids.begin(), thread_ids.end());
                       },
                       std::bind_front(&Tracer::FindHostPath, this),
                       [this](pid_t thread_id) { ContinueTracee(thread_id, tracees_[thread_id], 0); }}) {
-    if (!options_.pin_directory.empty()) rules_.SetInputCallback(std::bind_front(&Tracer::PinCode, this));
+    rules_.SetInputCallback([this](const ObservedFile& file) {
+      if (UsesCodeView()) code_view_.AddInput(file, IsRankThread(rules_.thread_id()));
+    });
     rules_.SetOpenFileCallback([this] {
       std::set<std::string> paths;
       for (const auto& [id, tracee] : tracees_) paths.merge(ListOpenOrMappedFiles(id));
@@ -207,7 +199,7 @@ class Tracer {
     const FilteredCall* call = stop.phase == Phase::kFilter ? FindFilteredCall(stop) : nullptr;
     return call == nullptr || fence_.AdmitPathCall(thread_id, stop, *call, [&](size_t index) {
       const std::string path = ReadPathArgument(thread_id, stop, *call, index);
-      return UsesChildCode(thread_id) ? child_code_.RemoveMirrorPrefix(path) : FindHostPath(thread_id, path);
+      return UsesCodeView() ? code_view_.GetOriginalPath(path) : FindHostPath(thread_id, path);
     });
   }
 
@@ -226,26 +218,10 @@ class Tracer {
     return thread_id;
   }
 
-  bool UsesChildCode(pid_t thread_id) const {
-    return options_.is_rank_filtered && !options_.pin_directory.empty() && page_.is_in_attempt &&
-           page_.pins_child_code && !own_mounts_ && PathRedirection::IsSupported() &&
-           !IsRankThread(thread_id);
-  }
-
-  // While the tracee is stopped, since a rebuild may precede the end of the first member.
-  void PinCode(const ObservedFile& file) {
-    if (pinned_paths_.size() >= kMaxPinnedFileCount || !IsPinnedCode(file) ||
-        (options_.is_rank_filtered && !UsesChildCode(rules_.thread_id())) ||
-        !pinned_paths_.insert(file.path).second)
-      return;
-    const CodePin pin(options_.pin_directory);
-    if (!options_.is_rank_filtered) return pin.PinInstalledFile(file.path);
-    const std::string path = files_.ResolvePath(file.path, true);
-    std::future<void> copying = std::async(&CodePin::PinInstalledFile, &pin, path);
-    while (copying.wait_for(5ms) == std::future_status::timeout) ContinueExemptCalls();
-    copying.get();
-    if (!child_code_.AddUsedFile(file.path, path))
-      interruption_ = path + " has changed since the run started";
+  // A container may lack the copies.
+  bool UsesCodeView() const {
+    return !options_.pin_directory.empty() && page_.is_in_attempt && page_.code_scope != CodeScope::kNone &&
+           !own_mounts_ && PathRedirection::IsSupported();
   }
 
   // Without a filter, that includes each stop that a filter would not have caused.
@@ -258,7 +234,7 @@ class Tracer {
         is_step ? ReadStep(thread_id, tracee) : ReadSystemCallStop(thread_id, Phase::kFilter);
     const FilteredCall* call = stop.phase == Phase::kExit ? nullptr : FindFilteredCall(stop);
     if (call == nullptr ? !is_step
-                        : call->operation > Operation::kLink ||
+                        : call->operation > Operation::kReadLink ||
                               !rules_.IsExempt(ReadPathArgument(
                                   thread_id, stop, *call, call->operation == Operation::kRename ? 1 : 0)))
       return false;
@@ -326,18 +302,13 @@ class Tracer {
 
   Bytes AnswerRequest(Bytes request) {
     if (request.empty()) return Serialize(TakeReport());
-    auto [is_snapshot, paths, program_paths, shared_inodes, copy_paths, old_outputs, commit, fence_ending,
+    auto [is_snapshot, paths, program_paths, shared_inodes, old_outputs, commit, fence_ending,
           checks_seen_files] = Deserialize<ObserverRequest>(std::move(request));
     if (checks_seen_files) return Serialize(seen_files_.HasChangedPath([this] { ContinueExemptCalls(); }));
     if (fence_ending) return Serialize(fence_.EndExecution(*fence_ending));
     if (commit) {
       page_.has_report = true;
       return Serialize(commit_gate_.AnswerRequest(*commit));
-    }
-    if (copy_paths) {
-      copy_paths_ = std::move(*copy_paths);
-      page_.has_report = true;
-      return {};
     }
     if (old_outputs) {
       private_files_.SetOldOutputs(*old_outputs);
@@ -351,6 +322,7 @@ class Tracer {
     for (const std::string& path : program_paths) rules_.ExecuteFile(path);
     if (is_snapshot) return Serialize(TakeSnapshot(paths));
     private_files_.SetDirectories(paths);
+    code_view_.SetPrivateDirectories(paths);
     rules_.SetPrivateDirectories(std::move(paths));
     return {};
   }
@@ -385,6 +357,8 @@ class Tracer {
       checks_writes_ = private_files_.HasLittleSpace();
     }
     rules_.SetRevision(page_.revision, page_.allows_changes);
+    code_view_.SetRound(uint64_t{page_.code_round_high} << 32 | page_.code_round_low,
+                        page_.code_scope == CodeScope::kAll);
     rules_.SetFunctionId(page_.function_id);
     rules_.SetStartTime(attempt_start_time_.value_or(Duration::max()));
   }
@@ -399,7 +373,7 @@ class Tracer {
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
     step_count_ = 0;
-    copy_paths_.clear();
+    code_view_.FinishReport(report);
     attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
@@ -513,8 +487,8 @@ class Tracer {
     }
     commit_gate_.BeginCall(thread_id, stop, *call);
     const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
-    if (UsesChildCode(thread_id)) {
-      HandleChildPathCall(thread_id, tracee, stop, *call, path);
+    if (UsesCodeView()) {
+      HandleViewedPathCall(thread_id, tracee, stop, *call, path);
     } else if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty()) {
       HandlePathCall(thread_id, tracee, stop, *call, host_path);
     }
@@ -527,6 +501,10 @@ class Tracer {
                          const FilteredCall& call) {
     const auto& arguments = stop.arguments;
     switch (call.operation) {
+      case Operation::kReadLink:
+        if (UsesCodeView() && !IsRankThread(thread_id))
+          HandleViewedPathCall(thread_id, tracee, stop, call, ReadPathArgument(thread_id, stop, call, 0));
+        return;
       case Operation::kLockFile:
         return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
                                (arguments[1] & LOCK_EX) != 0   ? LockType::kExclusive
@@ -578,55 +556,22 @@ class Tracer {
     }
   }
 
-  // Returns whether the call will use the pinned copy of `path`, which a container may not have.
-  bool RedirectPath(pid_t thread_id, Tracee& tracee, const FilteredCall& call, const std::string& path) {
-    const auto copy = copy_paths_.find(path);
-    return copy != copy_paths_.end() && !own_mounts_ &&
-           tracee.redirection.Begin(thread_id, call.argument_index, copy->second);
-  }
-
-  // Returns whether the call of a unit's child will use the copy of `path`, which the unit then reports. So
-  // the master still compares the versions.
-  bool RedirectChildCode(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
-                         const FilteredCall& call, const std::string& path) {
-    const bool is_executed = call.operation == Operation::kExecute;
-    const bool is_read = call.operation == Operation::kOpen &&
-                         (stop.arguments[call.argument_index + 1] & (O_ACCMODE | O_PATH)) == O_RDONLY;
-    if (!is_executed && !is_read && call.operation != Operation::kReadStatus) return false;
-    const std::string source = FindBytecodeSource(path).value_or(path);
-    // A shell reads the status of a program to find it in PATH.
-    const std::optional<FileState> copy =
-        child_code_.FindCopy(source, is_executed || (!is_read && !HasScriptExtension(source) &&
-                                                     ClassifyReadFile(source) == ObservedFile::Kind::kData));
-    if (!copy || (!is_executed && !is_read && !ReadsTargetStatus(stop, call, path))) return false;
-    // Bytecode may be of the new version. The copy has none.
-    std::string new_path = source == path ? copy->path : copy->path + 'c';
-    try {
-      if (is_executed) new_path = child_code_.PrepareExecutable(path, *copy);
-    } catch (const std::filesystem::filesystem_error& error) {
-      LogMessage(error.what());
-      return false;
-    }
-    if (!tracee.redirection.Begin(thread_id, call.argument_index, new_path)) return false;
-    if (is_executed || is_read)
-      rules_.ReadCopy(source, *copy, is_executed ? ObservedFile::Kind::kProgram : ClassifyReadFile(source));
-    return true;
-  }
-
-  void HandleChildPathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
-                           const FilteredCall& call, const std::string& named_path) {
-    const std::string path = child_code_.RemoveMirrorPrefix(named_path);
-    if (path.empty() || RedirectChildCode(thread_id, tracee, stop, call, path)) return;
+  void HandleViewedPathCall(pid_t thread_id, Tracee& tracee, const SystemCallStop& stop,
+                            const FilteredCall& call, const std::string& named_path) {
+    const std::string path = code_view_.GetOriginalPath(named_path);
+    if (path.empty() ||
+        code_view_.RedirectCall(thread_id, stop, call, path, IsRankThread(thread_id), tracee.redirection))
+      return;
     // A program may write beside itself.
     HandlePathCall(thread_id, tracee, stop, call,
                    RedirectFromMirror(thread_id, tracee, call.argument_index, named_path));
   }
 
-  // Makes the call of a unit's child use the original of `named_path`, and returns that.
+  // Makes the call use the original of `named_path`, and returns that.
   std::string RedirectFromMirror(pid_t thread_id, Tracee& tracee, size_t argument_index,
                                  const std::string& named_path) {
-    if (!UsesChildCode(thread_id)) return named_path;
-    std::string path = child_code_.RemoveMirrorPrefix(named_path);
+    if (!UsesCodeView()) return named_path;
+    std::string path = code_view_.GetOriginalPath(named_path);
     if (path != named_path) tracee.redirection.Begin(thread_id, argument_index, path);
     return path;
   }
@@ -692,7 +637,6 @@ class Tracer {
         if (!ReadTraceeMemory(thread_id, flags, &flags, sizeof flags)) return;
         [[fallthrough]];
       case Operation::kOpen:
-        if ((flags & O_ACCMODE) == O_RDONLY && RedirectPath(thread_id, tracee, call, path)) return;
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
         CopySharedInode(path, static_cast<int>(flags));
         if ((flags & O_CREAT) != 0) follow_creation();
@@ -706,7 +650,8 @@ class Tracer {
         private_files_.PrepareRemoval(path);
         return static_cast<void>(rules_.OpenFile(path, O_WRONLY | O_CREAT | O_TRUNC));
       case Operation::kExecute:
-        if (!RedirectPath(thread_id, tracee, call, path)) rules_.ExecuteFile(path);
+        return rules_.ExecuteFile(path);
+      case Operation::kReadLink:
         return;
       case Operation::kRemove:
         private_files_.PrepareRemoval(path);
@@ -717,10 +662,7 @@ class Tracer {
       case Operation::kChangeDirectory:
         return rules_.EnterDirectory(path);
       case Operation::kReadStatus:
-        if (!copy_paths_.contains(path) || !ReadsTargetStatus(stop, call, path) ||
-            !RedirectPath(thread_id, tracee, call, path))
-          rules_.ReadStatus(path);
-        return;
+        return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
         return rules_.CreateSymbolicLink(
             RedirectFromMirror(thread_id, tracee, 0, ReadTraceeString(thread_id, stop.arguments[0])), path);
@@ -843,6 +785,7 @@ class Tracer {
     if (path.empty() ? errno == EACCES
                      : IsPrivilegedProgram(own_mounts_ ? fmt::format("/proc/{}/exe", thread_id) : path))
       return StopObserving(thread_id, "is a setuid program");
+    // A copy has been reported under the path of its original.
     if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
       rules_.ExecuteFile(host_path);
     // A daemon starts the processes of these.
@@ -955,7 +898,7 @@ class Tracer {
   bool checks_writes_ = false;  // See PrivateFiles::HasLittleSpace.
   HostFiles files_;
   FileRules rules_;
-  ChildCode child_code_;
+  CodeView code_view_;
   SeenFiles seen_files_{[this](const std::string& path) { return rules_.IsExempt(path); }};
   CommitGate commit_gate_;
   FenceGuard fence_{page_.fence, files_, rules_, options_.run_id, options_.directories.temporary};
@@ -967,10 +910,8 @@ class Tracer {
   std::deque<pid_t> exited_ids_;
   std::set<FileVersion> abandoned_versions_;
   Duration termination_time_{};  // See AttemptSnapshot.
-  std::set<std::string> pinned_paths_;
   std::map<std::pair<std::string, uint64_t>, std::set<off_t>>
       database_read_locks_;                              // By path and process id.
-  std::map<std::string, std::string> copy_paths_;        // See Observer::RedirectPaths.
   std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   Bytes request_, reply_;

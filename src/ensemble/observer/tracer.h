@@ -39,7 +39,8 @@ struct ObserverPage {
   std::atomic<bool> allows_changes;
   std::atomic<uint32_t> function_id;          // See FileRules::SetFunctionId.
   std::atomic<bool> records_abandoned_files;  // See AttemptSnapshot. It costs a stop per process.
-  std::atomic<bool> pins_child_code;          // See Observer::SetChildCodePinning.
+  std::atomic<CodeScope> code_scope;
+  std::atomic<uint32_t> code_round_low, code_round_high;  // See Observer::SetCodeRound.
   std::atomic<bool> records_seen_files;
   std::atomic<pid_t> searching_thread_id;  // See Observer::BeginModuleSearch.
   // From the observer. The rank clears the last one.
@@ -66,8 +67,9 @@ struct TracerOptions {
   RuleDirectories directories;
   std::string table_directory;  // See HostFiles for this and the next.
   uint64_t run_id = 0;
-  std::string unobservable_path;    // Gets the reason if the rank must start again without an observer.
-  std::string pin_directory;        // If not empty, the CodePin for the files that IsPinnedCode selects.
+  std::string unobservable_path;  // Gets the reason if the rank must start again without an observer.
+  std::string working_directory;
+  std::string pin_directory;        // If not empty, the directory of each round's CodeSnapshot.
   bool has_declared_files = false;  // Units may use processes that are not its descendants.
   bool is_rank_filtered = false;    // Units run in the rank's own process.
 };
@@ -79,13 +81,12 @@ struct ObserverRequest {
   std::vector<std::string> program_paths;  // Those of the former that count as executed.
   // If one of these is set, the other members are not.
   std::optional<SharedInodes> shared_inodes;
-  std::optional<std::map<std::string, std::string>> copy_paths;
   std::optional<std::vector<std::string>> old_outputs;
   std::optional<CommitRequest> commit;      // Its reply is a CommitStatus.
   std::optional<FenceEnding> fence_ending;  // Its reply is the value of FenceGuard::EndExecution.
   bool checks_seen_files = false;           // Its reply is the value of SeenFiles::HasChangedPath.
   METACOMM_FIELDS(checks_seen_files, fence_ending, is_snapshot, paths, program_paths, shared_inodes,
-                  copy_paths, old_outputs, commit)
+                  old_outputs, commit)
 };
 
 // On `socket`, sends an empty message once it traces the thread, or else the reason. Then, through

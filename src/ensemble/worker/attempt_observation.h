@@ -26,7 +26,9 @@ class AttemptObservation {
     const bool is_added =
         (ensemble_.plan_next_round || ensemble_.handle_result) && unit_id >= ensemble_.unit_count;
     observer_.SetRevision(revision_, ensemble_.runs_python_calls || is_added);
-    observer_.SetChildCodePinning(!is_added);
+    observer_.SetCodeScope(is_added               ? CodeScope::kNone
+                           : ensemble_.make_input ? CodeScope::kUsed
+                                                  : CodeScope::kAll);
     observer_.BeginAttempt(unit_id);
   }
   // Makes `outcome` an interruption if the attempt must be discarded.

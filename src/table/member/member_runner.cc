@@ -54,8 +54,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
       command_runner_([this] {
         directories_.RemoveAll();
         directories_.ReleaseSharedDirectories();
-      }),
-      installed_code_(options_.cache ? GetMemberCodeDirectory() : "", options_.table_directory) {
+      }) {
   ApplyDirectories();
   std::vector<std::string> private_directories;
   for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
@@ -122,8 +121,10 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const Membe
 void MemberRunner::PrepareHost() {
   try {
     stager_.StoreCommonFiles();
-    for (const InstalledFile& executable : command_files().installed)
-      installed_code_.PinFile(fs::path(executable.file.source_path).lexically_normal());
+    if (const auto& installed = command_files().installed;
+        !installed.empty() && options_.cache && !Observer::GetInstance().is_active())
+      pinned_executable_.emplace(fs::path(installed.front().file.source_path).lexically_normal(),
+                                 options_.table_directory);
   } catch (const std::runtime_error& error) {
     LogMessage(error.what());
   }
@@ -198,7 +199,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     Observer::GetInstance().WatchOldOutputs(scratch.ListOldOutputs());
   line.executable_digest.resize(kExecutableDigestSize);
   SetAttemptVariables(unit_id);
-  installed_code_.BeginAttempt(directories_.private_path() + "/pinned", process);
+  if (pinned_executable_) pinned_executable_->BeginAttempt(directories_.private_path() + "/pinned", process);
   // With nothing else to write to, any write changes the time of the directory.
   if (!checkpoints_ && scratch.HasOnlyFile(fs::path(process.executable).lexically_normal()))
     directories_.MarkStaged();
@@ -248,7 +249,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
                     ", which is staged because a link or a wildcard names it; remove that file"};
   }
   if (result.kind == Kind::kSuccess) CheckInputUse(scratch, line, result);
-  return CheckCode(std::move(result));
+  if (pinned_executable_ && pinned_executable_->HasChangedDuringAttempt()) return std::nullopt;
+  return result;
 }
 
 bool MemberRunner::WasObserved() const {
@@ -310,19 +312,6 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
   }
   // A member may list its directory, or test for a file.
   if (names.digest != 0) report_.files.push_back(names);
-}
-
-std::optional<ExecutionOutcome> MemberRunner::CheckCode(ExecutionOutcome result) {
-  const std::optional<InstalledCode::Change> change = installed_code_.EndAttempt(report_.files);
-  if (!change) return result;
-  if (!change->was_mirrored) return std::nullopt;
-  const std::string cause = change->path + " has changed since the run started, and ";
-  if (change->is_used)
-    return ExecutionOutcome{Kind::kHostFault,
-                            cause + "the new version is in use; restore it, or restart the run"};
-  if (result.kind == Kind::kFailure)
-    return ExecutionOutcome{Kind::kHostFault, cause + "its pinned copy fails: " + result.message};
-  return result;
 }
 
 std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {

@@ -3,7 +3,7 @@
 #include "table/member/checkpoint_watcher.h"
 #include "table/member/interruption.h"
 #include "table/member/member_stager.h"
-#include "table/member/pinning/installed_code.h"
+#include "table/member/pinning/pinned_executable.h"
 #include "table/member/staging/storage_monitor.h"
 #include "table/member/staging/worker_directories.h"
 #include "table/output/output_collector.h"
@@ -46,8 +46,6 @@ class MemberRunner {
  private:
   // Returns nullopt if the attempt must be repeated, as after a change of an input file.
   std::optional<ExecutionOutcome> RunAttempt(uint64_t unit_id, const LinkedMemberInput& input, Bytes& output);
-  // Returns what becomes of an attempt that has ended with `result`, given the code that it has used.
-  std::optional<ExecutionOutcome> CheckCode(ExecutionOutcome result);
   // Checks the targets of a successful attempt's own files, and adds the other files that it has read to the
   // report.
   void CheckInputUse(const ScratchDirectory& scratch, const MemberStager::CommandLine& line,
@@ -77,10 +75,10 @@ class MemberRunner {
   MemoryKillCounter memory_kills_;
   CommandRunner command_runner_;
   std::vector<std::string> common_variables_;
-  InstalledCode installed_code_;
-  std::string scratch_prefix_;       // See InputUse.
-  bool has_read_own_file_ = false;   // In a successful attempt.
-  bool keeps_output_links_ = false;  // See ScratchDirectory::KeepOutputLinks.
+  std::optional<PinnedExecutable> pinned_executable_;  // Without the observer.
+  std::string scratch_prefix_;                         // See InputUse.
+  bool has_read_own_file_ = false;                     // In a successful attempt.
+  bool keeps_output_links_ = false;                    // See ScratchDirectory::KeepOutputLinks.
   Command command_;
   // Of the latest attempt.
   std::optional<CheckpointWatcher> checkpoints_;

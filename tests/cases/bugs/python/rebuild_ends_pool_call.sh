@@ -2,7 +2,6 @@
 # The units of one Pool.map run ./model. The user replaces it while that call runs.
 # Expected: the script ends normally, with every result from the old version.
 # CONTROL=1 does not replace the model.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 install_model() { printf '#!/bin/sh\necho %s\n' "$1" > new_model && chmod +x new_model && mv new_model model; }

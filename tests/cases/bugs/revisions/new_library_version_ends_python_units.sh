@@ -3,7 +3,6 @@
 # link leads to libmodel.so.1.1. ChildCode::FindCopy uses its record of a link only if the link is missing, so the run ends.
 # Expected: all 6 results are from the old model ("You may edit and rebuild your program, scripts, libraries and modules").
 # CONTROL=1 rebuilds the library under its old name.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 source "$library_directory/child_program.sh"
 

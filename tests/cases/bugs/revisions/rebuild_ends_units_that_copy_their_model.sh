@@ -3,7 +3,6 @@
 # their inputs beside themselves need. The user rebuilds the model. The executable counts as a data file, and the run ends.
 # Expected: all 6 results are from the old model ("You may edit and rebuild your program").
 # CONTROL=1 runs the executable by its own path.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 source "$library_directory/child_program.sh"
 

@@ -2,7 +2,6 @@
 # As in identical_reinstall_stalls_job, but the postprocessor is in a directory from which no member has used anything.
 # Expected: exit status 0, with every result from the old build.
 # CONTROL=1 installs only the solver.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

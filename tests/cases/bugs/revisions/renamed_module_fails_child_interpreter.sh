@@ -4,7 +4,6 @@
 # with ModuleNotFoundError.
 # Expected: all 6 results are from the old model.
 # CONTROL=1 keeps routing.py beside the new module.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 source "$library_directory/child_program.sh"
 

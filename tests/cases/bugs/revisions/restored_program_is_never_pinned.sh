@@ -4,7 +4,6 @@
 # in place, so it is never pinned. The next rebuild ends the run, although members have already used both programs.
 # Expected: exit status 0, and all results are from the old build.
 # CONTROL=1 leaves out the first rebuild.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
