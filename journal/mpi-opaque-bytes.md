@@ -14,3 +14,14 @@ an `MPI_Unpack` of harmless bytes, in a process that has also received foreign o
 
 Byte fields of ensemble records are not refused: table runs and the Python client keep files and pickles in them, and the
 log stores them as they are.
+
+## A packed byte carries its origin
+
+One flag for all of a process's packed buffers refused its own bytes once it had received foreign ones
+(`unpack_refuses_own_bytes`). Nothing outside the buffer can do better, because a program may copy it. So `MPI_Pack` now writes
+each `MPI_BYTE` as two bytes. The first encodes the ABI: 7 bits of its properties, and one for a stand-in.
+
+The plan was to delete the flag. But a rank does not know the other hosts' ABIs when it packs, so marks would be needed in every
+job. They double a buffer that is sized without `MPI_Pack_size`, and break programs that send a packed buffer as `MPI_BYTE` and
+receive it as `MPI_PACKED`, also between like hosts. So only a job whose sites declare unlike values of `abi` has marks, and the flag
+guards the others. Two stand-ins for one ABI on unlike hosts have the same mark, and so do 2-byte and 8-byte `int`s.

@@ -16,7 +16,9 @@ A packed buffer does not record the origin of its bytes, so the process has one 
 
 ## Fix
 
-Open (K58): a program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Two designs
+Where the sites declare unlike ABIs, each packed byte now has its origin ([the rule](../../mpi-opaque-bytes.md)).
+
+Before that: Open (K58): a program may copy a buffer and unpack it in other portions, so each byte would need its own mark. Two designs
 were rejected without being built. A mark in the buffer doubles packed bytes, which overflows buffers that are sized
 without MPI_Pack_size. A table of address ranges misses a memcpy, and then accepts foreign bytes. No rule outside the buffer can
 do better: a program that copies the received bytes away, and back after its MPI_Pack, makes the script's calls with the

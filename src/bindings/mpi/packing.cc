@@ -12,8 +12,13 @@ using namespace metacomm::mpi;
 
 namespace {
 
+// A packed buffer that is packed again keeps its bytes.
+PortableForm GetPackedForm(const Datatype& datatype) {
+  return datatype.predefined_handle() == MPI_PACKED ? PortableForm::kCompact : mpi::GetPackedForm();
+}
+
 uint64_t GetPackedBufferSize(const Datatype& datatype, uint64_t count) {
-  return count * GetPortableSize(*datatype.memory_type()->packed_type(), GetPackedForm());
+  return count * GetPortableSize(*datatype.memory_type()->packed_type(), GetPackedForm(datatype));
 }
 
 // Returns the size that `values` take at `position` of a packed buffer of `buffer_size` bytes.
@@ -48,7 +53,8 @@ int PMPI_Pack(const void* inbuf, int incount, MPI_Datatype datatype, void* outbu
     const Buffer values(inbuf, incount, datatype);
     const int size = CheckPackedRange(values, outbuf, outsize, Dereference(position));
     const Block block = values.PackOrBorrow();
-    EncodePortable(*block.type, block.bytes, static_cast<uint8_t*>(outbuf) + *position, GetPackedForm());
+    EncodePortable(*block.type, block.bytes, static_cast<uint8_t*>(outbuf) + *position,
+                   GetPackedForm(values.datatype()));
     RecordPackedContent(values.datatype().has_opaque_bytes() ? PackedContent::kOwnBytes
                                                              : PackedContent::kValues);
     *position += size;

@@ -22,7 +22,16 @@ struct ByteSettings {
   std::string origin = FormatAbi(GetNativeAbi());
   bool has_portable_bytes = false;
   bool has_several_sites = false;
+  bool has_origin_marks = false;
+  uint8_t origin_mark = 0;
 };
+
+// Unlike real ABIs have unlike marks, from 0 to 127. Those of stand-ins have the highest bit.
+uint8_t MakeAbiMark(const Abi& abi) {
+  return (abi.byte_order == ByteOrder::kBig ? 1 : 0) | (abi.int_size != 4 ? 2 : 0) |
+         (abi.long_size != 8 ? 4 : 0) | (abi.pointer_size != 8 ? 8 : 0) | (abi.is_wchar_signed ? 16 : 0) |
+         (static_cast<int>(abi.long_double) - static_cast<int>(Encoding::kBinary64)) << 5;
+}
 
 const ByteSettings& GetSettings() {
   static const ByteSettings& settings = *[] {
@@ -32,8 +41,15 @@ const ByteSettings& GetSettings() {
     result->declared_abi = ParseAbi(context.job.sites.at(context.site).abi);
     result->has_portable_bytes = context.job.has_portable_bytes;
     result->has_several_sites = context.job.CountActiveSites() > 1;
+    const auto is_unlike = [&](const SiteDescription& site) {
+      return !site.IsRetired() && site.abi != context.job.sites.at(context.site).abi;
+    };
+    result->has_origin_marks =
+        !result->has_portable_bytes && std::ranges::any_of(context.job.sites, is_unlike);
+    result->origin_mark = MakeAbiMark(result->declared_abi);
     // The bytes of a stand-in are those of neither ABI's real hosts.
     if (result->declared_abi != GetNativeAbi()) {
+      result->origin_mark |= 0x80;
       result->origin = FormatAbi(result->declared_abi) + " (a stand-in on " + result->origin + ")";
     }
     return result.release();
@@ -89,6 +105,18 @@ void CheckOrigin(const Type& message_type, bool may_be_portable) {
       "MPI_BYTE data from " + message_type.fields()[0].units + " cannot be converted for " +
           GetSettings().origin + "; describe it with a datatype" +
           (may_be_portable ? ", or set portable_bytes = true if it means the same on every ABI" : ""));
+}
+
+bool HasOriginMarks() { return GetSettings().has_origin_marks; }
+
+uint8_t GetOriginMark() { return GetSettings().origin_mark; }
+
+void ThrowForeignPackedByte() {
+  throw Error(
+      ErrorCode::kConversion,
+      "the packed data has no MPI_BYTE from " + GetSettings().origin +
+          " at this position; describe it with a datatype, or set portable_bytes = true if it means the "
+          "same on every ABI");
 }
 
 void RecordPackedContent(PackedContent content) {

@@ -27,7 +27,14 @@ bool HasForeignOrigin(const Type& message_type);
 // Throws kConversion if they are, unless `may_be_portable` and the job has portable_bytes.
 void CheckOrigin(const Type& message_type, bool may_be_portable = true);
 
-// A buffer of MPI_PACKED is in the portable form, but has no room to mark the opaque bytes in it. So the
+// Whether MPI_Pack marks each opaque byte: the sites declare unlike ABIs, and the job lacks portable_bytes.
+bool HasOriginMarks();
+// Names this process's origin in one byte.
+uint8_t GetOriginMark();
+// Throws kConversion, for a packed byte with another mark.
+[[noreturn]] void ThrowForeignPackedByte();
+
+// In any other job, a buffer of MPI_PACKED has no marks, although its hosts may turn out to be unlike. So the
 // process tracks what any of its buffers may hold, and says that in the type of its MPI_PACKED messages.
 enum class PackedContent : uint8_t {
   kUnpacked,  // It has never packed or received anything, so its MPI_PACKED messages are raw memory.

@@ -177,7 +177,10 @@ uint64_t GetMemoryImageSize(const Type& type) {
 
 }  // namespace
 
-PortableForm GetPackedForm() { return HasSeveralSites() ? PortableForm::kTagged : PortableForm::kCompact; }
+PortableForm GetPackedForm() {
+  if (HasOriginMarks()) return PortableForm::kMarked;
+  return HasSeveralSites() ? PortableForm::kTagged : PortableForm::kCompact;
+}
 
 Block MakeErrorBlock(const MpiError& error) {
   return {nullptr,
@@ -279,6 +282,7 @@ std::optional<uint64_t> Datatype::GetReceivedSize(const TypePtr& message_type, u
   if (portable_size == 0 || portable_size_ == 0) return portable_size;
   const Type& own_type = *memory_type_->packed_type();
   if (const std::optional<PackedContent> content = FindPackedContent(*message_type)) {
+    if (predefined_handle_ == MPI_PACKED) return portable_size;
     const std::optional<uint64_t> scalar_count =
         CountScalars(own_type, portable_size, GetMessageForm(*content));
     return scalar_count ? std::optional(GetPortableSize(own_type, *scalar_count)) : std::nullopt;
@@ -299,7 +303,8 @@ std::optional<uint64_t> Datatype::GetReceivedSize(const TypePtr& message_type, u
 uint64_t Datatype::UnpackPackedMessage(const Block& message, PackedContent content, PortableForm form,
                                        void* destination, uint64_t capacity) {
   // Foreign bytes among packed values are refused only where they are unpacked.
-  if (content == PackedContent::kUnpacked || (has_opaque_bytes() && predefined_handle_ != MPI_PACKED)) {
+  if (content == PackedContent::kUnpacked ||
+      (form != PortableForm::kMarked && has_opaque_bytes() && predefined_handle_ != MPI_PACKED)) {
     CheckOrigin(*message.type);
   }
   if (predefined_handle_ != MPI_PACKED) return UnpackPortable(message.bytes, form, destination, capacity);

@@ -7,6 +7,8 @@
 #include "base/checksum.h"
 #include "datatype/packed_value.h"
 #include "datatype/scalar.h"
+#include "mpi/datatype/byte_origin.h"
+#include "mpi/datatype/scalar_runs.h"
 
 namespace metacomm::mpi {
 namespace {
@@ -23,29 +25,18 @@ bool IsLongDouble(const Type& scalar) {
 }
 
 bool IsTagged(const Type& scalar, PortableForm form) {
-  return IsLongDouble(scalar) || (form == PortableForm::kTagged &&
+  return IsLongDouble(scalar) || (form != PortableForm::kCompact &&
                                   scalar.format().encoding >= Encoding::kSigned && scalar.format().size > 1);
 }
 
-size_t GetPortableComponentSize(const Type& scalar, PortableForm form) {
-  if (IsLongDouble(scalar)) return kLongComponentSize;
-  return IsTagged(scalar, form) ? 1 + sizeof(uint64_t) : GetScalarFormat(scalar.c_type(), kPortableAbi).size;
+bool IsMarked(const Type& scalar, PortableForm form) {
+  return form == PortableForm::kMarked && scalar.c_type() == CType::kByte;
 }
 
-// Calls visit(scalar, count) for the runs of equal scalars in `count` values, while it returns true.
-template <typename Visitor>
-bool VisitRuns(const Type& type, uint64_t count, const Visitor& visit) {
-  if (count == 0 || type.size() == 0) return true;
-  if (type.kind() == Type::Kind::kScalar) return visit(type, count);
-  if (type.kind() == Type::Kind::kArray)
-    return VisitRuns(*type.element(), count * type.element_count(), visit);
-  if (type.fields().size() == 1) return VisitRuns(*type.fields()[0].type, count, visit);
-  for (uint64_t index = 0; index < count; ++index) {
-    for (const Field& field : type.fields()) {
-      if (!VisitRuns(*field.type, 1, visit)) return false;
-    }
-  }
-  return true;
+size_t GetPortableComponentSize(const Type& scalar, PortableForm form) {
+  if (IsMarked(scalar, form)) return 2;
+  if (IsLongDouble(scalar)) return kLongComponentSize;
+  return IsTagged(scalar, form) ? 1 + sizeof(uint64_t) : GetScalarFormat(scalar.c_type(), kPortableAbi).size;
 }
 
 uint8_t MakeTag(const Type& scalar) {
@@ -120,6 +111,13 @@ void EncodePortable(const Type& type, ByteView packed, uint8_t* output, Portable
   if (packed.empty()) return;
   const uint8_t* source = packed.data();
   VisitRuns(type, packed.size() / type.size(), [&](const Type& scalar, uint64_t count) {
+    if (IsMarked(scalar, form)) {
+      for (const uint8_t mark = GetOriginMark(); count > 0; --count) {
+        *output++ = mark;
+        *output++ = *source++;
+      }
+      return true;
+    }
     const ScalarFormat format = scalar.format();
     const bool is_tagged = IsTagged(scalar, form);
     const size_t component_size = GetPortableComponentSize(scalar, form);
@@ -163,6 +161,13 @@ Bytes DecodePortable(const Type& type, ByteView portable, PortableForm form) {
   VisitRuns(type, value_count, [&](const Type& scalar, uint64_t count) {
     count = std::min(count, remaining_count);
     remaining_count -= count;
+    if (IsMarked(scalar, form)) {
+      for (const uint8_t mark = GetOriginMark(); count > 0; --count) {
+        if (*source++ != mark) ThrowForeignPackedByte();
+        *output++ = *source++;
+      }
+      return remaining_count > 0;
+    }
     const bool is_tagged = IsTagged(scalar, form);
     const size_t value_size = GetPortableComponentSize(scalar, form) - (is_tagged ? 1 : 0);
     ScalarFormat format = GetScalarFormat(scalar.c_type(), kPortableAbi);

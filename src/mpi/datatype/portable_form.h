@@ -12,6 +12,8 @@ enum class PortableForm : uint8_t {
   // Each other number of 2 bytes or more is one byte that names its encoding, and 8 bytes. So it can be
   // decoded as a type of another width.
   kTagged,
+  // The same, and each opaque byte follows one that names its origin.
+  kMarked,
 };
 
 // The size of one value.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace metacomm::mpi {
 namespace {
 
@@ -19,6 +21,28 @@ TEST(PortableFormTest, LongIsEightLittleEndianBytesOnEveryAbi) {
   EXPECT_EQ(Encode(*MakeScalar(CType::kLong, "ppc32"), narrow), expected);
   EXPECT_EQ(Encode(*MakeScalar(CType::kLong, "x86_64"), expected), expected);
   EXPECT_EQ(DecodePortable(*MakeScalar(CType::kLong, "ppc32"), expected), narrow);
+}
+
+TEST(PortableFormTest, ExactlyTheBytesOfAnotherOriginAreRefused) {
+  constexpr size_t kByteCount = 64;
+  const TypePtr type = MakeScalar(CType::kByte, "x86_64");
+  std::mt19937 generator(1);
+  for (int round = 0; round < 200; ++round) {
+    Bytes values(kByteCount), marked(2 * kByteCount);
+    std::ranges::generate(values, std::ref(generator));
+    EncodePortable(*type, values, marked.data(), PortableForm::kMarked);
+    const size_t foreign_index = generator() % kByteCount, first = generator() % kByteCount;
+    const size_t count = 1 + generator() % (kByteCount - first);
+    marked[2 * foreign_index] ^= 1 + generator() % 255;
+    const auto decode = [&] {
+      return DecodePortable(*type, ByteView(marked).subspan(2 * first, 2 * count), PortableForm::kMarked);
+    };
+    if (foreign_index >= first && foreign_index < first + count) {
+      EXPECT_THROW(decode(), Error);
+    } else {
+      EXPECT_THAT(decode(), testing::ElementsAreArray(&values[first], count));
+    }
+  }
 }
 
 TEST(PortableFormTest, ChecksumDependsOnValuesAndNotOnTheAbi) {

@@ -65,6 +65,21 @@ static void test_packed_bytes(void) {
   const int error_code =
       MPI_Unpack(packed, sizeof packed, &position, &reading, sizeof reading, MPI_BYTE, WORLD);
   check_reading(error_code, reading);
+
+  /* The origin stays with a byte that is copied, beside bytes of this process. */
+  char mixed[128];
+  const int foreign_size = position;
+  memcpy(mixed, packed, foreign_size);
+  const char own_byte = 9;
+  char unpacked_byte = 0;
+  MPI_Pack(&own_byte, 1, MPI_BYTE, mixed, sizeof mixed, &position, WORLD);
+  position = 0;
+  reading = make_reading();
+  MPI_Unpack(mixed, sizeof mixed, &position, &number, 1, MPI_INT, WORLD);
+  const int copy_code = MPI_Unpack(mixed, sizeof mixed, &position, &reading, sizeof reading, MPI_BYTE, WORLD);
+  check_reading(copy_code, reading);
+  CHECK(MPI_Unpack(mixed, sizeof mixed, &position, &unpacked_byte, 1, MPI_BYTE, WORLD) == MPI_SUCCESS &&
+        unpacked_byte == own_byte);
 }
 
 /* Within each site, and from rank 0 to the others. */

@@ -3,7 +3,6 @@
 # and MPI_Unpack refuses those.
 # Expected: exit status 0.
 # CONTROL=1 packs MPI_CHAR at the stand-in.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 
