@@ -1,5 +1,7 @@
 # Re-issue for unmodified MPI programs
 
+The fillers, held answers and switches between replays that are described here were replaced by [logged outcomes](mpi-logged-replay.md).
+
 ## Problem
 
 A plain master-worker program ended at its first dead worker. Its source says nothing about tasks, so the runtime has to

@@ -1,5 +1,7 @@
 """The output of MPI ranks is complete, or the job fails."""
 
+import gzip
+import random
 import subprocess
 
 import pytest
@@ -20,6 +22,36 @@ def test_slow_output_filter_is_awaited_and_background_process_is_killed(workspac
         assert (workspace.directory / f"filtered.{rank}").read_text().startswith(f"rank {rank} of 2")
     assert "killed the background processes of rank 1" in completed.stderr
     assert workspace.find_live_processes() == []
+
+
+# Each sends the standard output to $file, through a command that outlasts the timeout of other processes.
+FILTERS = [
+    'exec > >(sh -c "$slow" > "$file")',
+    'exec > >(cat | timeout 60 sh -c "$slow" | cat > "$file")',
+    'exec 2> /dev/null > >(exec setsid sh -c "$slow" > "$file")',
+    'mkfifo "$file.pipe"; (sh -c "$slow" < "$file.pipe" > "$file.new"; mv "$file.new" "$file") &'
+    'exec > "$file.pipe"',
+]
+MONITORS = [
+    "true",
+    "sleep 1000 &",
+    "echo 1 | { read -r line; sleep 1000; } &",
+    "timeout 1000 sh <<< 'sleep 1000' &",
+    "setsid sleep 1000 &",
+]
+
+
+def test_random_wrappers_keep_their_filters_and_lose_their_monitors(workspace, program):
+    generator, rank_count = random.Random(1), 12
+    for rank in range(rank_count):
+        lines = [generator.choice(MONITORS), FILTERS[rank % len(FILTERS)], generator.choice(MONITORS)]
+        workspace.write_file(f"wrapper.{rank}", "\n".join(lines) + "\n")
+    script = 'slow="sleep 12; gzip" file=$METACOMM_RANK.gz; . "./wrapper.$METACOMM_RANK"; "$0"'
+    workspace.run_command("mpiexec.metacomm", "-n", rank_count, "bash", "-c", script, program)
+    for rank in range(rank_count):
+        text = gzip.decompress((workspace.directory / f"{rank}.gz").read_bytes()).decode()
+        assert text.startswith(f"rank {rank} of {rank_count}")
+    wait_until(lambda: workspace.find_live_processes() == [])
 
 
 def test_run_reports_a_failed_write_and_keeps_the_output(workspace, program):

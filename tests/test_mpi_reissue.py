@@ -8,17 +8,18 @@ import signal
 import psutil
 import pytest
 from cluster_services import SlurmCluster
-from harness import DEFAULT_TIMEOUT, SOURCE_DIRECTORY, wait_until
+from harness import SOURCE_DIRECTORY, wait_until
 from launcher_support import assign_ports
 from simulated_hosts import HOSTS, SimulatedHosts
 
 TABLE = {"task_tags": [1], "result_tags": [2, 3]}
 ANY_TAGS = {"task_tags": "any", "result_tags": "any"}
+STATELESS = {"stateless_workers": True}
 PERSISTENT = {"persistent_tags": [4], "persistent_broadcasts": True}
 SUCCESS_LINE = "passed with 7 ranks"
 # There are 24 tasks in a generation.
 CRASHES = ["task:1:1", "task:13:2", "after:20:1", "prologue:2:1", "barrier:4:1", "finalize:5:1"]
-# Some worker gets four tasks. The replay after an earlier crash may be complete, which makes its total right.
+# Some worker gets four tasks.
 CRASH_AFTER_OMITTED_TASKS = "ordinal:4:1"
 LATE_CRASHES = ["task:60:1", "task:100:2", "after:119:1", "task:143:1", "barrier:4:1"]
 
@@ -70,7 +71,11 @@ def read_executions(workspace):
         ("generations counted", PERSISTENT, LATE_CRASHES),
     ],
 )
-def test_master_sees_each_answer_once(workspace, start_job, form, table, crashes):
+@pytest.mark.parametrize("is_declared", [False, True], ids=["complete", "declared"])
+def test_master_sees_each_answer_once(workspace, start_job, form, table, crashes, is_declared):
+    if is_declared:
+        # A loop that counts its tasks has state, and needs no tags then.
+        table = table | (ANY_TAGS if "counted" in form else STATELESS)
     job = start_job(*form.split(), *crashes, table=table, max_attempts=6)
     job.wait_for_exit(0)
     assert SUCCESS_LINE in job.read_output()
@@ -81,7 +86,7 @@ def test_master_sees_each_answer_once(workspace, start_job, form, table, crashes
 
 def test_only_the_last_two_tasks_run_again_after_a_crash_during_replay(workspace, start_job):
     replay_crashes = [f"replay:{rank}:1" for rank in range(1, 7)]
-    job = start_job("task:19:1", *replay_crashes, table={"result_messages": 1})
+    job = start_job("task:19:1", *replay_crashes, table=STATELESS | {"result_messages": 1})
     job.wait_for_exit(0)
     counts = collections.Counter(task for task, _ in read_executions(workspace))
     # The worker also reproduces its last answer, if it has given one.
@@ -90,17 +95,36 @@ def test_only_the_last_two_tasks_run_again_after_a_crash_during_replay(workspace
     assert len(list(workspace.directory.glob("replay-*"))) == 1
 
 
-def test_restarted_worker_must_reproduce_its_last_answer(start_job):
+@pytest.mark.parametrize(
+    ("table", "subject"), [(STATELESS, "its last answer"), ({}, "its message with tag 2")]
+)
+def test_restarted_worker_must_reproduce_its_last_answer(start_job, table, subject):
     job = start_job(
-        "long_answers", "stamped", "ordinal:2:1", table={"result_messages": 3}, result_tolerance=0
+        "long_answers", "stamped", "ordinal:3:1", table=table | {"result_messages": 3}, result_tolerance=0
     )
     job.wait_for_exit(1)
-    assert "does not reproduce its last answer" in job.read_output()
+    assert f"does not reproduce {subject}" in job.read_output()
 
 
+@pytest.mark.parametrize(
+    ("table", "has_note"), [({}, True), (STATELESS, False), ({"stateless_workers": False}, False)]
+)
+def test_job_without_the_declaration_says_what_a_death_costs(start_job, table, has_note):
+    job = start_job(table=table)
+    job.wait_for_exit(0)
+    assert ("a restarted worker will repeat all its tasks" in job.read_output()) == has_note
+
+
+def test_threads_of_a_restarted_worker_keep_their_state(workspace, compile_program):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], mpi_reissue=ANY_TAGS)
+    job = workspace.run_job(compile_program("programs/mpi/threaded_worker.c"), configuration=configuration)
+    assert job.read_output().count("rank 1 has died") == 2
+
+
+@pytest.mark.parametrize("table", [{}, STATELESS])
 @pytest.mark.parametrize("form", ["plain", "probes_first"])
-def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
-    job = start_job(form, "task:17:100", max_attempts=3)
+def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form, table):
+    job = start_job(form, "task:17:100", max_attempts=3, table=table)
     job.wait_for_exit(1)
     assert "has died 3 times (max_attempts) before it answered the task" in job.read_output()
     assert "(tag 1, 4 bytes: 17)" in job.read_output()
@@ -110,94 +134,109 @@ def test_task_that_crashes_every_attempt_is_named(workspace, start_job, form):
 @pytest.mark.parametrize(
     ("arguments", "table", "call", "reason"),
     [
-        ("sends_total task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
-        ("sends_total counted task:13:1", {}, "MPI_Send", "tag 5 that is not a declared answer"),
-        ("sends_total task:13:1", {"result_tags": "any"}, "MPI_Send", "not a declared answer"),
+        (f"sends_total {CRASH_AFTER_OMITTED_TASKS}", {}, "MPI_Send", "tag 5 that is not a declared answer"),
         (
-            f"sends_total synchronous positive_terms {CRASH_AFTER_OMITTED_TASKS}",
-            ANY_TAGS,
-            "MPI_Ssend",
-            "a last answer that changes when all tasks are repeated",
+            f"sends_total {CRASH_AFTER_OMITTED_TASKS}",
+            {"result_tags": "any"},
+            "MPI_Send",
+            "not a declared answer",
         ),
         (
-            f"sends_total same_tags synchronous positive_terms {CRASH_AFTER_OMITTED_TASKS}",
+            f"long_answers {CRASH_AFTER_OMITTED_TASKS}",
+            {"result_messages": 1},
+            "MPI_Send",
+            "set result_messages",
+        ),
+        (
+            f"reduces {CRASH_AFTER_OMITTED_TASKS}",
             {},
-            "MPI_Ssend",
-            "a last answer that changes when all tasks are repeated",
+            "MPI_Allreduce",
+            "contributes to a collective operation",
         ),
-        ("long_answers task:13:1", {"result_messages": 1}, "MPI_(Send|Recv)", "set result_messages"),
-        ("reduces task:13:1", {}, "MPI_Allreduce", "contributes to a collective operation"),
         ("long_answers stamped synchronous between:13:1", {}, "MPI_Ssend", "its answer differs"),
     ],
 )
 def test_misuse_ends_the_job_and_names_the_call(start_job, arguments, table, call, reason):
-    job = start_job(*arguments.split(), table=table)
+    settings = {"result_tolerance": float("inf")} if "stamped" in arguments else {}
+    job = start_job(*arguments.split(), table=STATELESS | table, **settings)
     job.wait_for_exit(1)
     assert re.search(f"fatal error in {call} on rank", job.read_output())
     assert reason in job.read_output()
     assert SUCCESS_LINE not in job.read_output()
 
 
+@pytest.mark.parametrize("form", ["counted", "counted sends_total"])
+def test_counted_loop_that_is_declared_stateless_ends_the_job(start_job, form):
+    job = start_job(*form.split(), "ordinal:4:1", table=STATELESS)
+    job.wait_for_exit(1)
+    assert "its loop depends on the tasks that its replay omits" in job.read_output()
+
+
 @pytest.mark.parametrize(
     ("form", "table", "task_count"),
-    [("", ANY_TAGS, 24), ("same_tags", {}, 24), ("same_tags speaks_first long", {}, 120)],
+    [
+        ("", {}, 24),
+        ("counted", {}, 24),
+        ("", {"result_tags": "any"}, 24),
+        ("", ANY_TAGS, 24),
+        ("same_tags", {}, 24),
+        ("same_tags speaks_first long", {}, 120),
+        ("synchronous", ANY_TAGS, 24),
+        ("same_tags synchronous", {}, 24),
+        ("long_answers", {"result_messages": 1}, 24),
+    ],
 )
 def test_final_report_covers_the_tasks_of_a_killed_process(start_job, form, table, task_count):
-    job = start_job("sends_total", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
+    job = start_job("sends_total", "positive_terms", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
     job.wait_for_exit(0)
-    assert f"total {sum(range(task_count))}\n" in job.read_output()
+    assert f"total {sum(range(task_count + 1))}\n" in job.read_output()
 
 
-@pytest.mark.parametrize(("form", "table"), [("", ANY_TAGS), ("same_tags", {})])
-def test_synchronous_final_report_is_correct_or_refused(start_job, form, table):
-    job = start_job("sends_total", "synchronous", *form.split(), CRASH_AFTER_OMITTED_TASKS, table=table)
-    exit_status = job.process.wait(DEFAULT_TIMEOUT)
-    output = job.read_output()
-    # The total is right if the replay has omitted only task 0.
-    if exit_status == 0:
-        assert f"total {sum(range(24))}\n" in output
-    else:
-        assert exit_status == 1 and "a last answer that changes when all tasks are repeated" in output
-        assert SUCCESS_LINE not in output
+def test_reduction_covers_the_tasks_of_a_killed_process(start_job):
+    job = start_job("reduces", "sends_total", CRASH_AFTER_OMITTED_TASKS)
+    job.wait_for_exit(0)
+    assert f"total {7 * sum(range(24))}\n" in job.read_output()
 
 
-def run_accumulating_worker(workspace, compile_program, *arguments, expected_status=0):
+def run_accumulating_worker(workspace, compile_program, *arguments):
     configuration = workspace.write_configuration(
         [{"name": "home", "workers": 1}], mpi_reissue=TABLE, max_attempts=2
     )
     program = compile_program("programs/mpi/accumulating_worker.c")
     command = ["metacomm", "run", "--config", configuration, "--output", "output", "--", program]
-    return workspace.run_command(*command, *arguments, expected_status=expected_status)
+    return workspace.run_command(*command, *arguments)
 
 
-@pytest.mark.parametrize(("task_count", "task_length"), [(20000, 1), (20, 200000)])
-def test_complete_replay_reads_tasks_from_disk(workspace, compile_program, task_count, task_length):
-    completed = run_accumulating_worker(workspace, compile_program, task_count, task_length)
-    assert completed.stdout == f"{sum(range(task_count + 1))}\n"
+@pytest.mark.parametrize("arguments", [[20000, 1], [20, 200000], [100, 200000], [20, 1, 2]])
+def test_complete_replay_reads_tasks_from_disk(workspace, compile_program, arguments):
+    completed = run_accumulating_worker(workspace, compile_program, *arguments)
+    assert completed.stdout == f"{sum(range(arguments[0] + 1))}\n"
 
 
-@pytest.mark.parametrize(
-    ("arguments", "reason"),
-    [([100, 200000], "which may report"), ([20, 1, 2], "does not reproduce all its answers")],
-)
-def test_report_is_refused_without_an_identical_complete_replay(
-    workspace, compile_program, arguments, reason
-):
-    completed = run_accumulating_worker(workspace, compile_program, *arguments, expected_status=1)
-    assert completed.stdout == "" and reason in completed.stderr
+def test_death_ends_the_job_once_its_log_is_lost(workspace, compile_program):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], mpi_reissue=TABLE)
+    program = compile_program("programs/mpi/accumulating_worker.c")
+    # Rank 0 can write no file beyond 32 MiB, and the tasks have 160 MB.
+    script = '[ "$METACOMM_RANK" != 0 ] || { trap "" XFSZ; ulimit -f 32768; }; exec "$0" 200 200000'
+    job = workspace.run_job("bash", "-c", script, program, configuration=configuration, expected_status=1)
+    assert "the next death ends the job" in job.read_output()
+    assert "rank 1 cannot be restarted, because its log is lost" in job.read_output()
 
 
 def test_worker_that_dies_in_its_prologue_may_contribute_later(start_job):
-    start_job("reduces", "sends_total", "prologue:3:2").wait_for_exit(0)
+    start_job("reduces", "sends_total", "prologue:3:2", table=STATELESS).wait_for_exit(0)
 
 
-@pytest.mark.parametrize(("form", "table"), [("constant", {}), ("plain", {"stop_tags": [9]})])
+@pytest.mark.parametrize(
+    ("form", "table"), [("constant", {}), ("constant", STATELESS), ("plain", {"stop_tags": [9]})]
+)
 def test_last_answer_passes_if_it_is_constant_or_declared(start_job, form, table):
     start_job("sends_total", "same_tags", form, CRASH_AFTER_OMITTED_TASKS, table=table).wait_for_exit(0)
 
 
-def test_memory_does_not_grow_with_tasks_or_generations(start_job):
-    start_job("many", "generations", table=PERSISTENT).wait_for_exit(0)
+@pytest.mark.parametrize("table", [PERSISTENT | STATELESS, {}])
+def test_memory_does_not_grow_with_tasks_or_generations(start_job, table):
+    start_job("many", "generations", table=table).wait_for_exit(0)
 
 
 @pytest.mark.parametrize("arguments", [[], ["barrier"]])
@@ -309,11 +348,15 @@ def test_killed_agent_does_not_end_the_job(workspace, start_job):
     ("form", "expected_text"),
     [
         ("", "task_tags = [1]\nresult_tags = [2]\ntask_messages = 1\nresult_messages = 1\n"),
+        ("", "The trial cannot prove that.\nstateless_workers = true\n"),
+        ("counted", "does not fit\n  reason: the run with a restarted worker failed"),
+        ("stateful", "(a restarted worker repeats all its tasks): passed"),
+        ("stateful", "\nstateless_workers = false\n"),
         ("speaks_first long_tasks", "result_tags = [2, 3]\ntask_messages = 2\nresult_messages = 2\n"),
-        ("stateful", "a fresh process answers a task differently"),
+        ("stateful", "does not reproduce its last answer"),
         ("reduces", "contributes to a reduction"),
         ("sends_total", "a message with tag 5 that is no answer"),
-        ("sends_total same_tags", "with tag 2, which may report"),
+        ("sends_total same_tags", "as a sum or a count does.\n#stateless_workers = true"),
         ("sends_total same_tags constant", "This table fits"),
     ],
 )
@@ -347,7 +390,7 @@ def start_job_with_rebuild(workspace, rebuild_command):
     # A rank rebuilds after it has ended, and thus before its restart.
     script = f'#!/bin/sh\n./model "$@"\nstatus=$?\n{rebuild_command} 2>/dev/null\nexit $status\n'
     workspace.write_file("wrapper", script, 0o755)
-    configuration = workspace.write_three_site_configuration(mpi_reissue=TABLE)
+    configuration = workspace.write_three_site_configuration(mpi_reissue=TABLE | STATELESS)
     return workspace.start_job("./wrapper", "task:13:1", configuration=configuration)
 
 

@@ -1,4 +1,4 @@
-"""Seeded master-worker protocols, in each of which one worker is killed up to three times."""
+"""Seeded protocols, in each of which one worker is killed up to three times, or at each event."""
 
 import random
 
@@ -33,9 +33,12 @@ def make_protocol(seed):
     return [*options, f"task_count={task_count}", *(f"crash={number}" for number in crashes)], configuration
 
 
-def check_protocol(workspace, compile_program, seed, *extra_arguments):
+def check_protocol(workspace, compile_program, seed, *extra_arguments, is_stateless=False):
     arguments, configuration = make_protocol(seed)
     arguments += extra_arguments
+    if is_stateless:
+        configuration = configuration.replace("max_attempts = 4", "max_attempts = 20")
+        configuration += "stateless_workers = true\n"
     workspace.write_file("sites.toml", configuration)
     program = compile_program("programs/mpi/configurable_farm.c")
     completed = workspace.run_command(
@@ -57,3 +60,27 @@ def test_random_protocol_gives_correct_answers(workspace, compile_program, seed)
 )
 def test_counted_loop_may_await_replies_to_some_results(workspace, compile_program, seed, reply_mask):
     check_protocol(workspace, compile_program, seed, f"reply_mask={reply_mask}")
+
+
+# A loop that counts its tasks has state.
+@pytest.mark.parametrize("seed", [seed for seed in range(32) if "counted" not in make_protocol(seed)[0]])
+def test_stateless_worker_is_killed_at_each_message(workspace, compile_program, seed):
+    check_protocol(
+        workspace, compile_program, seed, "crash_everywhere", f"reply_mask={seed}", is_stateless=True
+    )
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_trace_of_rank_0_equals_that_without_a_kill(workspace, compile_program, seed):
+    workspace.write_file(
+        "sites.toml", 'max_attempts = 20\nsite = [{name = "home", workers = 2}]\n[mpi_reissue]\n'
+    )
+    program = compile_program("programs/mpi/random_protocol.c")
+    intact, killed = (
+        workspace.run_metacomm(
+            "run", "--config", "sites.toml", "--output", name, "--", program, seed, *arguments
+        )
+        for name, arguments in [("intact", []), ("killed", ["kill"])]
+    )
+    assert killed.stdout == intact.stdout != ""
+    assert killed.stderr.count("rank 1 has died") >= 24

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 
 SOURCE_PATH = Path(__file__).with_name("across_sites.c")
-REISSUE_TABLE = "[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n"
+REISSUE_TABLE = "[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n"
 # Name: the program's mode, the workers of each site, the links' bandwidth, and further configuration.
 SCENARIOS = {
     "alltoall": ("alltoall", (169, 300, 170), "20Mbit/s", ""),

@@ -17,11 +17,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayDescription, site_address, link_addres
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnobservedFiles, is_declared, inputs, has_side_effects)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per_worker, program_word_count,
                                                 first_rank, worker_count, transport, abi, address, gateways,
-                                                spare_gateway_count, gateway_hosts, unobserved)
+                                                spare_gateway_count, starts_at_launch, gateway_hosts,
+                                                unobserved)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MpiReissueRules, task_tags, result_tags, stop_tags, persistent_tags,
-                                   has_persistent_broadcasts, task_message_count, result_message_count,
-                                   prologue_message_count, has_stateless_collectives, is_trial)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MpiReissueRules, task_tags, result_tags, stop_tags,
+                                                persistent_tags, has_persistent_broadcasts,
+                                                task_message_count, result_message_count,
+                                                prologue_message_count, has_stateless_collectives,
+                                                has_stateless_workers, is_statelessness_declared,
+                                                varying_value_indices, is_trial)
 
 namespace {
 

@@ -56,6 +56,7 @@ struct SiteDescription {
   uint32_t program_word_count = 0;  // Of its `program` setting.
   // The last of `gateways` are spares, which their agents start only when other gateways are lost.
   uint32_t spare_gateway_count = 0;
+  bool starts_at_launch = false;  // Its workers wait for no batch system or user.
   std::vector<std::string>
       gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
   UnobservedFiles unobserved;
@@ -85,7 +86,10 @@ struct MpiReissueRules {
   uint32_t result_message_count = 0;  // 0 for any number.
   uint32_t prologue_message_count = 0;
   bool has_stateless_collectives = false;
-  bool is_trial = false;  // Of `metacomm preflight`.
+  bool has_stateless_workers = false;
+  bool is_statelessness_declared = false;  // The table has stateless_workers, with either value.
+  std::vector<int> varying_value_indices;  // Or kAnyTag for all.
+  bool is_trial = false;                   // Of `metacomm preflight`.
 
   bool is_enabled() const { return !task_tags.empty(); }
 };

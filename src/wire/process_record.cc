@@ -26,7 +26,7 @@ ProcessRecord& ProcessRecord::Attach() {
     void* page = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
     close(descriptor);
     auto* const attached = new ProcessRecord(page == MAP_FAILED ? private_page : static_cast<uint8_t*>(page));
-    if (fstat(STDIN_FILENO, &status) == 0) attached->StoreNumber(kInputInodeOffset, status.st_ino);
+    attached->RecordOutputPipes();
     return attached;
   }();
   return *record;
@@ -43,6 +43,21 @@ ProcessRecord::ProcessRecord(FileDescriptor& descriptor) {
 }
 
 ProcessRecord::~ProcessRecord() { munmap(const_cast<uint8_t*>(page_), kSize); }
+
+void ProcessRecord::RecordOutputPipes() {
+  std::set<PipeId> pipes = GetOutputPipes();
+  pipes.merge(ListPipes(getpid()).write_ends);
+  int offset = kPipesOffset;
+  for (auto pipe = pipes.begin(); pipe != pipes.end() && offset < kSize; ++pipe, offset += 8)
+    StoreNumber(offset, *pipe);
+}
+
+std::set<PipeId> ProcessRecord::GetOutputPipes() const {
+  std::set<PipeId> pipes;
+  for (int offset = kPipesOffset; offset < kSize && LoadNumber(offset) != 0; offset += 8)
+    pipes.insert(LoadNumber(offset));
+  return pipes;
+}
 
 ProcessMode ProcessRecord::GetMode() const {
   const auto mode = static_cast<ProcessMode>(page_[kModeOffset]);

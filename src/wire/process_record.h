@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/system/file_descriptor.h"
+#include "base/system/process_pipes.h"
 
 namespace metacomm {
 
@@ -45,6 +46,8 @@ class ProcessRecord {
 
   // Call as soon as the program enters the library, before anything that can fail or block.
   void SetMode(ProcessMode mode) { page_[kModeOffset] = static_cast<uint8_t>(mode); }
+  // Adds the pipes that this process has open for writing, whose readers the agent awaits. Attach calls it.
+  void RecordOutputPipes();
   void SetRunningUnit(uint64_t unit_id) {
     page_[kRunningOffset] = 0;
     StoreNumber(kUnitOffset, unit_id);
@@ -100,14 +103,14 @@ class ProcessRecord {
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
   ExitReason GetExitReason() const { return static_cast<ExitReason>(page_[kExitReasonOffset]); }
-  // Of the rank's standard input at Attach, or 0.
-  uint64_t GetInputInode() const { return LoadNumber(kInputInodeOffset); }
+  std::set<PipeId> GetOutputPipes() const;
   MasterFault GetMasterFault() const { return static_cast<MasterFault>(page_[kMasterFaultOffset]); }
   uint8_t GetHeartbeatCount() const { return page_[kHeartbeatOffset]; }  // 0 only before the first.
 
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
   static constexpr int kMemorySize = 64;
+  static constexpr int kMaxPipeCount = 256;
   enum Offset {
     kModeOffset,
     kFinishedOffset,
@@ -127,8 +130,8 @@ class ProcessRecord {
     kMemoryOffset = 24,
     kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.
     kDeadlineOffset,
-    kInputInodeOffset = kDeadlineOffset + 16,
-    kSize = kInputInodeOffset + 8
+    kPipesOffset = kDeadlineOffset + 16,
+    kSize = kPipesOffset + 8 * kMaxPipeCount
   };
 
   explicit ProcessRecord(volatile uint8_t* page) : page_(page) {}

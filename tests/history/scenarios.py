@@ -13,7 +13,13 @@ from history.value_model import ABIS
 WORKERS_PER_SITE = 3
 REISSUE_TIMEOUT = 3
 MAX_ATTEMPTS = 3
-REISSUE_TABLE = {"task_tags": [1], "result_tags": [2], "task_messages": 2, "result_messages": 2}
+REISSUE_TABLE = {
+    "stateless_workers": True,
+    "task_tags": [1],
+    "result_tags": [2],
+    "task_messages": 2,
+    "result_messages": 2,
+}
 
 # The weights of each fault. `delays` lose no state, so they must cost no death and almost no execution.
 DELAYS = {

@@ -15,7 +15,9 @@ before the filter has written its file.
 
 ## Fix
 
-Open; no change was tried. Awaiting every orphan that reads a pipe would extend the delay of
+A filter is now a process downstream of the pipes that the rank records ([the rule](../../mpi-output-filters.md)).
+
+Before that: Open; no change was tried. Awaiting every orphan that reads a pipe would extend the delay of
 monitor_with_here_string_delays_end_of_job.md to detached daemons, and to the orphans of other ranks. To avoid it: use
 `timeout --foreground`, or start the filter before the redirection.
 

@@ -15,7 +15,9 @@ group, reads a closed pipe, and holds the rank's standard error.
 
 ## Fix
 
-Open; no change was tried. Ignoring such a process loses a filter's output, which is worse. To avoid it: pass the commands
+A filter is now a process downstream of the pipes that the rank records ([the rule](../../mpi-output-filters.md)).
+
+Before that: Open; no change was tried. Ignoring such a process loses a filter's output, which is worse. To avoid it: pass the commands
 as an argument, or end the monitor in the wrapper.
 
 ## Cost

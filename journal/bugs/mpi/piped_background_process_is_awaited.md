@@ -13,7 +13,9 @@ The agent waits without a limit for a process whose standard input is a closed p
 
 ## Fix
 
-Open. A filter that has read all its input and waits for a slow upload is in the same state: asleep, with an empty, closed
+A filter is now a process downstream of the pipes that the rank records ([the rule](../../mpi-output-filters.md)).
+
+Before that: Open. A filter that has read all its input and waits for a slow upload is in the same state: asleep, with an empty, closed
 pipe. Any time limit would lose that filter's output, so none was built. To avoid it: end the monitor in the wrapper, or give it
 its input in a file.
 

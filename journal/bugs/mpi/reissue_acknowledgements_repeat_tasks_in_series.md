@@ -15,7 +15,10 @@ the worker leaves its loop.
 
 ## Fix
 
-Open. Trusting an answer that equals an intact worker's gave a wrong total, which is worse. Preflight cannot propose
+With `stateless_workers = true`, a replay omits the answered tasks, and no complete replay follows. Without it, the cost is
+unavoidable ([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. Trusting an answer that equals an intact worker's gave a wrong total, which is worse. Preflight cannot propose
 `stop_tags`: that asserts that the last answer is no report, and a count of rare events looks like a constant in a trial. To
 avoid it: set `stop_tags`, or send an empty acknowledgement.
 

@@ -14,7 +14,10 @@ FindUnverifiedAnswer accepts a last answer that all workers send alike, one of t
 
 ## Fix
 
-Open. A program whose workers acknowledge the stop value with the constant 0 sends the same messages, and release 0.3.0
+A replay now gives each call its logged outcome, without a size limit, and omits no task unless that is declared
+([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. A program whose workers acknowledge the stop value with the constant 0 sends the same messages, and release 0.3.0
 documents that it survives a restart. Only the omitted tasks could tell the two apart, and they are discarded. To avoid it:
 let rank 0 count.
 

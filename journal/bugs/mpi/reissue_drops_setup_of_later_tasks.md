@@ -15,7 +15,10 @@ The set-up is cut from the replay as an answered task, and the repeated last tas
 
 ## Fix
 
-Open. Two fixes were tried. Each gave 49, and was undone: to repeat each worker's first task too, and a complete replay after
+A replay now gives each call its logged outcome, without a size limit, and omits no task unless that is declared
+([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. Two fixes were tried. Each gave 49, and was undone: to repeat each worker's first task too, and a complete replay after
 every death, as is affordable for short tasks.
 
 Both broke a correctly declared calibration that release 0.3.0 survives. Each of its 8 members writes a file of its own and

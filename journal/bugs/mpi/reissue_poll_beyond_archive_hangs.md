@@ -13,7 +13,10 @@ As in ../mpi/reissue_polling_worker_with_acknowledged_sentinel_hangs.md, but no 
 
 ## Fix
 
-Open. Ending the job after 10 times `reissue_timeout` was tried, and ended a correct job whose worker polls during other work
+A replay now gives each call its logged outcome, without a size limit, and omits no task unless that is declared
+([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. Ending the job after 10 times `reissue_timeout` was tried, and ended a correct job whose worker polls during other work
 (reissue_poll_after_last_task_ends_job.md). Without a stop tag, both make the same calls. To avoid it: end the loop, and each
 generation, with a tag of its own.
 

@@ -18,7 +18,10 @@ After a failed complete replay no other one is possible, and a poll never ends t
 
 ## Fix
 
-Open: it is a form of ../mpi/reissue_poll_beyond_archive_hangs.md.
+A replay now gives each call its logged outcome, without a size limit, and omits no task unless that is declared
+([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open: it is a form of ../mpi/reissue_poll_beyond_archive_hangs.md.
 
 ## Cost
 

@@ -14,7 +14,10 @@ No complete replay is possible, and until the barrier the messages equal those o
 
 ## Fix
 
-Open. Two fixes were tried, and undone:
+A replay now gives each call its logged outcome, without a size limit, and omits no task unless that is declared
+([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. Two fixes were tried, and undone:
 
 - A refusal at the barrier. It ended a correct job that release 0.3.0 survives: two workers with 168 MB of tasks, which
   acknowledge the stop value with 0 and then enter a barrier.

@@ -21,7 +21,10 @@ omitted_input_count_ is 0.
 
 ## Fix
 
-Open. The replay cannot tell this loop from one that counts its tasks and has not yet asked for the parameters. To
+With `stateless_workers = true`, a replay omits the answered tasks, and no complete replay follows. Without it, the cost is
+unavoidable ([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. The replay cannot tell this loop from one that counts its tasks and has not yet asked for the parameters. To
 release the task early gives that one wrong answers (reissue_counted_loop_uses_old_parameters), so the work is repeated.
 
 ## Cost

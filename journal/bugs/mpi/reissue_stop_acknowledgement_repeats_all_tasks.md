@@ -13,7 +13,10 @@ The constant may be a report (../mpi/reissue_report_before_barrier_is_used.md).
 
 ## Fix
 
-Open. Delivering the answer unverified was the earlier rule, and let rank 0
+With `stateless_workers = true`, a replay omits the answered tasks, and no complete replay follows. Without it, the cost is
+unavoidable ([the rule](../../mpi-logged-replay.md)).
+
+Before that: Open. Delivering the answer unverified was the earlier rule, and let rank 0
 print a wrong total, which is worse. To avoid it: set `stop_tags`, or send an empty acknowledgement.
 
 Trusting an answer that equals the intact workers' was tried too, and lost a count

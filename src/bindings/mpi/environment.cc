@@ -34,6 +34,8 @@ int PMPI_Init_thread(int* /*argc*/, char*** /*argv*/, int required, int* provide
     InitializeRuntime();
     // A program that may run an ensemble joins the MPI job only when it communicates.
     if (!MayRunEnsemble() || GetProcess().job.mpi_reissue.is_enabled()) GetEngine();
+    if (required == MPI_THREAD_MULTIPLE && GetProcess().job.mpi_reissue.is_enabled())
+      GetEngine().AllowConcurrentCalls();
     main_thread = std::this_thread::get_id();
     thread_level = required;
   });

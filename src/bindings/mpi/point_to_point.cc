@@ -141,6 +141,26 @@ void Exchange(Communicator& communicator, Request& send, Request& receive, MPI_S
   send.ThrowIfFailed();
 }
 
+// Returns null only without `is_blocking`.
+Message* FindMessage(Engine& engine, Engine::Lock& lock, Context& context, int source, int tag,
+                     bool is_blocking) {
+  Message* message = nullptr;
+  std::optional<MpiError> error;
+  const auto find_message = [&] {
+    message = context.GetQueue(Lane::kPointToPoint).FindMessage(source, tag);
+    if (message == nullptr) error = engine.FindProbeError(lock, context, source);
+    return message != nullptr || error;
+  };
+  if (is_blocking) {
+    engine.WaitUntil(lock, find_message);
+  } else if (!find_message()) {
+    engine.Progress(lock);
+    find_message();
+  }
+  if (error) throw MpiError(*error);
+  return message;
+}
+
 // `flag` is null for a blocking probe, and `handle` is null unless the probe takes the message.
 void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, MPI_Status* status) {
   const CommunicatorPtr& communicator = GetCommunicator(comm);
@@ -153,29 +173,15 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
 
   Engine& engine = communicator->engine();
   Context& context = communicator->context();
-  MatchQueue& queue = context.GetQueue(Lane::kPointToPoint);
   Engine::Lock lock = engine.AcquireLock();
-  Message* message = nullptr;
-  std::optional<MpiError> error;
-  const Stall::Kind kind = flag == nullptr ? Stall::Kind::kExclusive : Stall::Kind::kPoll;
-  const auto find_message = [&] {
-    message = queue.FindMessage(source, tag);
-    if (message == nullptr && engine.is_reissuing()) {
-      engine.ReportStall(lock, kind, context, Lane::kPointToPoint, source, tag);
-      message = queue.FindMessage(source, tag);
-    }
-    if (message == nullptr) error = engine.FindProbeError(lock, context, source);
-    return message != nullptr || error;
-  };
-  if (flag == nullptr) {
-    engine.WaitUntil(lock, find_message);
-  } else if (!find_message()) {
-    engine.Progress(lock);
-    if (!find_message()) return;
-  }
-  if (error) throw MpiError(*error);
+  MessagePtr owned_message;
+  if (engine.is_logging())
+    owned_message = engine.ProbeLogged(lock, context, source, tag, flag == nullptr, handle != nullptr);
+  Message* const message = engine.is_logging()
+                               ? owned_message.get()
+                               : FindMessage(engine, lock, context, source, tag, flag == nullptr);
+  if (message == nullptr) return;
 
-  if (message->receipt != 0) engine.ReportProbe(lock, kind, tag);
   if (flag != nullptr) *flag = 1;
   result.MPI_SOURCE = message->source;
   result.MPI_TAG = message->tag;
@@ -183,8 +189,9 @@ void Probe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* handle, M
   SetProbedTypeKey(result, AddProbedType(message->block.type));
   ReportStatus(result, status);
   if (handle == nullptr) return;
+  if (!owned_message) owned_message = context.GetQueue(Lane::kPointToPoint).TakeMessage(*message);
   *handle = GetMessageTable().Insert(
-      std::make_shared<ProbedMessage>(ProbedMessage{communicator, queue.TakeMessage(*message)}));
+      std::make_shared<ProbedMessage>(ProbedMessage{communicator, std::move(owned_message)}));
 }
 
 // Blocks if `request_handle` is null.

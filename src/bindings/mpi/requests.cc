@@ -22,13 +22,13 @@ MPI_Request PostOperation(const CommunicatorPtr& communicator, std::function<voi
   communicator->engine().StartOperation(call->request);
   call->operation_number = communicator->operations().Post([call, operation = std::move(operation)] {
     std::optional<MpiError> error;
-    Engine::SetThreadOperation(&call->request);
+    Engine::SetThreadOperation(call->communicator->context().id);
     try {
       operation();
     } catch (const std::exception&) {
       error = TranslateException();
     }
-    Engine::SetThreadOperation(nullptr);
+    Engine::SetThreadOperation(std::nullopt);
     if (error && error->error_class() == kFatalErrorClass)
       RaiseError(nullptr, "a non-blocking collective call", *error);
     call->communicator->engine().CompleteOperation(call->request, error);
@@ -41,7 +41,7 @@ namespace {
 // The arguments of one wait or test call.
 class RequestList {
  public:
-  enum class Goal : uint8_t { kAny, kAll };
+  using Goal = CompletionGoal;
 
   RequestList(int count, MPI_Request* handles) : handles_(handles) {
     CheckNonNegative(MPI_ERR_COUNT, "count", count);
@@ -59,10 +59,9 @@ class RequestList {
   // Returns whether `goal` is reached, or a request has an error.
   bool AwaitRequests(Goal goal, bool is_blocking) {
     if (entries_.empty()) return true;
-    is_exclusive_wait_ = is_blocking && entries_.size() == 1;
     // That saves two thread switches. With other requests, it could delay the report of a failure.
-    if (PendingCall& call = *entries_[0].call; is_exclusive_wait_ && call.operation_number != 0) {
-      GetEngine().ReportAwaitedOperation(call.request);
+    if (PendingCall& call = *entries_[0].call;
+        is_blocking && entries_.size() == 1 && call.operation_number != 0) {
       call.communicator->operations().RunThrough(call.operation_number);
     } else {
       for (const Entry& entry : entries_) {
@@ -71,38 +70,22 @@ class RequestList {
     }
     Engine& engine = GetEngine();
     Engine::Lock lock = engine.AcquireLock();
-    const Stall::Kind stall_kind = !is_blocking                                 ? Stall::Kind::kPoll
-                                   : goal == Goal::kAll || entries_.size() == 1 ? Stall::Kind::kExclusive
-                                                                                : Stall::Kind::kAnyOf;
+    if (engine.is_logging()) return AwaitLoggedRequests(engine, lock, goal, is_blocking);
     size_t ready_count = 0;  // With kAll, of the first entries.
     uint32_t failure_count = 0;
-    const auto scan = [&] {
+    const auto is_reached = [&] {
       // A pending request ends the scan, so that the total time is linear, unless a later one may have
       // failed.
-      const bool scans_all = goal == Goal::kAny || failure_count != engine.failure_event_count();
+      const bool scans_all = goal != Goal::kAll || failure_count != engine.failure_event_count();
       failure_count = engine.failure_event_count();
       for (size_t index = ready_count; index < entries_.size(); ++index) {
         Entry& entry = entries_[index];
         entry.Update(engine, lock);
-        if (entry.is_ready() && (goal == Goal::kAny || entry.has_error())) return true;
+        if (entry.is_ready() && (goal != Goal::kAll || entry.has_error())) return true;
         if (entry.is_ready() && index == ready_count) ++ready_count;
         if (!entry.is_ready() && !scans_all) return false;
       }
       return ready_count == entries_.size();
-    };
-    const auto is_reached = [&] {
-      if (scan()) return true;
-      if (!engine.is_reissuing()) return false;
-      // The call is certain to return these, so the task that it also waits for may depend on them.
-      if (is_blocking && goal == Goal::kAll && engine.process().rank != kMasterRank) {
-        while (ReportConsumptions(engine, lock)) continue;
-        if (scan()) return true;
-      }
-      for (const Entry& entry :
-           std::span(entries_).subspan(ready_count, goal == Goal::kAll ? 1 : entries_.size())) {
-        engine.ReportStall(lock, stall_kind, entry.call->request);
-      }
-      return scan();
     };
     bool has_reached = is_reached();
     if (!has_reached && is_blocking) {
@@ -132,11 +115,6 @@ class RequestList {
         error_communicator_ = entry.call->communicator;
       }
       report(entry.index, status);
-      if (entry.is_complete && entry.call->request.receipt != 0) {
-        Engine::Lock lock = GetEngine().AcquireLock();
-        Request& request = entry.call->request;
-        GetEngine().ReportConsumption(lock, request, is_exclusive_wait_ && request.tag != MPI_ANY_TAG);
-      }
       if (!entry.is_complete || !must_release) continue;
       if (entry.call->restart) {
         entry.call->is_active = false;
@@ -178,16 +156,15 @@ class RequestList {
       is_interrupted = Engine::IsInterrupted(lock, call->request);
     }
   };
-  // Returns whether it has reported any, which may have completed others.
-  bool ReportConsumptions(Engine& engine, Engine::Lock& lock) {
-    bool has_reported = false;
-    for (Entry& entry : entries_) {
-      Request& request = entry.call->request;
-      if (request.receipt == 0 || !engine.IsComplete(lock, request)) continue;
-      engine.ReportConsumption(lock, request);
-      has_reported = true;
-    }
-    return has_reported;
+
+  bool AwaitLoggedRequests(Engine& engine, Engine::Lock& lock, Goal goal, bool is_blocking) {
+    IndexedRequests requests;
+    for (const Entry& entry : entries_)
+      requests.emplace_hint(requests.end(), entry.index, &entry.call->request);
+    const std::vector<uint32_t> indices = engine.CompleteLogged(lock, requests, goal, is_blocking);
+    for (Entry& entry : entries_)
+      entry.is_complete = std::ranges::binary_search(indices, static_cast<uint32_t>(entry.index));
+    return !indices.empty();
   }
 
   static constexpr MPI_Status kInterruptedStatus = {MPI_ANY_SOURCE, MPI_ANY_TAG,
@@ -197,7 +174,6 @@ class RequestList {
   std::vector<Entry> entries_;  // The active requests.
   std::optional<MpiError> error_;
   CommunicatorPtr error_communicator_;
-  bool is_exclusive_wait_ = false;
 };
 
 template <typename Body>
@@ -214,7 +190,7 @@ int CompleteAny(const char* function, bool is_blocking, bool must_release, int c
     Dereference(index) = MPI_UNDEFINED;
     Dereference(flag) = !list.has_active_request();
     if (!list.has_active_request()) return ReportStatus(kEmptyStatus, status);
-    if (!list.AwaitRequests(RequestList::Goal::kAny, is_blocking)) return;
+    if (!list.AwaitRequests(RequestList::Goal::kOne, is_blocking)) return;
     list.CollectCompleted(1, must_release, [&](int ready_index, const MPI_Status& result) {
       *index = ready_index;
       *flag = result.MPI_ERROR != MPIX_ERR_PROC_FAILED_PENDING;
@@ -246,7 +222,7 @@ int CompleteSome(const char* function, bool is_blocking, int count, MPI_Request*
   return CompleteRequests(function, count, handles, true, [&](RequestList& list) {
     Dereference(outcount) = list.has_active_request() ? 0 : MPI_UNDEFINED;
     if (count > 0) Dereference(indices);
-    list.AwaitRequests(RequestList::Goal::kAny, is_blocking);
+    list.AwaitRequests(RequestList::Goal::kSome, is_blocking);
     list.CollectCompleted(count, true, [&](int index, const MPI_Status& result) {
       if (statuses != MPI_STATUSES_IGNORE) statuses[*outcount] = result;
       indices[(*outcount)++] = index;

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "ensemble/observer/command_tracer.h"
 #include "launcher/agent/allocation_task.h"
+#include "launcher/process/replay_tracer.h"
 #include "launcher/slurm/allocation_release.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_query.h"
@@ -97,6 +98,15 @@ CommandAction DefineTracePaths(CLI::App& command) {
 
 const CommandRegistration kTracePaths("trace-paths", "Log the paths that a command uses", DefineTracePaths,
                                       127);
+
+CommandAction DefineReplay(CLI::App& command) {
+  const auto program = std::make_shared<CommandLine>();
+  command.group("");
+  AddProgramOption(command, *program);
+  return [program] { return ExecuteUnderReplayTracer(*program); };
+}
+
+const CommandRegistration kReplay(kReplayCommand, "Run a restarted MPI worker", DefineReplay);
 const CommandRegistration kReleaseAllocation("release-allocation", "Release a Slurm allocation",
                                              DefineReleaseAllocation);
 const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",

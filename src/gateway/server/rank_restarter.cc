@@ -58,6 +58,27 @@ void RankRestarter::HandleOrphan(ProcessId process, SiteIndex sender, TimePoint 
   AddMissingRank(process.rank, 0, now);
 }
 
+void RankRestarter::SetAgent(ClientId agent, AgentRanks ranks) {
+  has_new_agent_ |= agents_.insert_or_assign(agent, std::move(ranks)).second;
+}
+
+void RankRestarter::RemoveAgent(ClientId agent) {
+  if (const auto entry = agents_.extract(agent)) agentless_ranks_.Insert(entry.mapped().ranks);
+}
+
+void RankRestarter::CheckUnstartedRanks(const RangeSet& joined_ranks, TimePoint now) {
+  if (launch_time_ && (std::exchange(has_new_agent_, false) || !HasMaster(now))) launch_time_ = now;
+  if (const SiteDescription& site = job_.sites[site_];
+      site.starts_at_launch && launch_time_ && now - *launch_time_ >= timing_.rank_timeout) {
+    launch_time_.reset();
+    agentless_ranks_.Insert(site.first_rank, site.first_rank + site.worker_count);
+  }
+  std::exchange(agentless_ranks_, {}).Subtract(joined_ranks).ForEach([&](Rank rank) {
+    if (FindOwner(rank) == 0 && !missing_ranks_.contains(rank) && GetCurrentSite(rank) == site_)
+      AddMissingRank(rank, 0, now);
+  });
+}
+
 void RankRestarter::CheckSites(const std::function<bool(SiteIndex)>& is_reachable, TimePoint now) {
   if (site_ != job_.master_site) {
     if (is_reachable(job_.master_site)) HandleMasterContact(now);

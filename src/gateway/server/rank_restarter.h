@@ -29,7 +29,11 @@ class RankRestarter {
   };
 
   RankRestarter(const JobDescription& job, SiteIndex site, TimePoint now)
-      : job_(job), site_(site), timing_(job.reissue_timeout), reached_times_(job.sites.size(), now) {}
+      : job_(job),
+        site_(site),
+        timing_(job.reissue_timeout),
+        reached_times_(job.sites.size(), now),
+        launch_time_(now) {}
 
   // Returns false if a newer process of the rank is known.
   bool HandleConnection(ProcessId process);
@@ -46,8 +50,10 @@ class RankRestarter {
   // A rank for which the site `sender` has no agent. May be repeated.
   void HandleOrphan(ProcessId process, SiteIndex sender, TimePoint now);
   void SetCapacity(SiteIndex site, SiteCapacity capacity) { capacities_[site] = capacity; }
-  void SetAgent(ClientId agent, AgentRanks ranks) { agents_[agent] = std::move(ranks); }
-  void RemoveAgent(ClientId agent) { agents_.erase(agent); }
+  void SetAgent(ClientId agent, AgentRanks ranks);
+  void RemoveAgent(ClientId agent);
+  // Finds the ranks of this site that have lost their host before they have joined the job.
+  void CheckUnstartedRanks(const RangeSet& joined_ranks, TimePoint now);
 
   // At the master's site: takes over the ranks of a site that has long been unreachable.
   void CheckSites(const std::function<bool(SiteIndex)>& is_reachable, TimePoint now);
@@ -83,7 +89,11 @@ class RankRestarter {
   std::map<ClientId, AgentRanks> agents_;
   std::vector<TimePoint> reached_times_;  // By site.
   std::map<SiteIndex, SiteCapacity> capacities_;
-  TimePoint capacity_time_;  // Of the next report.
+  TimePoint capacity_time_;   // Of the next report.
+  RangeSet agentless_ranks_;  // They have yet to be checked.
+  // When the launch last made progress, until the ranks without an agent are taken for lost.
+  std::optional<TimePoint> launch_time_;
+  bool has_new_agent_ = false;
 };
 
 }  // namespace metacomm

@@ -18,17 +18,41 @@ class RankRestarterTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
       if (hears_master) restarter_.HandleMasterContact(now_);
       restarter_.CheckSites([&](SiteIndex) { return reaches_other_site; }, now_);
+      restarter_.CheckUnstartedRanks(joined_ranks_, now_);
       std::ranges::copy(restarter_.TakeActions(now_).requests, std::back_inserter(requests));
     }
     return requests;
   }
 
-  const JobDescription job_{
-      .reissue_timeout = 10s,
-      .sites = {{.first_rank = 1, .worker_count = 1}, {.first_rank = 2, .worker_count = 1}}};
+  RangeSet joined_ranks_;
+  JobDescription job_{.reissue_timeout = 10s,
+                      .sites = {{.first_rank = 1, .worker_count = 1}, {.first_rank = 2, .worker_count = 1}}};
   TimePoint now_;
   RankRestarter restarter_{job_, 0, now_};
 };
+
+TEST_F(RankRestarterTest, RankOfAHostThatIsNeverReachedMovesOnlyIfItStartsAtTheLaunch) {
+  EXPECT_EQ(AdvanceTime(10min, true), Requests());
+  job_.sites[0].starts_at_launch = true;
+  restarter_.SetAgent(kAgent + 1, {});
+  EXPECT_EQ(AdvanceTime(5s, true), Requests());
+  EXPECT_EQ(AdvanceTime(2s, true), Requests({{kAgent, {1, 0}}}));
+}
+
+TEST_F(RankRestarterTest, StartingRankMovesOnlyWhenItsAgentIsLost) {
+  job_.sites[0].starts_at_launch = true;
+  restarter_.SetAgent(kAgent + 1, {.ranks = RangeSet::Of(1)});
+  EXPECT_EQ(AdvanceTime(10min, true), Requests());
+  restarter_.RemoveAgent(kAgent + 1);
+  EXPECT_EQ(AdvanceTime(1s, true), Requests({{kAgent, {1, 0}}}));
+}
+
+TEST_F(RankRestarterTest, JoinedRankOutlivesItsAgentsConnection) {
+  restarter_.SetAgent(kAgent + 1, {.ranks = RangeSet::Of(1)});
+  joined_ranks_.Insert(1);
+  restarter_.RemoveAgent(kAgent + 1);
+  EXPECT_EQ(AdvanceTime(10min, true), Requests());
+}
 
 TEST_F(RankRestarterTest, CutOffGatewayMovesNoRank) {
   restarter_.HandleConnection({1, 10});

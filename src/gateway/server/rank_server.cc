@@ -505,6 +505,7 @@ class RankServer::Implementation {
     if (std::ranges::any_of(site_peers_,
                             [&](GatewayId peer) { return peer < own_id_ && is_reachable(peer); }))
       return;
+    restarter_->CheckUnstartedRanks(membership_.joined, clock_.GetTime());
     RankRestarter::Actions actions = restarter_->TakeActions(clock_.GetTime());
     for (const auto& [agent, process] : actions.requests)
       Send(agent, FrameType::kRestartRank, Serialize(process), {});

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <csignal>
@@ -14,7 +15,10 @@
 #include "launcher/config/job_files.h"
 #include "launcher/plan/automatic_workers.h"
 #include "launcher/process/remaining_processes.h"
+#include "launcher/process/replay_tracer.h"
+#include "launcher/process/startup_watchdog.h"
 #include "launcher/slurm/slurm_commands.h"
+#include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 #include "wire/rank_restart.h"
 
@@ -24,8 +28,6 @@ namespace {
 // Starting takes about 1 ms per process, during which no exit is reported.
 constexpr Duration kStartRoundDuration = 5ms;
 constexpr Duration kTerminationTimeout = 3s;
-// For the background processes of a rank that has finished, other than its output filters.
-constexpr std::chrono::seconds kBackgroundProcessTimeout = 10s;
 constexpr off_t kMaximumLogSize = 64 << 20;
 
 int GetStopSignal(StopStage stage, ProcessRole role) {
@@ -41,9 +43,8 @@ struct NodeAgent::Process {
   const ProcessRange* range = nullptr;
   ProcessState state;
   TimePoint start_time;
-  TimePoint exit_time;  // Of the process, or of its last output filter.
-  int background_kill_count = 0;
-  Path error_pipe;                  // As in ExitedGroup.
+  std::optional<RemainingProcesses> remaining_processes;  // After its exit.
+  StartupWatchdog startup_watchdog;
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
   bool is_completing_unit = false;  // One with side effects, after the end of the job.
@@ -113,6 +114,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     for (const auto& [pid, process] : running_processes_) {
       ReadRecord(*process);
       FollowSideEffects(*process);
+      KillFrozenRank(*process);
     }
     FinishExitedProcesses();
   });
@@ -293,6 +295,8 @@ void NodeAgent::StartProcess(Process& process) {
   process.pipes.clear();
   process.record.reset();
   process.start_time = GetMonotonicTime();
+  process.startup_watchdog = {};
+  const bool may_replay = state.is_reissued && (state.incarnation != 0 || process.is_requested_start);
   state = {.role = state.role,
            .index = state.index,
            .incarnation = std::max({state.incarnation + 1, GetUnixMicroseconds(), minimum_incarnation_}),
@@ -311,6 +315,9 @@ void NodeAgent::StartProcess(Process& process) {
     SpawnOptions options = MakeSpawnOptions(options_, job_, *process.range, state,
                                             process.holder_slot ? &*process.holder_slot : nullptr);
     if (state.role == ProcessRole::kMaster) process.holder_slot.value().AddMasterInputs(options);
+    if (may_replay && job_.observes_units && !job_.mpi_reissue.has_stateless_workers &&
+        directive_.mode != ProcessMode::kEnsemble)
+      options.command.insert(options.command.begin(), {GetExecutablePath(), kReplayCommand, "--"});
     FileDescriptor record_file;
     if (state.role == ProcessRole::kWorker) AppendWords(options.variables, worker_variables_);
     if (IsRank(state.role) || IsService(state.role)) {
@@ -325,7 +332,6 @@ void NodeAgent::StartProcess(Process& process) {
     std::array<Pipe, 2> pipes;
     options.output = pipes[0].write_end.get();
     options.error = pipes[1].write_end.get();
-    process.error_pipe = ReadProcessLink(getpid(), fmt::format("fd/{}", pipes[1].write_end.get()));
     state.pid = SpawnProcess(options);
     running_processes_[state.pid] = &process;
     for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
@@ -346,8 +352,7 @@ void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   allocations_.HandleChildExit(pid, exit);
   if (host_deadline_) host_deadline_->HandleChildExit(pid);
   if (const auto entry = running_processes_.find(pid); entry != running_processes_.end()) {
-    entry->second->exit_time = GetMonotonicTime();
-    entry->second->background_kill_count = 0;
+    entry->second->remaining_processes.reset();
     ReadRecord(*entry->second);
     pending_exits_.emplace(pid, exit);
   }
@@ -365,30 +370,35 @@ bool NodeAgent::AwaitsProcessGroup(const Process& process, ExitCode exit) const 
   return process.record->IsFinished() || (state.mode == ProcessMode::kUnknown && exit.IsSuccess());
 }
 
+bool NodeAgent::HasRemainingProcesses(Process& process) {
+  const TimePoint now = GetMonotonicTime();
+  if (!process.remaining_processes)
+    process.remaining_processes.emplace(process.state.pid, process.record->GetOutputPipes(), now);
+  std::set<std::string> commands;
+  const bool has_any = process.remaining_processes->UpdateProcesses(
+      [this](pid_t child) { return running_processes_.contains(child); }, now, commands);
+  if (!commands.empty()) {
+    callbacks_.on_output(
+        STDERR_FILENO,
+        fmt::format("metacomm: killed the background processes of rank {} after {} s: {}\n",
+                    process.state.index, RemainingProcesses::kTimeout.count(), fmt::join(commands, ", ")));
+  }
+  return has_any;
+}
+
+void NodeAgent::KillFrozenRank(Process& process) const {
+  if (!process.state.is_reissued || process.state.mode == ProcessMode::kEnsemble ||
+      process.record->GetRunningUnit())
+    return;
+  const Duration timeout = LivenessTiming(job_.reissue_timeout).rank_timeout;
+  if (process.startup_watchdog.IsFrozen(process.state.pid, timeout, GetMonotonicTime()))
+    kill(process.state.pid, SIGKILL);
+}
+
 void NodeAgent::FinishExitedProcesses() {
   for (const auto& [pid, exit] : std::exchange(pending_exits_, {})) {
     Process& process = *running_processes_.at(pid);
-    using enum RemainingProcesses;
-    const ExitedGroup group{pid, process.record ? process.record->GetInputInode() : 0, process.error_pipe};
-    const RemainingProcesses remaining =
-        AwaitsProcessGroup(process, exit) ? ClassifyRemainingProcesses(group) : kNone;
-    // A filter may close its input before it has written its output.
-    if (remaining == kFilter) process.exit_time = GetMonotonicTime();
-    const auto is_overdue = [&] {
-      return GetMonotonicTime() >= process.exit_time + kBackgroundProcessTimeout;
-    };
-    if (remaining != kNone && is_overdue() && process.background_kill_count < 2) {
-      // A monitor may read a pipe too. If it has outlasted the first kill, it is not taken for a filter
-      // again.
-      KillProcessesExceptFilters(group, ++process.background_kill_count > 1);
-      process.exit_time = GetMonotonicTime();  // The filters now read the end of their input.
-      callbacks_.on_output(
-          STDERR_FILENO,
-          fmt::format("metacomm: killed the background processes of rank {}, {} s after its exit\n",
-                      process.state.index,
-                      process.background_kill_count * kBackgroundProcessTimeout.count()));
-    }
-    if (remaining != kNone && !is_overdue()) {
+    if (AwaitsProcessGroup(process, exit) && HasRemainingProcesses(process)) {
       pending_exits_.emplace(pid, exit);
       continue;
     }

@@ -90,6 +90,9 @@ class NodeAgent {
   // Ends the incarnations that have exited, unless other processes of their groups are still awaited.
   void FinishExitedProcesses();
   bool AwaitsProcessGroup(const Process& process, ExitCode exit) const;
+  bool HasRemainingProcesses(Process& process);
+  // Under [mpi_reissue], until the rank has said hello to rank 0.
+  void KillFrozenRank(Process& process) const;
   void HandleProcessExit(Process& process, ExitCode exit);
   void FinishIncarnation(Process& process, ExitCode exit);
   // Returns whether the saved count changed.

@@ -34,6 +34,7 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
   description.cores_per_worker = site.cores_per_worker;
   description.unobserved = site.unobserved;
   description.program_word_count = site.program.size();
+  description.starts_at_launch = site.launcher == LauncherKind::kSsh;
   description.spare_gateway_count = site.spare_gateway_hosts.size();
   std::vector<std::string> hosts = site.gateway_hosts;
   hosts.insert(hosts.end(), site.spare_gateway_hosts.begin(), site.spare_gateway_hosts.end());

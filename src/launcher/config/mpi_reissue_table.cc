@@ -11,8 +11,9 @@ bool IsAny(const ConfigTable& table, std::string_view key) {
   return table.ContainsString(key) && table.GetChoice(key, {"any"}) == "any";
 }
 
-std::vector<int> ParseRequiredTags(const ConfigTable& table, std::string_view key) {
-  if (IsAny(table, key)) return {kAnyTag};
+// Without stateless_workers, tags only name a task in messages, and group the parts of an answer.
+std::vector<int> ParseTags(const ConfigTable& table, std::string_view key, bool is_required) {
+  if (IsAny(table, key) || (!is_required && !table.Contains(key))) return {kAnyTag};
   std::vector<int> tags = table.GetNonNegativeIntegers(key);
   if (tags.empty()) table.RejectKey(key, R"(expected a list of tags, or "any")");
   return tags;
@@ -28,10 +29,16 @@ MpiReissueRules ParseMpiReissueTable(const ConfigTable& root) {
   MpiReissueRules rules;
   const auto table = root.GetTable(
       "mpi_reissue", {"task_tags", "result_tags", "task_messages", "result_messages", "prologue_messages",
-                      "stop_tags", "persistent_tags", "persistent_broadcasts", "stateless_collectives"});
+                      "stop_tags", "persistent_tags", "persistent_broadcasts", "stateless_collectives",
+                      "stateless_workers", "varying_values"});
   if (!table) return rules;
-  rules.task_tags = ParseRequiredTags(*table, "task_tags");
-  rules.result_tags = ParseRequiredTags(*table, "result_tags");
+  rules.has_stateless_workers = table->GetBoolean("stateless_workers", false);
+  rules.is_statelessness_declared = table->Contains("stateless_workers");
+  rules.task_tags = ParseTags(*table, "task_tags", rules.has_stateless_workers);
+  rules.result_tags = ParseTags(*table, "result_tags", rules.has_stateless_workers);
+  rules.varying_value_indices = IsAny(*table, "varying_values")
+                                    ? std::vector{kAnyTag}
+                                    : table->GetNonNegativeIntegers("varying_values");
   rules.task_message_count = ParseMessageCount(*table, "task_messages", rules.task_message_count);
   rules.result_message_count = ParseMessageCount(*table, "result_messages", rules.result_message_count);
   rules.prologue_message_count = table->GetInteger("prologue_messages", 0, 0, kMaximumMessageCount);

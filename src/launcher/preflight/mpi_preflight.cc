@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launcher/config/mpi_reissue_table.h"
 #include "launcher/preflight/mpi_trace.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "launcher/supervisor/job_monitor.h"
@@ -44,24 +45,26 @@ MpiTrial RunMpiTrial(RunOptions options, MpiReissueRules rules, Duration timeout
   return {read_trace(), has_failed ? ReadRunStatus(directory.path()).message : "", !has_stopped};
 }
 
-bool HasLine(const std::string& trace, const std::string& line) {
-  return trace.find('\n' + line + '\n') != std::string::npos;
+// Returns why a restarted worker does not continue under `rules`, or nothing. With `must_finish`, the job
+// must also reach its end, which shows the loops and reports that depend on omitted tasks.
+std::string TryRestart(const RunOptions& options, const MpiReissueRules& rules, bool must_finish,
+                       Duration timeout) {
+  const auto has_survived = [](const std::string& trace) {
+    return trace.find("\nsurvived\n") != std::string::npos;
+  };
+  const MpiTrial trial = RunMpiTrial(options, rules, timeout, [&](const std::string& trace) {
+    return has_survived(trace) && !must_finish ? Duration() : timeout;
+  });
+  if (!trial.failure.empty()) return "the run with a restarted worker failed: " + trial.failure;
+  if (!has_survived(trial.trace)) return "no restarted worker has continued in time; see --wait";
+  return must_finish && !trial.has_ended ? "the run with a restarted worker has not ended in time; see --wait"
+                                         : "";
 }
 
-// Returns why the program does not fit `rules`, or nothing. With `must_finish`, rank 0 also checks the last
-// answers.
-std::string CompareAnswers(const RunOptions& options, const MpiReissueRules& rules, bool must_finish,
-                           Duration timeout) {
-  const MpiTrial trial = RunMpiTrial(options, rules, timeout, [&](const std::string& trace) {
-    return (HasLine(trace, "same") && !must_finish) || HasLine(trace, "different") ? Duration() : timeout;
-  });
-  if (HasLine(trial.trace, "same") && trial.failure.empty()) return "";
-  if (HasLine(trial.trace, "different")) {
-    return "a fresh process answers a task differently from one that has run other tasks: the worker keeps "
-           "state, or its answers hold times, random numbers or uninitialized bytes";
-  }
-  return trial.failure.empty() ? "the run was too short to repeat a task in a fresh process; see --wait"
-                               : "the run with a restarted worker failed: " + trial.failure;
+void PrintVerdict(bool is_stateless, const std::string& problem) {
+  fmt::print("re-issue with stateless_workers = {} (a restarted worker repeats {}): {}\n", is_stateless,
+             is_stateless ? "two tasks" : "all its tasks",
+             problem.empty() ? "passed" : "does not fit\n  reason: " + problem);
 }
 
 }  // namespace
@@ -84,26 +87,30 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
   fmt::print("MPI program: {}\n", trial.has_ended ? "ran to its end" : "ran, and was stopped before its end");
   const MpiReissueRules& declared_rules = options.config.settings.mpi_reissue;
   const MpiTraceAnalysis analysis = AnalyzeMpiTrace(trial.trace);
-  const std::string problem =
-      !analysis.problem.empty()
-          ? analysis.problem
-          : CompareAnswers(options, declared_rules.is_enabled() ? declared_rules : analysis.rules,
-                           trial.has_ended && analysis.ends_with_answer, timeout);
-  if (!problem.empty()) {
-    fmt::print("re-issue: the program does not fit\n  reason: {}\n", problem);
-    return declared_rules.is_enabled() ? kExitFailure : kExitSuccess;
+  const bool has_tasks = analysis.rules.is_enabled();
+  MpiReissueRules rules = declared_rules.is_enabled() ? declared_rules
+                          : has_tasks                 ? analysis.rules
+                                      : MpiReissueRules{.task_tags = {kAnyTag}, .result_tags = {kAnyTag}};
+  rules.has_stateless_workers = false;
+  const std::string complete_problem = TryRestart(options, rules, false, timeout);
+  PrintVerdict(false, complete_problem);
+
+  rules.has_stateless_workers = true;
+  std::string stateless_problem = analysis.problem;
+  if (stateless_problem.empty() && analysis.has_later_contributions && !rules.has_stateless_collectives) {
+    stateless_problem =
+        "after its first task, a worker contributes to a reduction, gather or similar operation. Set "
+        "stateless_collectives if those values do not depend on its tasks, or do not matter, as with timings";
   }
-  const bool fits = !analysis.has_later_contributions || declared_rules.has_stateless_collectives;
-  if (!fits) {
-    fmt::print(
-        "re-issue: the program does not fit as it stands\n  reason: after its first task, a worker "
-        "contributes to a reduction, gather or similar operation. Set stateless_collectives only if those "
-        "values do not depend on its tasks, or do not matter, as with timings.\n");
+  if (stateless_problem.empty()) stateless_problem = TryRestart(options, rules, trial.has_ended, timeout);
+  PrintVerdict(true, stateless_problem);
+
+  if (complete_problem.empty() || stateless_problem.empty()) {
+    fmt::print("\nThis table fits the messages seen:\n\n{}",
+               FormatMpiReissueTable(analysis, declared_rules, stateless_problem.empty()));
   }
-  fmt::print(
-      "re-issue: a used and a fresh process give the same answer. This table fits the messages seen:\n\n{}",
-      FormatMpiReissueTable(analysis));
-  return fits || !declared_rules.is_enabled() ? kExitSuccess : kExitFailure;
+  const std::string& problem = declared_rules.has_stateless_workers ? stateless_problem : complete_problem;
+  return problem.empty() || !declared_rules.is_enabled() ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace metacomm

@@ -157,8 +157,10 @@ MpiTraceAnalysis AnalyzeMpiTrace(const std::string& trace) {
   return analysis;
 }
 
-std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis) {
+std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis, const MpiReissueRules& declared_rules,
+                                  bool may_be_stateless) {
   const MpiReissueRules& rules = analysis.rules;
+  if (!rules.is_enabled()) return "[mpi_reissue]\nstateless_workers = false\n";
   const auto format_count = [](uint32_t count) { return count == 0 ? R"("any")" : std::to_string(count); };
   std::string text = fmt::format(
       "[mpi_reissue]\ntask_tags = {}\nresult_tags = {}\ntask_messages = {}\nresult_messages = {}\n",
@@ -166,7 +168,20 @@ std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis) {
       format_count(rules.result_message_count));
   if (rules.prologue_message_count != 0)
     text += fmt::format("prologue_messages = {}\n", rules.prologue_message_count);
-  if (analysis.has_later_contributions) text += "#stateless_collectives = true\n";
+  if (analysis.has_later_contributions)
+    text += declared_rules.has_stateless_collectives ? "stateless_collectives = true\n"
+                                                     : "#stateless_collectives = true\n";
+  if (!may_be_stateless) return text + "stateless_workers = false\n";
+  text +=
+      "# This key states that an answered task leaves its worker as it was, including its loop, and that "
+      "the\n"
+      "# task's side effects can be repeated. The trial cannot prove that.\n";
+  if (analysis.ends_with_answer) {
+    text +=
+        "# Do not set it if a worker's last answer reports on its earlier tasks, as a sum or a count "
+        "does.\n#";
+  }
+  text += "stateless_workers = true\n";
   if (analysis.has_later_broadcasts) {
     text +=
         "#persistent_broadcasts = true   # if each broadcast after the first task replaces the previous "

@@ -15,6 +15,7 @@ struct MpiTraceAnalysis {
 
 MpiTraceAnalysis AnalyzeMpiTrace(const std::string& trace);
 // The table as TOML.
-std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis);
+std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis, const MpiReissueRules& declared_rules,
+                                  bool may_be_stateless);
 
 }  // namespace metacomm

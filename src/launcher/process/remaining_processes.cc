@@ -1,80 +1,75 @@
 #include "launcher/process/remaining_processes.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
+#include <map>
+#include <utility>
 
 #include "base/system/orphan_processes.h"
 #include "base/system/process_status.h"
-#include "launcher/config/host.h"
 
 namespace metacomm {
 namespace {
 
-bool HasInputPipe(pid_t pid, uint64_t excluded_inode) {
-  struct stat status{};
-  return stat(fmt::format("/proc/{}/fd/0", pid).c_str(), &status) == 0 && S_ISFIFO(status.st_mode) &&
-         status.st_ino != excluded_inode;
+bool HaveCommonPipe(const std::set<PipeId>& left, const std::set<PipeId>& right) {
+  return std::ranges::any_of(left, [&](PipeId pipe) { return right.contains(pipe); });
 }
 
-bool HasClosedInputPipe(pid_t pid, uint64_t excluded_inode) {
-  if (!HasInputPipe(pid, excluded_inode)) return false;
-  const Path path = fmt::format("/proc/{}/fd/0", pid);
-  const FileDescriptor input(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  pollfd request{input.get(), POLLIN, 0};
-  return poll(&request, 1, 0) == 1 && (request.revents & POLLHUP) != 0;
-}
+struct LeftProcess {
+  pid_t parent_id = 0;
+  ProcessPipes pipes;
+};
 
-bool HoldsAnyPipe(pid_t pid, const std::set<Path>& pipes) {
-  std::error_code has_exited;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), has_exited), end;
-       entry != end; entry.increment(has_exited)) {
-    if (pipes.contains(std::filesystem::read_symlink(*entry, has_exited))) return true;
+std::map<pid_t, LeftProcess> ListLeftProcesses(const std::function<bool(pid_t)>& is_supervised) {
+  constexpr size_t kParentFieldNumber = 4;
+  std::map<pid_t, LeftProcess> processes;
+  for (const pid_t child : ListChildren()) {
+    if (is_supervised(child)) continue;
+    std::vector<pid_t> pids = ListDescendants(child);
+    pids.push_back(child);
+    for (const pid_t pid : pids) {
+      if (ProcessFile(pid, "status").HasState('Z')) continue;
+      LeftProcess& process = processes[pid];
+      process = {static_cast<pid_t>(ReadStatField(pid, kParentFieldNumber)), ListPipes(pid)};
+      // The holder of both ends never reads the end of the data. Such a pipe is a lock or a job server.
+      std::erase_if(process.pipes.read_ends,
+                    [&](PipeId pipe) { return process.pipes.write_ends.contains(pipe); });
+    }
   }
-  return false;
-}
-
-bool MayBeOutputFilter(pid_t orphan, const ExitedGroup& group) {
-  return HasInputPipe(orphan, group.input_inode) &&
-         (getpgid(orphan) == group.id || HoldsAnyPipe(orphan, {group.error_pipe}));
+  return processes;
 }
 
 }  // namespace
 
-RemainingProcesses ClassifyRemainingProcesses(const ExitedGroup& group) {
-  const std::vector<pid_t> children = ListChildren();
-  if (kill(-group.id, 0) != 0 &&
-      std::ranges::none_of(children, [&](pid_t child) { return MayBeOutputFilter(child, group); }))
-    return RemainingProcesses::kNone;
-  // Outside the group, such a process may be a daemon, and is not awaited without a timeout.
-  const auto is_filter = [&](pid_t child) {
-    return getpgid(child) == group.id && HasClosedInputPipe(child, group.input_inode);
-  };
-  return std::ranges::any_of(children, is_filter) ? RemainingProcesses::kFilter : RemainingProcesses::kOther;
-}
-
-void KillProcessesExceptFilters(const ExitedGroup& group, bool kills_upstream_readers) {
-  const std::vector<pid_t> children = ListChildren();
-  std::set<Path> filter_pipes;
-  for (const pid_t child : children) {
-    if (MayBeOutputFilter(child, group)) filter_pipes.insert(ReadProcessLink(child, "fd/0"));
-  }
-  for (const pid_t child : children) {
-    std::set<Path> pipes = filter_pipes;
-    if (HasInputPipe(child, group.input_inode)) {
-      pipes.erase(ReadProcessLink(child, "fd/0"));
-      if (!kills_upstream_readers || !HoldsAnyPipe(child, pipes)) continue;
-    }
-    std::vector<pid_t> processes = ListDescendants(child);
-    processes.insert(processes.begin(), child);
-    for (const pid_t pid : processes) {
-      if (getpgid(pid) == group.id || HoldsAnyPipe(pid, pipes)) kill(pid, SIGKILL);
+bool RemainingProcesses::UpdateProcesses(const std::function<bool(pid_t)>& is_supervised, TimePoint now,
+                                         std::set<std::string>& killed_commands) {
+  const std::map<pid_t, LeftProcess> processes = ListLeftProcesses(is_supervised);
+  // A process that was missed while it got a new parent is found by its pipes in the next call.
+  std::erase_if(filters_, [](pid_t pid) { return kill(pid, 0) != 0; });
+  std::set<PipeId> filter_inputs;
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (const auto& [pid, process] : processes) {
+      const bool is_reader = HaveCommonPipe(process.pipes.read_ends, output_pipes_);
+      if (!is_reader && !filters_.contains(pid) && !filters_.contains(process.parent_id)) continue;
+      has_grown |= filters_.insert(pid).second;
+      for (const PipeId pipe : process.pipes.write_ends) has_grown |= output_pipes_.insert(pipe).second;
+      filter_inputs.insert(process.pipes.read_ends.begin(), process.pipes.read_ends.end());
     }
   }
+  if (!filters_.empty()) filter_time_ = now;
+  for (const auto& [pid, process] : processes) {
+    const bool is_overdue = HaveCommonPipe(process.pipes.write_ends, filter_inputs)
+                                ? now >= exit_time_ + kTimeout
+                                : now >= filter_time_ + kTimeout && getpgid(pid) == group_id_;
+    if (!is_overdue || filters_.contains(pid)) continue;
+    std::string command;
+    std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), command);
+    if (kill(pid, SIGKILL) == 0) killed_commands.insert(command);
+  }
+  return !filters_.empty() || (now < filter_time_ + kTimeout && kill(-group_id_, 0) == 0);
 }
 
 }  // namespace metacomm

@@ -83,6 +83,7 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   if (!group->second.contains(index)) return;
   Entry& entry = group->second.at(index);
   if (state.is_reissued) {
+    reissues_workers_ = true;
     if (state.incarnation < entry.state.incarnation) return;
     entry.agent = &agents_[agent_index];
   }
@@ -107,7 +108,8 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
     const bool was_killed_when_done = state.is_reissued && state.is_finished && WasKilled(state.exit);
     const bool has_failed = (!state.exit.IsSuccess() && !was_killed_when_done) || state.is_aborted ||
                             (state.mode == ProcessMode::kMpi && !state.is_finished);
-    if (has_failed && !first_rank_failure_) {
+    // Under [mpi_reissue], the other ranks may exit before the one that has aborted the job.
+    if (has_failed && (!first_rank_failure_ || (reissues_workers_ && state.is_aborted))) {
       const char* note = state.is_aborted || !state.exit.IsSuccess() ? "" : " (it did not call MPI_Finalize)";
       first_rank_failure_ = {kExitFailure, DescribeFailure(entry) + note, GetShellStatus(state.exit)};
     }
@@ -203,14 +205,20 @@ void JobMonitor::CheckStartFailures(const Group& group) {
                             directive_.mode == ProcessMode::kUnknown;
     return !state.has_run && state.pid == 0 && state.failure_count >= (is_waiting ? 1 : kMaximumFailureCount);
   };
+  // Under [mpi_reissue], the gateways move the ranks of a host that is never reached.
+  const bool has_started = !std::ranges::all_of(group, cannot_start);
+  const auto is_moved = [&](const ProcessState& state) {
+    return reissues_workers_ && has_started && state.role == ProcessRole::kWorker && state.incarnation == 0;
+  };
   // An ensemble does without some of its workers; an MPI job needs each rank.
-  const auto failed = std::ranges::find_if(group, cannot_start);
+  const auto failed = std::ranges::find_if(group, [&](const Group::value_type& item) {
+    return cannot_start(item) && !is_moved(item.second.state);
+  });
   if (failed == group.end() ||
       (failed->second.state.role == ProcessRole::kMaster && failed->second.state.incarnation != 0)) {
     return;
   }
-  if ((directive_.mode == ProcessMode::kMpi && IsRank(failed->second.state.role)) ||
-      std::ranges::all_of(group, cannot_start)) {
+  if ((directive_.mode == ProcessMode::kMpi && IsRank(failed->second.state.role)) || !has_started) {
     EndJob({kExitInvalidUsage, DescribeFailure(failed->second)});
   }
 }

@@ -85,6 +85,7 @@ class JobMonitor {
   std::optional<JobOutcome> outcome_;
   std::optional<JobOutcome> first_rank_failure_;
   std::optional<TimePoint> end_time_;
+  bool reissues_workers_ = false;
   bool always_lingers_ = false;
   bool has_master_moved_ = false;
   bool awaits_committed_end_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory_resource>
 
 #include "mpi/runtime/point_to_point.h"
@@ -56,7 +57,7 @@ class CollectiveCall {
   uint64_t ExchangeWithOthers(const BlockGetter& get_block, const BufferGetter& get_buffer) {
     Engine::Lock lock = engine_.AcquireLock();
     {
-      const Messenger::Batch batch = engine_.StartBatch(lock);
+      const auto batch = engine_.StartBatch(lock);
       VisitOthers([&](int other) { Send(lock, other, get_block(other)); });
     }
     VisitOthers([&](int other) { ReceiveInto(lock, other, get_buffer(other)); });

@@ -225,7 +225,7 @@ void Engine::RunAbortVoter(const std::stop_token& stop) {
 
 void Engine::Finalize() {
   Lock lock = AcquireLock();
-  if (reissue_) return reissue_->Finalize(lock);
+  if (reissue_) return reissue_->Finalize(lock, MakeLoggedCall());
   Context& world = GetContext(kWorldContextId);
   lock.unlock();
   // All bits are set, so that it does not change a flag on which other ranks are agreeing.

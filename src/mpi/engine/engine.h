@@ -23,6 +23,9 @@ enum class SendMode : uint8_t {
   kBuffered,  // Completes at once. The request must have a block that owns its bytes.
 };
 
+enum class CompletionGoal : uint8_t { kOne, kSome, kAll };
+using IndexedRequests = std::map<uint32_t, Request*>;  // By their index in a call's array.
+
 // Methods that take a Lock need it held. The others lock by themselves.
 class Engine final : private MessageReceiver {
  public:
@@ -45,7 +48,11 @@ class Engine final : private MessageReceiver {
   // A standard send that needs no request. Returns false, and has sent nothing, unless it is complete.
   bool TrySend(Lock& lock, const Context& context, Lane lane, int rank, int tag, const TypePtr& type,
                ByteView payload);
-  Messenger::Batch StartBatch(Lock& /*lock*/) { return Messenger::Batch(messenger_); }
+  // A logged send may wait for its replay, and so has none.
+  std::optional<Messenger::Batch> StartBatch(Lock& /*lock*/) {
+    using Batch = std::optional<Messenger::Batch>;
+    return is_logging_ ? Batch() : Batch(std::in_place, messenger_);
+  }
   // These report errors in the request, except for fatal ones.
   void StartSend(Lock& lock, Request& request, SendMode mode);
   void StartReceive(Lock& lock, Request& request);
@@ -70,30 +77,29 @@ class Engine final : private MessageReceiver {
   }
   // Waits for completion, as a blocking call does: an interrupted receive fails.
   void Wait(Lock& lock, Request& request) {
+    if (is_logging_) return WaitLogged(lock, request);
     if (!IsComplete(lock, request)) WaitForPending(lock, request);
-    if (request.receipt != 0) ReportConsumption(lock, request, request.tag != MPI_ANY_TAG);
   }
 
   // The rest of this group is for jobs with [mpi_reissue].
   bool is_reissuing() const { return reissue_ != nullptr; }
   // Sends one block of a collective operation to several ranks.
   void SendToAll(Lock& lock, const Context& context, std::span<const int> ranks, int tag, const Block& block);
-  // The program learns that a receive with a receipt is complete.
-  // `is_specific` is as in Replay.
-  void ReportConsumption(Lock& lock, Request& request, bool is_specific = false);
-  void ReportProbe(Lock& /*lock*/, Stall::Kind kind, int tag) { reissue_->HandleProbe(kind, tag); }
-  // Says which non-blocking collective operation this thread runs, or null. The program consumes the last
-  // message of that operation only when it completes `operation`.
-  static void SetThreadOperation(Request* operation);
-  // The program blocks until this non-blocking collective operation is complete.
-  void ReportAwaitedOperation(Request& operation);
-  // The program waits for, or has polled for, a message that has not arrived. This may deliver one.
-  void ReportStall(Lock& lock, Stall::Kind kind, const Context& context, Lane lane, int source, int tag);
-  void ReportStall(Lock& lock, Stall::Kind kind, const Request& request) {
-    if (request.state == Request::State::kPosted) {
-      ReportStall(lock, kind, *request.context, request.lane, request.rank, request.tag);
-    }
-  }
+  // The program has asked for MPI_THREAD_MULTIPLE on this thread.
+  void AllowConcurrentCalls();
+  // Says of which context this thread runs a non-blocking collective operation, if any.
+  static void SetThreadOperation(std::optional<ContextId> context_id);
+  // While this is set, a restarted worker's outputs from this thread may differ from the logged ones.
+  static void SetThreadHostDependence(bool depends_on_host);
+  // Whether this is a worker, whose calls have logged outcomes. Its tests, waits and probes must then be the
+  // following two.
+  bool is_logging() const { return is_logging_; }
+  // Returns the indices of the requests that a test or wait call completes. `requests` must not be empty.
+  std::vector<uint32_t> CompleteLogged(Lock& lock, const IndexedRequests& requests, CompletionGoal goal,
+                                       bool is_blocking);
+  // Returns null for a failed poll. Without `takes_message`, the result is a copy without a payload.
+  MessagePtr ProbeLogged(Lock& lock, Context& context, int source, int tag, bool is_blocking,
+                         bool takes_message);
 
   // The error that ends a probe which has found no message, if any.
   std::optional<MpiError> FindProbeError(Lock& lock, Context& context, int source) const;
@@ -182,9 +188,23 @@ class Engine final : private MessageReceiver {
   void StartReissue(Lock& lock);
   // Rank 0 ends the job if this process has loaded other code than an earlier one.
   void ReportLoadedCode() const;
-  // Reports the consumption that the operation of this thread has deferred.
-  void ReportDeferredConsumption();
-  void SendLogged(Request& request, SendMode mode);
+  MessagePtr CreateLoggedMessage(const Event& input);
+  LoggedCall MakeLoggedCall(bool is_poll = false, std::function<bool(const Event&)> matches = {});
+  void RecordInput(Event::Kind kind, uint64_t receipt, Lane lane);
+  // A receive from `source` has found no message. `is_exclusive` says that the call waits for nothing else.
+  void ReportStall(const Context& context, int source, bool is_poll, bool is_exclusive);
+  void SendLogged(Lock& lock, Request& request, SendMode mode);
+  bool MayReceiveInput(const Context& context, int source) const;
+  // Whether `request` is an unmatched receive of a message that another rank may send.
+  bool AwaitsInput(const Request& request) const;
+  // Returns whether the log has its outcome.
+  bool ReplayReceive(Lock& lock, Request& request, bool may_be_cancelled);
+  void WaitLogged(Lock& lock, Request& request);
+  void LogCancellation(Lock& lock, Request& request);
+  std::vector<uint32_t> ListCompleteRequests(Lock& lock, const IndexedRequests& requests,
+                                             CompletionGoal goal) const;
+  std::vector<uint32_t> SelectRequests(Lock& lock, const IndexedRequests& requests, CompletionGoal goal,
+                                       bool is_blocking);
   void CheckNotReissuing() const;
 
   void RecordFailure(Context& context, Rank process);
@@ -208,8 +228,6 @@ class Engine final : private MessageReceiver {
   std::deque<std::pair<Bytes, ByteView>> own_messages_;  // Headers and payloads.
 
   std::atomic<uint32_t> pending_operation_count_ = 0;
-  std::set<const Request*>
-      stalled_operations_;  // Under [mpi_reissue]: those that wait for the next delivery.
   std::set<Rank> dead_processes_;
   std::atomic<uint32_t> failure_event_count_ = 0;
   const std::atomic<bool>& is_tolerant_;
@@ -217,6 +235,9 @@ class Engine final : private MessageReceiver {
   std::set<Rank> abort_voters_;
 
   std::unique_ptr<ReissueEndpoint> reissue_;
+  bool is_logging_ = false;
+  std::optional<std::thread::id> main_thread_;  // Set if threads may call concurrently.
+  bool has_other_caller_ = false;               // Then: a thread other than that one has communicated.
   Messenger messenger_;
   std::jthread abort_voter_;
 };

@@ -65,7 +65,7 @@ bool Engine::TrySend(Lock& /*lock*/, const Context& context, Lane lane, int rank
   return true;
 }
 
-void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
+void Engine::StartSend(Lock& lock, Request& request, SendMode mode) {
   request.is_send = true;
   Context& context = *request.context;
   if (MayHaveError(context)) {
@@ -81,7 +81,7 @@ void Engine::StartSend(Lock& /*lock*/, Request& request, SendMode mode) {
   if (request.rank == MPI_PROC_NULL) return;
 
   const Rank destination = GetProcess(request);
-  if (reissue_ && destination != process_.rank) return SendLogged(request, mode);
+  if (reissue_ && destination != process_.rank) return SendLogged(lock, request, mode);
   Peer& peer = GetPeer(destination);
   const uint32_t type_index = AnnounceType(destination, peer, request.GetMessageType());
   const uint64_t address = MakeAddress(context.id, request.lane);
@@ -188,7 +188,8 @@ std::optional<MpiError> Engine::FindProbeError(Lock& /*lock*/, Context& context,
   return FindError(context, Lane::kPointToPoint, source);
 }
 
-void Engine::Cancel(Lock& /*lock*/, Request& request) {
+void Engine::Cancel(Lock& lock, Request& request) {
+  if (is_logging_) LogCancellation(lock, request);
   if (request.state == State::kPosted) {
     request.context->GetQueue(request.lane).RemoveReceive(request);
     request.state = State::kDone;
@@ -220,7 +221,8 @@ void Engine::WaitForPending(Lock& lock, Request& request) {
   } state{lock, request};
   // With two captures, std::function does not allocate.
   WaitUntil(lock, [this, &state] {
-    if (reissue_) ReportStall(state.lock, Stall::Kind::kExclusive, state.request);
+    if (reissue_ && state.request.state == State::kPosted)
+      ReportStall(*state.request.context, state.request.rank, false, true);
     return IsComplete(state.lock, state.request) || IsInterrupted(state.lock, state.request);
   });
   if (!IsInterrupted(lock, request)) return;
@@ -325,7 +327,7 @@ void Engine::AcceptMessage(Request& request, const MessageEnvelope& envelope) {
   if (reissue_ && envelope.sender != process_.rank) {
     if (envelope.transfer_id != 0) reissue_->SendAcceptance(envelope.sender, envelope.transfer_id);
     request.receipt = envelope.receipt;
-    return reissue_->HandleMatch(envelope.sender, envelope.size, envelope.receipt);
+    return reissue_->HandleMatch(envelope.sender, envelope.size);
   }
   if (envelope.transfer_id != 0 &&
       (envelope.excess_end == 0 || envelope.excess_end > GetPeer(envelope.sender).receive_limit)) {

@@ -20,7 +20,7 @@ struct MessageEnvelope {
   uint64_t size = 0;         // Of the payload.
   uint64_t transfer_id = 0;  // Nonzero if the sender awaits the match.
   uint64_t excess_end = 0;   // Of a kExcessEager: the eager bytes from its sender up to its end.
-  uint64_t receipt = 0;      // Nonzero on a worker with [mpi_reissue].
+  uint64_t receipt = 0;      // On a worker with [mpi_reissue], it names an input that is yet to be logged.
 };
 
 // A message that cannot go straight into the buffer of a receive.

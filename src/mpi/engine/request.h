@@ -57,9 +57,8 @@ struct Request {
   bool is_transmitting = false;  // The messenger may still read the payload of message `sequence`.
   uint64_t sequence = 0;
   uint64_t transfer_id = 0;
-  uint64_t receipt = 0;               // Of the message that has matched, until Engine::ReportConsumption.
-  bool is_awaited_operation = false;  // See Engine::ReportAwaitedOperation.
-  ListLinks<Request> links;           // While it is posted.
+  uint64_t receipt = 0;      // Of the message that has matched, until its receive is logged.
+  ListLinks<Request> links;  // While it is posted.
   MPI_Status status = kEmptyStatus;
   std::string error_message;  // If status.MPI_ERROR is set.
 

@@ -24,10 +24,11 @@ void ReissueEndpoint::EndMessage(Rank sender) {
   HandleMessage(sender, header, std::move(payload));
 }
 
-void ReissueEndpoint::SendToAll(std::span<const Rank> destinations, Envelope envelope, const Block& block) {
+void ReissueEndpoint::SendToAll(Lock& lock, const LoggedCall& call, std::span<const Rank> destinations,
+                                Event output) {
   for (const Rank destination : destinations) {
-    envelope.peer = destination;
-    Send(envelope, block, false);
+    output.envelope.peer = destination;
+    Send(lock, call, output, false);
   }
 }
 

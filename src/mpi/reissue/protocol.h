@@ -2,38 +2,44 @@
 #pragma once
 
 #include "mpi/datatype/type_dictionary.h"
-#include "mpi/reissue/replay.h"
+#include "mpi/reissue/event.h"
 #include "wire/identity.h"
 
 namespace metacomm::mpi {
 
+// Rank 0 sends a replay in portions of about this size, and a worker holds at most two.
+constexpr uint64_t kReplayPortionSize = 4 << 20;
+
+struct Hello {
+  Incarnation incarnation = 0;
+  std::string agent_name;  // It is unique to one run of an agent.
+  std::string host;
+  METACOMM_FIELDS(incarnation, agent_name, host)
+};
+
 // From a worker to rank 0.
 struct WorkerHeader {
   enum class Kind : uint8_t {
-    kHello,
-    kOutput,
-    kPartialOutput,  // A result that rank 0 holds back until a header of another kind arrives.
+    kHello,          // The payload is a Hello.
+    kOutput,         // It is the last of the events.
+    kPartialOutput,  // A result that rank 0 holds back until other events arrive, except in this kind.
     kProgress,
-    kIdle,        // The process has survived its replay, and is blocked.
-    kPolling,     // The same, but it has only polled, which it may also do within a task.
-    kAcceptance,  // For envelope.peer and envelope.transfer_id.
-    kDivergence,  // A repeated result differs; only in a trial.
-    kCode,        // The payload is a RankCode.
-    kMismatch,    // As in ReplayMismatch. The process sends nothing more, and awaits kExit.
-    kKeepalive,   // Lets the rank 0 of a later manual start detect this process.
+    kIdle,           // The process has survived its replay, and is blocked.
+    kPolling,        // The same, but it has only polled, which it may also do within a task.
+    kAcceptance,     // The payload is an Envelope with the peer and the transfer id.
+    kCode,           // The payload is a RankCode.
+    kReplayRequest,  // For the next portion.
+    kUntraced,       // The process needs the tracer for its replay, and awaits kExit.
+    kKeepalive,      // Lets the rank 0 of a later manual start detect this process.
   };
 
   Kind kind = Kind::kHello;
-  std::vector<uint64_t> consumed_ids;  // Since the previous message.
-  MessageRole role = MessageRole::kOther;
-  Envelope envelope;
+  std::vector<Event> events;  // Since the previous ones.
   TypeReference type;
-  uint64_t checksum = 0;               // In kHello, the incarnation.
-  bool has_stopped_at_result = false;  // As in Replay.
-  std::string agent_name;              // In kHello. It is unique to one run of an agent.
-  bool is_standard = false;            // As in ReissueEndpoint::Send.
-  METACOMM_FIELDS(kind, consumed_ids, role, envelope, type, checksum, has_stopped_at_result, agent_name,
-                  is_standard)
+  bool is_standard = false;  // As in ReissueEndpoint::Send.
+  // In kIdle, if only a message from rank 0 ends the wait: the number of inputs that have arrived.
+  std::optional<uint64_t> blocked_position;
+  METACOMM_FIELDS(kind, events, type, is_standard, blocked_position)
 };
 
 // Where one copy of a broadcast belongs.
@@ -44,23 +50,33 @@ struct Recipient {
   METACOMM_FIELDS(process, position, input_id)
 };
 
+struct Welcome {
+  uint64_t pending_input_count = 0;  // They follow at once.
+  bool has_events = false;
+  bool lacks_tasks = false;  // The replay omits some.
+  bool has_moved = false;    // Not all processes of the rank have run on this host.
+  METACOMM_FIELDS(pending_input_count, has_events, lacks_tasks, has_moved)
+};
+
 // From rank 0 to a worker, or from a worker that forwards a broadcast.
 struct MasterHeader {
   enum class Kind : uint8_t {
-    kWelcome,  // The answer to kHello. `position` steps of the replay follow.
-    kStep,
-    kBroadcast,   // A step for each recipient. The first forwards it to the others.
-    kAcceptance,  // From step.envelope.peer, of step.envelope.transfer_id.
-    kExit,        // In a trial, or to give the rank another replay.
+    kWelcome,  // The answer to kHello. The payload is a Welcome.
+    kInput,
+    kBroadcast,   // An input for each recipient. The first forwards it to the others.
+    kAcceptance,  // From event.envelope.peer, of event.envelope.transfer_id.
+    kLoggedEvent,
+    kPortionEnd,
+    kReplayEnd,
+    kExit,  // The rank is restarted.
   };
 
-  Kind kind = Kind::kStep;
-  uint64_t position = 0;  // Numbers the steps of one process from 0, since broadcasts take other paths.
-  Step step;
+  Kind kind = Kind::kInput;
+  uint64_t position = 0;  // Numbers the inputs of one process from 0, since broadcasts take other paths.
+  Event event;
   TypeReference type;
-  std::optional<Replay::History> history;  // In kWelcome.
   std::vector<Recipient> recipients;
-  METACOMM_FIELDS(kind, position, step, type, history, recipients)
+  METACOMM_FIELDS(kind, position, event, type, recipients)
 };
 
 }  // namespace metacomm::mpi

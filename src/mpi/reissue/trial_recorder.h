@@ -1,20 +1,20 @@
 // Rank 0's part in a trial of `metacomm preflight`: it writes what the workers send and receive, and restarts
-// one of them to compare an answer of a used process with that of a fresh one.
+// one of them.
 #pragma once
 
 #include <fstream>
 
-#include "mpi/reissue/step.h"
+#include "mpi/reissue/event.h"
 
 namespace metacomm::mpi {
 
 // In rank 0's output directory. Each line is "RANK in|out PEER message|barrier|broadcast|collective TAG", or
-// "same" or "different".
+// "survived" once the restarted worker has ended its replay.
 constexpr const char* kTrialTraceFile = "mpi_trace";
 
 class TrialRecorder {
  public:
-  // The answers of the used process that precede the compared one.
+  // The answers that precede the restart, and that a stateless worker's replay omits.
   static constexpr uint64_t kUsedTaskCount = 2;
 
   explicit TrialRecorder(const std::string& directory) : file_(directory + "/" + kTrialTraceFile) {}
@@ -34,14 +34,14 @@ class TrialRecorder {
     return answer_count > kUsedTaskCount && !std::exchange(has_restarted_, true);
   }
 
-  void RecordVerdict(bool is_same) {
-    if (!std::exchange(has_verdict_, true)) file_ << (is_same ? "same\n" : "different\n") << std::flush;
+  void RecordSurvival() {
+    if (!std::exchange(has_survived_, true)) file_ << "survived\n" << std::flush;
   }
 
  private:
   std::ofstream file_;
   bool has_restarted_ = false;
-  bool has_verdict_ = false;
+  bool has_survived_ = false;
 };
 
 }  // namespace metacomm::mpi

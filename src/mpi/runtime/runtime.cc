@@ -110,6 +110,7 @@ void FinalizeRuntime() {
   if (!is_communication_forbidden) {
     GetEngine().Finalize();
     delete engine.exchange(nullptr);
+    ProcessRecord::Attach().RecordOutputPipes();
     ProcessRecord::Attach().SetFinished();
   }
   phase = Phase::kFinalized;

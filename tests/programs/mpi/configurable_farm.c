@@ -1,12 +1,13 @@
 // A master-worker program of several generations, whose protocol its arguments select. Rank 0 checks each
 // answer. `crash=N` kills the next process of rank 1 before its message number N. With `reply_mask=N`, only
-// the tasks of a generation whose indexes are the bits of N are acknowledged.
-#include <fcntl.h>
+// the tasks of a generation whose indexes are the bits of N are acknowledged. `crash_everywhere` kills rank 1
+// once before each of its messages.
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { TASK_TAG = 1, RESULT_TAG, REQUEST_TAG, PARAMETER_TAG, ACKNOWLEDGEMENT_TAG, STOP_TAG };
@@ -14,6 +15,8 @@ enum { GENERATION_COUNT = 3, STOP_VALUE = -1 };
 
 static char** arguments;
 static int rank, rank_count, task_count, reply_mask = -1, messages_until_crash = -1;
+// These name a worker's next message in a replay that omits tasks too.
+static int generation, latest_task, messages_since_task;
 
 static int has_option(const char* name) {
   for (char** argument = arguments; *argument; ++argument)
@@ -22,7 +25,11 @@ static int has_option(const char* name) {
 }
 
 static void count_message(void) {
-  if (messages_until_crash-- == 0) raise(SIGKILL);
+  char marker[64];
+  snprintf(marker, sizeof marker, "killed-%d-%d-%d", generation, latest_task, messages_since_task++);
+  if (messages_until_crash-- == 0 ||
+      (rank == 1 && has_option("crash_everywhere") && mkdir(marker, 0700) == 0))
+    raise(SIGKILL);
 }
 
 static void send_value(int value, int destination, int tag) {
@@ -60,7 +67,7 @@ static void send_task(int task, int worker, int tag) {
   send_value(task, worker, tag);
 }
 
-static void run_master_generation(int generation) {
+static void run_master_generation(void) {
   int parameter = 10000 * generation;
   if (has_option("broadcast_parameter")) {
     MPI_Bcast(&parameter, 1, MPI_INT, 0, MPI_COMM_WORLD);
@@ -91,6 +98,8 @@ static void run_worker_generation(void) {
   for (int index = 0, value; index < task_count || !has_option("counted"); ++index) {
     if (has_option("requests")) send_value(0, 0, REQUEST_TAG);
     while (receive_value(&value, 0, task_tag) == PARAMETER_TAG) parameter = value;
+    latest_task = value;
+    messages_since_task = 0;
     if (value == STOP_VALUE) return;
     if (has_option("late_parameter") && parameter / 10000 < value / 100)
       receive_value(&parameter, 0, PARAMETER_TAG);
@@ -109,12 +118,12 @@ int main(int argc, char** argv) {
     sscanf(argv[index], "task_count=%d", &task_count);
     sscanf(argv[index], "reply_mask=%d", &reply_mask);
     if (rank == 1 && messages_until_crash < 0 && sscanf(argv[index], "crash=%d", &number) == 1 &&
-        open(argv[index], O_CREAT | O_EXCL, 0600) >= 0)
+        mkdir(argv[index], 0700) == 0)
       messages_until_crash = number;
   }
-  for (int generation = 1; generation <= GENERATION_COUNT; ++generation) {
+  for (generation = 1; generation <= GENERATION_COUNT; ++generation) {
     if (rank == 0) {
-      run_master_generation(generation);
+      run_master_generation();
     } else {
       run_worker_generation();
     }

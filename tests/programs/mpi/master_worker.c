@@ -5,9 +5,9 @@
    `between` (the parts of its answer) and `after`, and a rank at `prologue`, `replay`, `barrier` and
    `finalize`. At `ordinal`, it is the count of tasks that the process has begun. Each execution of a task
    appends a line to the file `executions`. */
-#include <fcntl.h>
 #include <signal.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "check.h"
@@ -27,10 +27,11 @@ static int has_option(const char* name) {
   return 0;
 }
 
+/* A replay's new files are private, but its directories are not. */
 static int create_marker(const char* name, int number, int index) {
   char path[64];
   snprintf(path, sizeof path, "%s-%d-%d", name, number, index);
-  return close(open(path, O_CREAT | O_EXCL, 0600)) == 0;
+  return mkdir(path, 0700) == 0;
 }
 
 static void reach_point(const char* point, int number) {

@@ -172,9 +172,12 @@ int PMPI_Comm_split(MPI_Comm comm, int color, int key, MPI_Comm* newcomm) {
 }
 
 int PMPI_Comm_split_type(MPI_Comm comm, int split_type, int key, MPI_Info /*info*/, MPI_Comm* newcomm) {
-  return CreateCommunicator(__func__, comm, newcomm, [&] {
+  Engine::SetThreadHostDependence(true);
+  const int error_code = CreateCommunicator(__func__, comm, newcomm, [&] {
     return SplitCommunicator(*GetCommunicator(comm), GetSplitColor(GetProcess(), split_type), key);
   });
+  Engine::SetThreadHostDependence(false);
+  return error_code;
 }
 
 int PMPI_Intercomm_create(MPI_Comm local_comm, int local_leader, MPI_Comm peer_comm, int remote_leader,

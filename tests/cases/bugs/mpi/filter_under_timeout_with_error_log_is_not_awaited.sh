@@ -3,7 +3,6 @@
 # does not hold the rank's pipe, and is killed without a message. The job ends with status 0 and empty files.
 # Expected: both files have all 1,000 lines.
 # CONTROL=1 keeps the standard error.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize(); }\n' > model.c

@@ -3,7 +3,6 @@
 # agent takes the monitor for one, twice reports that it has killed it, and ends the job 30 s after the rank's exit.
 # Expected: the job ends within 20 s, since background processes get 10 s.
 # CONTROL=1 gives the monitor its commands as an argument.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize(); }\n' > model.c

@@ -2,7 +2,6 @@
 # The wrapper of an MPI program starts a monitor that never ends, and pipes a setting into it: `echo 1 | monitor &`.
 # Expected: the job ends 10 s after its ranks, as with any other background process.
 # CONTROL=1 gives the monitor no pipe.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 printf '#include <mpi.h>\nint main(void) { MPI_Init(0, 0); return MPI_Finalize(); }\n' > model.c

@@ -3,7 +3,6 @@
 # Trigger: a worker's process is stopped before MPI_Init, while rank 0 already sends it a task.
 # Likely cause: a rank is monitored only once it has connected, although its agent can see that it is stopped.
 # CONTROL=1 stops it after MPI_Init.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

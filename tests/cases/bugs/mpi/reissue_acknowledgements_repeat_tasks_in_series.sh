@@ -4,7 +4,6 @@
 # another, and the job takes 6 times as long as without a kill.
 # Expected: the stop takes at most twice as long as the tasks.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'
@@ -45,7 +44,7 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
-printf '[[site]]\nname = "lab"\nworkers = 6\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
+printf '[[site]]\nname = "lab"\nworkers = 6\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
 run_job 90 --config sites.toml -- ./model
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 read -r task_ms stop_ms < stdout

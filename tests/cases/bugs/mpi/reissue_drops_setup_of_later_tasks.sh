@@ -3,7 +3,6 @@
 # the 7th. The worker is killed once, in task 6, and reproduces its last answer without that limit.
 # Expected: the total 49, or a nonzero exit status.
 # CONTROL=1 does not kill the worker.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

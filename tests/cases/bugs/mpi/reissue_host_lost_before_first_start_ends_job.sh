@@ -6,7 +6,6 @@
 # Likely cause: JobMonitor::CheckStartFailures ends an MPI job if any rank has never run, also under [mpi_reissue]. The
 # gateways' RankRestarter moves only ranks that have connected once.
 # CONTROL=1 loses the same host once its rank has started.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 cat > model.c <<'C'

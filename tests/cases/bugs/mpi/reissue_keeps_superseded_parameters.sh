@@ -45,7 +45,7 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1' 'stop_tags = [3]' \
+write_reissue_site 1 'stateless_workers = true' 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1' 'stop_tags = [3]' \
   "persistent_tags = [$([ "${CONTROL:-0}" != 1 ] || echo '3, ')4]"
 run_job 60 --config sites.toml -- ./model
 ((exit_status == 0)) || report_setup_error "exit status $exit_status: $(get_error_line)"

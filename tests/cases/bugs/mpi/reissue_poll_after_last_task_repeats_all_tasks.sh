@@ -6,6 +6,7 @@
 # Expected: at most 5 tasks are repeated.
 # CONTROL=1 sleeps without the probes.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>
@@ -53,10 +54,12 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model -DCONTROL="${CONTROL:-0}"
-printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\nstop_tags = [3]\n' > sites.toml
+printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\nstop_tags = [3]\n' > sites.toml
 run_job 60 --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 2141 ] || report_failure "exit status $exit_status, sum $(cat stdout): $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 46))
+rerun_without_declaration ./model
+((exit_status == 0)) && [ "$(cat stdout)" = 2141 ] || report_failure "without stateless_workers: $(get_error_line)"
 ((repeated_count <= 5)) && report_pass "$repeated_count tasks were repeated"
 report_failure "$repeated_count tasks were repeated; expected at most 5: $(tail -n 1 stderr)"

@@ -3,7 +3,6 @@
 # for a complete replay. The restarted worker polls for a fourth generation, and the job hangs.
 # Expected: the total 168, or an error.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -4,7 +4,6 @@
 # gaps again. It then polls for ever, while rank 0 and rank 1 are in MPI_Finalize. The tasks total 168 bytes.
 # Expected: the count 2, or an error.
 # CONTROL=1 does not poll.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 
 cat > model.c <<'C'

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Each answer holds a time, so the configuration has result_tolerance = inf, as docs/mpi-reissue.md advises. The task -1
+# Each answer holds a time, so the configuration has result_tolerance = inf. The task -1
 # ends each of 3 generations. The worker is killed once, in the second. The job ends with "its answer differs from the
 # part that rank 0 has already received; set result_messages", which is set.
-# Expected: exit status 0 and the total 45.
+# Expected: exit status 0 and the total 45 with varying_values, and a refusal that names that key without it.
 # CONTROL=1 kills no worker.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
@@ -38,6 +38,14 @@ int main(int argc, char** argv) {
 C
 compile_program model.c model
 write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1'
+if [ "${CONTROL:-0}" != 1 ]; then
+  sed -i '1i result_tolerance = 0' sites.toml
+  run_job 30 --config sites.toml -- ./model
+  ((exit_status == 1)) && grep -q varying_values stderr || report_failure "undeclared times gave exit status $exit_status"
+  rm -r has_died
+  sed -i 1d sites.toml
+fi
+echo 'varying_values = [1]' >> sites.toml
 sed -i '1i result_tolerance = inf' sites.toml
 run_job 30 --config sites.toml -- ./model
 require_death

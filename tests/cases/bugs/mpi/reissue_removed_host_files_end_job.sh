@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../../lib/hosts.sh"
 
 compile_program "$cases_directory/programs/task_farm.c" farm
-program=(sh -c 'echo $$ > "$HOME/pid"; if [ -e "$HOME/starts_slowly" ]; then mv "$HOME/starts_slowly" "$HOME/is_starting"; sleep 0.5; fi; exec "$@"'
+program=(sh -c 'echo $$ > "$HOME/pid"; if [ -e "$HOME/starts_slowly" ] && mkdir "$HOME/is_starting"; then sleep 0.5; fi; exec "$@"'
   sh "$work_directory/farm")
 write_site ssh 127.0.0.{2,3,4}
 printf '[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' >> sites.toml

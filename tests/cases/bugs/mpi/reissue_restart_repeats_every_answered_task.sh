@@ -3,7 +3,6 @@
 # loop ends at a stop message, and counts nothing. It is killed once, in task 190 of the 200 of generation 1.
 # Expected: about 402 executions for the 400 tasks.
 # CONTROL=1 kills no worker.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 
@@ -51,7 +50,7 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1'
+write_reissue_site 1 'task_tags = [1]' 'result_tags = [2]' 'result_messages = 1' 'stateless_workers = true'
 run_job 40 --config sites.toml -- ./model
 require_death
 ((exit_status == 0)) && [ "$(cat stdout)" = 60300 ] ||

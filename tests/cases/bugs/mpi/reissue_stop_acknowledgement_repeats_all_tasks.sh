@@ -4,8 +4,8 @@
 # the job waits. The job takes twice as long.
 # Expected: at most 5 tasks are repeated.
 # CONTROL=1 sets stop_tags.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>
@@ -48,11 +48,17 @@ int main(int argc, char** argv) {
 C
 # MAX_TASK_COUNT=30 kills each process of rank 1 after 30 tasks, as a memory leak does.
 compile_program model.c model -DMAX_TASK_COUNT="(rank == 1 ? ${MAX_TASK_COUNT:-1000} : 1000)"
-printf '[[site]]\nname = "lab"\nworkers = 2\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
+printf '[[site]]\nname = "lab"\nworkers = 2\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
 [ "${CONTROL:-0}" != 1 ] || echo 'stop_tags = [9]' >> sites.toml
 run_job 30 --config sites.toml -- ./model
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 3280 ] || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 80))
+rerun_without_declaration ./model
+if [ -n "${MAX_TASK_COUNT:-}" ]; then
+  ((exit_status == 1)) && [ ! -s stdout ] && grep -q 'has died 3 times' stderr
+else
+  ((exit_status == 0)) && [ "$(cat stdout)" = 3280 ]
+fi || report_failure "without stateless_workers, the exit status is $exit_status: $(get_error_line)"
 ((repeated_count <= ${MAX_REPEATED_COUNT:=5})) && report_pass "$repeated_count tasks were repeated"
 report_failure "$repeated_count tasks were repeated; expected at most $MAX_REPEATED_COUNT"

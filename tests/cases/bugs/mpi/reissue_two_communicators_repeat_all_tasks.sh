@@ -4,6 +4,7 @@
 # Expected: at most 3 tasks are repeated.
 # CONTROL=1 sends all tasks on MPI_COMM_WORLD.
 source "$(dirname "$0")/../../lib/common.sh"
+source "$library_directory/reissue.sh"
 
 cat > model.c <<'C'
 #include <mpi.h>
@@ -42,10 +43,12 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
+printf '[[site]]\nname = "lab"\nworkers = 1\n[mpi_reissue]\nstateless_workers = true\ntask_tags = [1]\nresult_tags = [2]\n' > sites.toml
 run_job 30 --config sites.toml -- ./model "${CONTROL:-0}"
 [ -d has_died ] || report_setup_error "no worker has died: $(tail -n 1 stderr)"
 ((exit_status == 0)) && [ "$(cat stdout)" = 820 ] || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 repeated_count=$(($(wc -l < executions) - 40))
+rerun_without_declaration ./model "${CONTROL:-0}"
+((exit_status == 0)) && [ "$(cat stdout)" = 820 ] || report_failure "without stateless_workers: $(get_error_line)"
 ((repeated_count <= 3)) && report_pass "$repeated_count tasks were repeated"
 report_failure "$repeated_count tasks were repeated; expected at most 3"
