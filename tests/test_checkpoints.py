@@ -42,7 +42,7 @@ def test_attempt_continues_from_the_checkpoint_of_a_killed_one(
 
 
 def test_continued_result_is_no_reference_for_another_context(workspace, probe, hold_path):
-    configuration = write_configuration(workspace)
+    configuration = write_configuration(workspace, live_variables=["MODEL_SETTING"])
     job = workspace.start_job(probe, configuration=configuration)
     wait_for_checkpoint(workspace)
     job.kill_process("worker")
@@ -52,15 +52,31 @@ def test_continued_result_is_no_reference_for_another_context(workspace, probe, 
     workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
 
 
-def test_checkpoint_is_not_continued_with_other_variables(workspace, probe, hold_path):
-    configuration = write_configuration(workspace)
+@pytest.mark.parametrize(
+    ("name", "has_recorded_values", "live_variables", "is_continued"),
+    [
+        ("MODEL_SETTING", True, [], True),
+        ("MODEL_SETTING", False, [], False),
+        ("MODEL_SETTING", False, ["MODEL_*"], True),
+        ("OMP_NUM_THREADS", True, [], False),
+    ],
+    ids=["restored", "not_restored", "declared", "thread_count"],
+)
+def test_checkpoint_is_not_continued_with_other_variables(
+    workspace, probe, hold_path, name, has_recorded_values, live_variables, is_continued
+):
+    configuration = write_configuration(workspace, live_variables=live_variables)
     workspace.start_job(probe, configuration=configuration)
     wait_for_checkpoint(workspace)
     workspace.kill_live_processes()
     hold_path.unlink()
-    job = workspace.run_job(probe, configuration=configuration, environment={"MODEL_SETTING": "1"})
+    if not has_recorded_values:
+        for path in workspace.directory.glob("output/workers/environments/*"):
+            if path.suffix != ".checkpoint":
+                path.unlink()
+    job = workspace.run_job(probe, configuration=configuration, environment={name: "2"})
     [row] = job.export_rows("--provenance")
-    assert (row["value"], row["restart_count"]) == ("-1", "0")
+    assert (row["value"] != "-1", row["restart_count"]) == (is_continued, "1" if is_continued else "0")
 
 
 def test_status_lists_a_unit_with_frequent_checkpoints(workspace, probe, hold_path):

@@ -1,6 +1,7 @@
 """Every site, resume and added worker must reproduce a saved result."""
 
 import collections
+import functools
 import math
 
 import pytest
@@ -33,7 +34,13 @@ def write_sites(workspace, away_variable, **settings):
     sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 1}]
     if away_variable:
         sites[1]["command_prefix"] = ["env", away_variable]
-    return workspace.write_configuration(sites, **settings)
+    return workspace.write_configuration(sites, live_variables=["SCALE"], **settings)
+
+
+def write_single_site(workspace, live_variable, worker_count=2):
+    return workspace.write_configuration(
+        [{"name": "local", "workers": worker_count}], live_variables=[live_variable]
+    )
 
 
 def run_at_both_sites(workspace, configuration, expected_status=0):
@@ -84,26 +91,29 @@ def test_raised_tolerance_accepts_the_results_of_a_site(workspace):
     job.verify_results()
 
 
-def test_resume_in_another_environment_is_refused_and_keeps_no_result(workspace):
-    run_model(workspace, table=TABLE[: TABLE.index("4.5")])
-    job = run_model(workspace, "--append", environment={"SCALE": "2"}, expected_status=2)
+@pytest.mark.parametrize("is_declared", [False, True], ids=["by_name", "by_result"])
+def test_resume_in_another_environment_is_refused_and_keeps_no_result(workspace, is_declared):
+    configuration = write_single_site(workspace, "SCALE" if is_declared else "UNUSED")
+    resume = functools.partial(run_model, workspace, configuration=configuration)
+    resume(table=TABLE[: TABLE.index("4.5")])
+    job = resume("--append", environment={"SCALE": "2"}, expected_status=2)
     assert "--recompute" in job.read_output() and "--accept-changes" in job.read_output()
-    assert list_flows(run_model(workspace)) == EXPECTED_FLOWS
+    assert list_flows(resume()) == EXPECTED_FLOWS
 
-    run_model(workspace, environment={"SCALE": "2"}, expected_status=2)
-    job = run_model(workspace, "--accept-changes", environment={"SCALE": "2"})
+    resume(environment={"SCALE": "2"}, expected_status=2)
+    job = resume("--accept-changes", environment={"SCALE": "2"})
     warning = f"{ROW_COUNT} of {ROW_COUNT} results come from an earlier revision"
     assert warning in job.read_output()
     assert warning in workspace.run_metacomm("verify", "output").stdout
     assert warning in workspace.run_metacomm("export", "output").stderr
-    job = run_model(workspace, "--recompute", environment={"SCALE": "2"})
+    job = resume("--recompute", environment={"SCALE": "2"})
     assert list_flows(job) == [2 * flow for flow in EXPECTED_FLOWS]
     assert "warning" not in job.read_output()
 
 
 def test_added_worker_is_checked_in_fresh_processes(workspace, compile_program):
     program = [compile_program("programs/context_probe.c"), workspace.write_file("hold", "")]
-    job = workspace.start_job(*program, options=["--workers", 1])
+    job = workspace.start_job(*program, options=["--config", write_single_site(workspace, "SCALE", 1)])
     job.wait_for_saved_count(10)
     workspace.start_command(
         "metacomm", "worker", "--job", "output", "--", *program, environment={"SCALE": "1.01"}
@@ -180,9 +190,10 @@ def test_large_results_of_a_resume_are_held_until_its_check_ends(workspace):
     )
     command = ["sh", "member.sh", "{x}", workspace.directory]
     options = ["--output-file", "grid.bin", "--append"]
-    run_table(workspace, format_numbered_table(1), *command, options=options)
+    settings = {"options": options, "configuration": write_single_site(workspace, "UNUSED")}
+    run_table(workspace, format_numbered_table(1), *command, **settings)
     job = start_table(
-        workspace, format_numbered_table(row_count), *command, options=options, environment={"UNUSED": "1"}
+        workspace, format_numbered_table(row_count), *command, environment={"UNUSED": "1"}, **settings
     )
 
     def count_executions():

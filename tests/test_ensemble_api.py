@@ -16,7 +16,7 @@ def program(compile_program):
 
 def run_ensemble(workspace, *program, expected_status):
     """Returns the job's standard output and error."""
-    configuration = workspace.write_three_site_configuration()
+    configuration = workspace.write_three_site_configuration(live_variables=["STOPPING_UNIT"])
     arguments = ["run", "--config", configuration, "--output", "output", "--", *program]
     completed = workspace.run_metacomm(*arguments, expected_status=expected_status)
     assert "check failed" not in completed.stderr

@@ -28,7 +28,9 @@ def format_table(header: str, values: dict[str, Any]) -> str:
 
 
 def format_configuration(job: Job, network: PacketNetwork | None) -> str:
-    tables = [format_table("", {"master_site": job.sites[0].name} | job.settings)]
+    has_slowdown = any(site.slowdown != 1 for site in job.sites)
+    declaration = {"live_variables": ["WORKLOAD_SLOWDOWN"]} if has_slowdown else {}
+    tables = [format_table("", {"master_site": job.sites[0].name} | declaration | job.settings)]
     for site in job.sites:
         prefix = network.get_command_prefix(site.name) if network else []
         prefix += ["env", f"WORKLOAD_SLOWDOWN={site.slowdown}"] if site.slowdown != 1 else []

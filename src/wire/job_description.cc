@@ -110,6 +110,7 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"unit_timeout_ns", job.unit_timeout.value_or(0s).count()},
                                    {"checkpoint_interval_ns", job.checkpoint_interval.count()},
                                    {"max_attempts", job.max_attempts},
+                                   {"live_variables", job.live_variables},
                                    {"result_tolerance", job.result_tolerance},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
@@ -158,6 +159,7 @@ JobDescription ParseJobDescription(std::string_view text) {
       job.result_tolerance =
           tolerance->is_null() ? std::numeric_limits<double>::infinity() : tolerance->get<double>();
     document.at("spool_size_limit").get_to(job.spool_size_limit);
+    job.live_variables = document.value("live_variables", std::vector<std::string>());
     document.at("compression").get_to(job.compression);
     job.measures_links = document.value("measures_links", false);
     job.observes_units = document.value("observe", true);

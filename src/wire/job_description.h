@@ -103,6 +103,7 @@ struct JobDescription {
   bool keeps_id_order = false;  // Otherwise units with a long predicted duration start early.
   std::optional<Duration> unit_timeout;
   Duration checkpoint_interval = 2min;
+  std::vector<std::string> live_variables;  // Patterns of those that a site does not record.
   uint32_t max_attempts = 3;
   double result_tolerance = kDefaultResultTolerance;
   uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.

@@ -8,7 +8,8 @@
 
 #include "base/checksum.h"
 #include "base/quantity.h"
-#include "ensemble/checkpoint/checkpoint_context.h"
+#include "ensemble/context/environment.h"
+#include "ensemble/context/launch_environment.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
 #include "wire/process_record.h"
@@ -33,16 +34,24 @@ constexpr Duration kMinReportedDelay = 2s;
 
 CheckpointSession* worker_session = nullptr;
 
+// That of the worker's context without live_variables, which may change between two attempts.
+uint32_t ComputeCheckpointContextId(const ProcessContext& context) {
+  Fingerprint environment = DescribeWorkerEnvironment(context.host);
+  std::erase_if(environment, [&](const auto& entry) {
+    return entry.first.starts_with('$') && MatchesVariable(context.job.live_variables, entry.first.substr(1));
+  });
+  return ComputeContextId(context.job.sites.at(context.site).name, environment);
+}
+
 }  // namespace
 
 CheckpointSession* CheckpointSession::Find() { return worker_session; }
 
-CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& context, uint32_t context_id,
-                                     Callbacks callbacks)
+CheckpointSession::CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks)
     : loop_(loop),
       context_(context),
       callbacks_(std::move(callbacks)),
-      context_id_(GetCheckpointContextId(context_id)),
+      context_id_(ComputeCheckpointContextId(context)),
       schedule_(context.job.checkpoint_interval, GetMonotonicTime()) {
   worker_session = this;
   pthread_atfork(nullptr, nullptr, [] { worker_session = nullptr; });
@@ -261,13 +270,15 @@ bool CheckpointSession::RequestUploadSlot() {
     return true;
   if (now < next_request_time_) return false;
   slot_request_time_ = slot_request_time_.value_or(now);
+  std::optional<CheckpointReply> reply;
   for (const uint16_t index : ListUploadGateways()) {
     if (!connected_gateways_.contains(index)) continue;
     QueryGateways(lock, {index}, true);
-    if (offers_.empty() || offers_.front().second.upload_reply == CheckpointReply::kNoSpace) continue;
-    has_upload_slot_ = offers_.front().second.upload_reply == CheckpointReply::kAccepted;
-    break;
+    if (!offers_.empty()) reply = offers_.front().second.upload_reply;
+    if (reply && reply != CheckpointReply::kNoSpace) break;
   }
+  has_upload_slot_ = reply == CheckpointReply::kAccepted;
+  if (reply == CheckpointReply::kNoSpace) ReportUpload({}, TransferOutcome::kNoSpace);
   if (!has_upload_slot_) next_request_time_ = GetMonotonicTime() + TakeRetryDelay();
   return has_upload_slot_;
 }
@@ -370,6 +381,8 @@ TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lo
     transfers.back().requires_other_host = true;
   }
   lock.unlock();
+  std::call_once(environment_flag_, RecordCheckpointEnvironment, context_.data_directory,
+                 context_.job.sites[context_.site].name);
   if (checkpoint.header.checksum == 0) checkpoint.header.checksum = checkpoint.parts.ComputeChecksum();
   TransferOutcome outcome = TransferOutcome::kFailed;
   for (; !transfers.empty(); transfers.pop_front()) {
@@ -398,9 +411,9 @@ void CheckpointSession::ReportUpload(const Checkpoint& checkpoint, TransferOutco
   const std::string size = FormatSize(static_cast<double>(checkpoint.header.size));
   if (outcome == TransferOutcome::kNoSpace) {
     report.warning = fmt::format(
-        "some units have no checkpoint, because those of {} exceed a quarter of the gateways' spool_size or "
-        "free disk space",
-        size);
+        "some units have no checkpoint, because {} exceed a quarter of the gateways' spool_size or free disk "
+        "space",
+        checkpoint.header.size > 0 ? "those of " + size : "the site's checkpoints");
   } else if ((is_stored || outcome == TransferOutcome::kBusy) &&
              now - checkpoint.due_time > std::max(interval() / 2, kMinReportedDelay)) {
     report.warning = fmt::format(

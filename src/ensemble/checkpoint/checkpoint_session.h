@@ -35,7 +35,7 @@ class CheckpointSession {
   // Returns the worker's session, or null in any other process, a forked child included.
   static CheckpointSession* Find();
   // It must live until the process ends.
-  CheckpointSession(EventLoop& loop, const ProcessContext& context, uint32_t context_id, Callbacks callbacks);
+  CheckpointSession(EventLoop& loop, const ProcessContext& context, Callbacks callbacks);
 
   // ---- The caller holds the loop's mutex. ----
 
@@ -150,6 +150,7 @@ class CheckpointSession {
 
   std::optional<Checkpoint> pending_;
   bool is_uploading_ = false;
+  std::once_flag environment_flag_;  // For RecordCheckpointEnvironment.
   std::optional<TaskThread> upload_thread_;
 };
 

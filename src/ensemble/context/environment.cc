@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <map>
 #include <sstream>
 
 #include "base/checksum.h"
@@ -41,37 +40,59 @@ bool IsPathOfAllocation(const std::string& value, const std::string& job_id) {
          value.find(job_id) != std::string::npos;
 }
 
+std::string ReadInitialVariables() {
+  std::ostringstream entries;
+  entries << std::ifstream("/proc/self/environ").rdbuf();
+  return entries.str();
+}
+
 }  // namespace
 
-Fingerprint DescribeVariables(std::string_view entries, const std::string& host) {
-  std::map<std::string, std::string> variables;
-  std::istringstream stream{std::string(entries)};
-  for (std::string entry; std::getline(stream, entry, '\0');) {
-    const std::string name = entry.substr(0, entry.find('='));
-    variables[name] = entry.substr(std::min(name.size() + 1, entry.size()));
-  }
+bool MatchesVariable(const std::vector<std::string>& patterns, const std::string& name) {
+  return std::ranges::any_of(
+      patterns, [&](const std::string& pattern) { return fnmatch(pattern.c_str(), name.c_str(), 0) == 0; });
+}
+
+Variables SelectSettings(Variables variables, const std::string& host) {
+  static const std::vector<std::string> patterns(std::begin(kIgnoredVariablePatterns),
+                                                 std::end(kIgnoredVariablePatterns));
   std::string job_id;
   for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID", "OAR_JOB_ID"}) {
     if (job_id.empty()) job_id = variables[name];
   }
+  std::erase_if(variables, [&](const auto& entry) {
+    const auto& [name, value] = entry;
+    return MatchesVariable(patterns, name) || value == host || IsPathOfAllocation(value, job_id);
+  });
+  return variables;
+}
+
+std::string ComputeVariableDigest(const std::string& name, const std::string& value) {
+  return ComputeDigest(AsBytes(fmt::format("{}={}", name, value))).substr(0, 8);
+}
+
+Fingerprint DescribeVariables(std::string_view entries, const std::string& host) {
   Fingerprint environment;
-  for (const auto& [name, value] : variables) {
-    const auto matches_name = [&name = name](const char* pattern) {
-      return fnmatch(pattern, name.c_str(), 0) == 0;
-    };
-    // The log must not reveal a value, which may be a credential. With 32 bits, it confirms no long one.
-    if (std::ranges::none_of(kIgnoredVariablePatterns, matches_name) && value != host &&
-        !IsPathOfAllocation(value, job_id))
-      environment['$' + name] = ComputeDigest(AsBytes(fmt::format("{}={}", name, value))).substr(0, 8);
-  }
+  for (const auto& [name, value] : SelectSettings(ParseVariables(entries), host))
+    environment['$' + name] = ComputeVariableDigest(name, value);
   return environment;
 }
 
 Fingerprint DescribeEnvironment(const std::string& host) {
-  std::ostringstream entries;
-  entries << std::ifstream("/proc/self/environ").rdbuf();
-  Fingerprint environment = DescribeVariables(entries.str(), host);
+  Fingerprint environment = DescribeVariables(ReadInitialVariables(), host);
   environment[kOperatingSystemComponent] = ComputeFileDigest("/etc/os-release");
+  return environment;
+}
+
+Fingerprint DescribeWorkerEnvironment(const std::string& host) {
+  Fingerprint environment = DescribeEnvironment(host);
+  Variables variables = ParseVariables(ReadInitialVariables());
+  // The other libraries follow it.
+  const std::string default_count = variables.try_emplace("OMP_NUM_THREADS", "1").first->second;
+  for (const auto& [name, value] : variables) {
+    if (name.ends_with("_NUM_THREADS") && value != (name == "OMP_NUM_THREADS" ? "1" : default_count))
+      environment['$' + name] = ComputeVariableDigest(name, value);
+  }
   return environment;
 }
 

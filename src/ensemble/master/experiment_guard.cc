@@ -98,8 +98,10 @@ bool ExperimentGuard::IsNewRecomputation() const {
 
 std::string ExperimentGuard::GetResumeWarning() {
   const uint32_t revision = log_.state().generations.GetRevision();
-  if (!repeats_recomputation_ || revisions_.has_begun_revision())
-    return contexts().checker().GetResumeWarning();
+  if (!repeats_recomputation_ || revisions_.has_begun_revision()) {
+    const std::string warning = contexts().checker().GetResumeWarning();
+    return warning.empty() ? environments_.warning() : warning;
+  }
   return fmt::format(
       "--recompute has resumed revision {0}, which it began earlier; to compute its results again, use "
       "`metacomm retry DIR --revision {0}`",
@@ -240,8 +242,11 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
       conflict != request->fingerprint.end())
     RefuseRunningUnits(conflict->second);
   const SiteIndex site = envelope->session.gateway.site;
+  const std::optional<AdmissionVerdict> environment_verdict = CheckEnvironment(site, *request);
   AdmissionVerdict verdict =
-      revisions_.CheckWorker(site, *request, files_.CompareStagedComponents(site, request->fingerprint));
+      environment_verdict ? *environment_verdict
+                          : revisions_.CheckWorker(
+                                site, *request, files_.CompareStagedComponents(site, request->fingerprint));
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
     verdict.message = worker_directories_.AdmitWorker(site, *request);
     if (verdict.message.empty())
@@ -249,6 +254,10 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
     if (!verdict.message.empty())
       verdict.kind =
           request->is_added ? AdmissionVerdict::Kind::kRejected : AdmissionVerdict::Kind::kExcluded;
+  }
+  if (verdict.kind == AdmissionVerdict::Kind::kAdmitted && RecordsEnvironment(*request)) {
+    if (const auto record = environments_.AdmitWorker(site, *request, log_.epoch()))
+      log_.AppendEnvironment(*record);
   }
   for (const auto& [id, context] : log_.state().contexts.contexts()) {
     if (context.record.site == context_.job.sites.at(site).name)
@@ -258,6 +267,31 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
     environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
   });
   return true;
+}
+
+// A Pool's later calls are unknown, and `preflight` resumes a trial with the workers of another site.
+bool ExperimentGuard::RecordsEnvironment(const AdmissionRequest& request) const {
+  return request.launch_environment && !ensemble_.make_unit_source && !context_.job.measures_links;
+}
+
+std::optional<AdmissionVerdict> ExperimentGuard::CheckEnvironment(SiteIndex site,
+                                                                  const AdmissionRequest& request) {
+  using enum EnvironmentChecker::Decision::Kind;
+  if (!RecordsEnvironment(request)) return std::nullopt;
+  EnvironmentChecker::Decision decision = environments_.CheckWorker(site, request);
+  if (decision.kind == kBeginRevision) {
+    revisions_.BeginRevision();
+    decision = environments_.CheckWorker(site, request);
+  }
+  if (decision.kind == kAdmit) return std::nullopt;
+  if (decision.kind == kRefuse && !request.is_added) RefuseRun(decision.message);
+  if (decision.kind == kRefuse) LogMessage(decision.message);
+  return AdmissionVerdict{.request_id = request.ComputeId(),
+                          .kind = decision.kind == kRestart ? AdmissionVerdict::Kind::kOtherEnvironment
+                                                            : AdmissionVerdict::Kind::kRejected,
+                          .revision = log_.state().generations.GetRevision(),
+                          .message = decision.message,
+                          .environment_id = decision.environment_id};
 }
 
 // Results that are on their way may have used the same files.

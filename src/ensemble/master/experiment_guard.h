@@ -4,6 +4,7 @@
 
 #include "ensemble/ensemble.h"
 #include "ensemble/master/contexts/context_service.h"
+#include "ensemble/master/generations/environment_checker.h"
 #include "ensemble/master/generations/input_audit.h"
 #include "ensemble/master/generations/input_hasher.h"
 #include "ensemble/master/generations/retry_request.h"
@@ -83,6 +84,9 @@ class ExperimentGuard {
   bool IsNewRecomputation() const;
   void BeginLaunchGeneration();
   void BeginGeneration(const GenerationRecord& generation);
+  bool RecordsEnvironment(const AdmissionRequest& request) const;
+  // Returns the verdict for a worker whose variables do not let it go on.
+  std::optional<AdmissionVerdict> CheckEnvironment(SiteIndex site, const AdmissionRequest& request);
   void HandleChangedFiles(const InputFileGuard::Comparison& comparison);
   [[noreturn]] void RefuseRunningUnits(const std::string& message);
   bool HashesInputs() const;
@@ -101,6 +105,8 @@ class ExperimentGuard {
   uint64_t input_version_ =
       ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
+  EnvironmentChecker environments_{context_.job, log_.state(),
+                                   ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess};
   InputFileGuard files_;
   WorkingDirectoryIndex worker_directories_;
   MasterNode* node_ = nullptr;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/serialization.h"
+#include "ensemble/context/launch_environment.h"
 #include "ensemble/identity/fingerprint.h"
 
 namespace metacomm {
@@ -16,12 +17,14 @@ struct AdmissionRequest {
   uint32_t pinned_revision = 0;  // In which this code was admitted before, or 0.
   std::string host;
   bool is_admitted = false;  // Tells a gateway the verdict that another one has passed on.
-  Fingerprint environment;   // From DescribeEnvironment.
+  Fingerprint environment;   // From DescribeWorkerEnvironment.
   std::string working_directory;
   bool is_added = false;        // The worker is not one of the configured ones.
   uint64_t min_generation = 0;  // Of the verdict, if is_admitted.
+  std::optional<LaunchEnvironment> launch_environment;
+  uint64_t checkpoint_environment_id = 0;  // From ReadCheckpointEnvironment.
   METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted, environment,
-                  working_directory, is_added, min_generation)
+                  working_directory, is_added, min_generation, launch_environment, checkpoint_environment_id)
 
   // Equal for requests that get the same verdict at one site.
   uint64_t ComputeId() const;
@@ -34,6 +37,7 @@ struct AdmissionVerdict {
     kExcluded,  // Its context has failed the check.
     kOutdated,  // The worker has the code of an earlier revision, and must start again from the current
                 // files.
+    kOtherEnvironment,  // It must start again after SelectEnvironment(environment_id).
   };
   uint64_t request_id = 0;
   Kind kind = Kind::kAdmitted;
@@ -41,7 +45,8 @@ struct AdmissionVerdict {
   std::string message;
   // The highest ContextRecord::min_generation of the site. Earlier checkpoints may be from a failed context.
   uint64_t min_generation = 0;
-  METACOMM_FIELDS(request_id, kind, revision, message, min_generation)
+  uint64_t environment_id = 0;
+  METACOMM_FIELDS(request_id, kind, revision, message, min_generation, environment_id)
 };
 
 }  // namespace metacomm

@@ -4,11 +4,17 @@
 #include "wire/frame_type.h"
 
 namespace metacomm {
+namespace {
+
+// Changes with the fields of AdmissionVerdict, so that a file with other fields fails its checksum.
+constexpr uint64_t kAdmissionLayoutKey = uint64_t{1} << 16;
+
+}  // namespace
 
 AdmissionRelay::AdmissionRelay(const ProcessContext& context, GatewayEnvironment& environment,
                                std::function<void(const AdmissionRequest&)> send_to_master)
     : path_(context.data_directory + "/admissions"),
-      record_key_(context.run.id + kProtocolVersion),
+      record_key_(context.run.id + kProtocolVersion + kAdmissionLayoutKey),
       environment_(environment),
       send_to_master_(std::move(send_to_master)) {}
 

@@ -9,8 +9,6 @@ namespace {
 
 // A unit that fails after each restart from a checkpoint must also end.
 constexpr uint32_t kMaxDiscardedCheckpointCount = 3;
-// Three default intervals between checkpoints.
-constexpr Duration kCheckpointWarningTime = 6min;
 // A unit that a new host preempts after this share of the limit does not fit the site.
 constexpr double kOutlastingShare = 0.8;
 // Without progress, further ones are losses: a unit may cause them, for example through a memory monitor.
@@ -32,10 +30,10 @@ void FailureTracker::RecordFailure(Worker& worker, uint64_t unit_id, ReturnReaso
   // The checkpoint may be at fault. The worker has deleted it.
   if (reason == ReturnReason::kFailure && worker.resumed_unit == unit_id && !units.empty() &&
       state_.ModifyAttempts(unit_id).discarded_checkpoint_count++ < kMaxDiscardedCheckpointCount) {
-    checkpoint_warning_ =
+    checkpoint_warnings_.AddWarning(
         fmt::format("unit {} has failed after continuing from its checkpoint, and has started again: {}",
-                    unit_id, message.substr(0, message.find('\n')));
-    checkpoint_warning_time_ = now;
+                    unit_id, message.substr(0, message.find('\n'))),
+        now);
     return CountFailure(unit_id, FailureKind::kNone);
   }
   if (reason == ReturnReason::kHostFault && !recovery_deadline_) {
@@ -143,10 +141,7 @@ void FailureTracker::ResolveFailures(CircuitBreaker& breaker, FailureKind max_ki
 
 void FailureTracker::HandleCheckpoint(Worker& worker, const CheckpointReport& checkpoint, TimePoint now) {
   const uint64_t unit_id = checkpoint.unit_id;
-  if (!checkpoint.warning.empty()) {
-    checkpoint_warning_ = checkpoint.warning;
-    checkpoint_warning_time_ = now;
-  }
+  if (!checkpoint.warning.empty()) checkpoint_warnings_.AddWarning(checkpoint.warning, now);
   if (checkpoint.kind == CheckpointReport::kLimited || !worker.units.Contains(unit_id) ||
       worker.discarded_units.Contains(unit_id) || !state_.leases().units().Contains(unit_id))
     return;
@@ -209,7 +204,7 @@ void FailureTracker::ResolveOverdueFailures(TimePoint now) {
 }
 
 std::string FailureTracker::GetWarning(TimePoint now) const {
-  return now < checkpoint_warning_time_ + kCheckpointWarningTime ? checkpoint_warning_ : "";
+  return checkpoint_warnings_.FormatWarnings(now);
 }
 
 }  // namespace metacomm

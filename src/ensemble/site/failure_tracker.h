@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/checkpoint/checkpoint_warnings.h"
 #include "ensemble/site/master_session.h"
 
 namespace metacomm {
@@ -72,8 +73,7 @@ class FailureTracker {
   bool has_latest_execution_failed_ = false;
   uint64_t retry_count_ = 0;
   bool has_checkpoints_ = false;
-  std::string checkpoint_warning_;
-  TimePoint checkpoint_warning_time_;
+  CheckpointWarnings checkpoint_warnings_;
 };
 
 }  // namespace metacomm

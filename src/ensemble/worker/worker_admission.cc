@@ -12,10 +12,12 @@ WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessCo
     : environment_(environment),
       request_{.pinned_revision = pinned_revision,
                .host = context.host,
-               .environment = DescribeEnvironment(context.host),
+               .environment = DescribeWorkerEnvironment(context.host),
                .is_added = context.rank >= context.job.GetWorldSize()},
       site_name_(context.job.sites.at(context.site).name),
       context_id_(ComputeContextId(site_name_, request_.environment)) {
+  request_.launch_environment = ReadLaunchEnvironment();
+  request_.checkpoint_environment_id = ReadCheckpointEnvironment(context.data_directory, site_name_);
   std::error_code is_removed;
   request_.working_directory = std::filesystem::current_path(is_removed);
 }

@@ -72,7 +72,7 @@ class WorkerProcess : private WorkerEnvironment {
         admission_(*this, context, code_.pin().ReadRevision()),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
-            loop_, context, admission_.context_id(),
+            loop_, context,
             {.send = std::bind_front(&WorkerProcess::Send, this),
              .report =
                  [this](const CheckpointReport& report) { Update([&] { node_.ReportCheckpoint(report); }); },
@@ -294,6 +294,10 @@ class WorkerProcess : private WorkerEnvironment {
     node_.BeginDrain();
     FlushFromComputeThread();
     if (is_admitted) RestartProcess(fmt::format("the job has moved on to revision {}", verdict.revision));
+    if (verdict.kind == AdmissionVerdict::Kind::kOtherEnvironment) {
+      SelectEnvironment(verdict.environment_id);
+      RestartProcess(verdict.message);
+    }
     if (verdict.kind == AdmissionVerdict::Kind::kOutdated) {
       code_.pin().RemoveCopies(admission_.pinned_revision());
       RestartProcess(verdict.message);

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "ensemble/checkpoint/checkpoint_context.h"
-#include "ensemble/context/environment.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/slurm/allocation_release.h"
 #include "launcher/slurm/slurm_commands.h"
@@ -20,16 +18,6 @@ constexpr Duration kWorkerStartTime = 5s;
 // Slurm is asked why a request is pending after half of its age, within these bounds.
 constexpr Duration kMinQueryInterval = 2s, kMaxQueryInterval = 1min;
 constexpr Duration kFinalReleaseTimeout = 3s;
-
-// Identifies the variables that `srun_command` passes to its tasks.
-uint32_t ComputeSubmitContextId(const CommandLine& srun_command, const std::string& host) {
-  std::string export_options;
-  for (size_t index = 1; index < srun_command.size(); ++index) {
-    if (srun_command[index].starts_with("--exp") || srun_command[index - 1] == "--export")
-      export_options += srun_command[index];
-  }
-  return ComputeContextId(export_options, DescribeEnvironment(host));
-}
 
 std::set<std::string> ListNodes(const Allocation& allocation) {
   std::set<std::string> nodes;
@@ -152,8 +140,6 @@ void AllocationManager::StartRequest(Share& share, TimePoint now) {
     options.output = output.write_end.get();
     options.error = errors.write_end.get();
     options.variables.emplace_back(kNoStepKillAssignment);
-    options.variables.push_back(
-        fmt::format("{}={}", kSubmitContextVariable, ComputeSubmitContextId(options.command, state.host)));
     ExportTaskVariables(options.command, options.variables);
     ExcludeNodes(options.command, share.excluded_nodes, options.working_directory);
     state.pid = request.pid = SpawnProcess(options);

@@ -2,8 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include "ensemble/checkpoint/checkpoint_context.h"
-#include "ensemble/context/environment.h"
 #include "ensemble/identity/code_pin.h"
 #include "launcher/agent/allocation.h"
 #include "launcher/agent/node_agent.h"
@@ -42,8 +40,6 @@ NodeAgentOptions PlanTask(const AllocationShare& share, const TaskPlacement& pla
   const ProcessContext context = LoadProcessContext();
   const std::string& site_name = context.job.sites[context.site].name;
   const std::string& host = placement.host;
-  setenv(kTaskContextVariable, std::to_string(ComputeContextId(site_name, DescribeEnvironment(host))).c_str(),
-         1);
   ProcessRange workers = DivideWorkers({.first_rank = share.first_rank, .worker_count = share.worker_count},
                                        placement.count, placement.index, rank_command);
   workers.has_additional_workers = share.has_additional_workers;

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/system/executable.h"
 #include "base/system/thread_variables.h"
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/observer.h"
+#include "launcher/agent/recorded_environment.h"
 #include "launcher/slurm/slurm_commands.h"
 #include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
@@ -88,10 +88,13 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
     options.variables.push_back("METACOMM_OUTPUT_DIRECTORY=" + holder_slot->GetOutputDirectory().string());
   }
   if (IsRank(state.role)) {
+    const Variables inherited = state.role == ProcessRole::kWorker
+                                    ? ApplyRecordedEnvironment(agent, job, options)
+                                    : GetProcessVariables();
     const uint32_t thread_count = job.sites[job.GetSiteIndex(agent.plan.site)].cores_per_worker;
-    std::ranges::move(ListThreadVariables(thread_count), std::back_inserter(options.variables));
+    std::ranges::move(ListThreadVariables(thread_count, inherited), std::back_inserter(options.variables));
     // It gives a set of strings the same order in every rank.
-    if (IsPythonCommand(range.command) && std::getenv("PYTHONHASHSEED") == nullptr)
+    if (IsPythonCommand(range.command) && !inherited.contains("PYTHONHASHSEED"))
       options.variables.emplace_back("PYTHONHASHSEED=0");
   }
   UsePinnedCode(agent, state.role, options);

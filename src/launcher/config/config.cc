@@ -351,6 +351,7 @@ JobDescription ParseSettings(const ConfigTable& root) {
   if (root.Contains("unit_timeout"))
     job.unit_timeout = ParseBoundedDuration(root, "unit_timeout", {}, kMinUnitTimeout);
   job.checkpoint_interval = ParseBoundedDuration(root, "checkpoint_interval", job.checkpoint_interval, 10ms);
+  job.live_variables = root.GetStrings("live_variables");
   job.max_attempts = root.GetInteger("max_attempts", job.max_attempts, 1, 1'000'000);
   job.spool_size_limit = root.GetParsed("spool_size", job.spool_size_limit, ParseSize);
   if (job.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
@@ -383,11 +384,11 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
   const ConfigTable root(
       document, "",
-      {"master_site",    "reissue_timeout",  "site_autonomy", "stall_timeout", "order",
-       "unit_timeout",   "max_attempts",     "log_replicas",  "replica_hosts", "master_host",
-       "spool_size",     "notify",           "compression",   "site",          "link",
-       "portable_bytes", "result_tolerance", "observe",       "unobserved",    "checkpoint_interval",
-       "mpi_reissue"});
+      {"master_site",         "reissue_timeout",  "site_autonomy", "stall_timeout", "order",
+       "unit_timeout",        "max_attempts",     "log_replicas",  "replica_hosts", "master_host",
+       "spool_size",          "notify",           "compression",   "site",          "link",
+       "portable_bytes",      "result_tolerance", "observe",       "unobserved",    "live_variables",
+       "checkpoint_interval", "mpi_reissue"});
   Config config;
   config.text = text;
   config.settings = ParseSettings(root);

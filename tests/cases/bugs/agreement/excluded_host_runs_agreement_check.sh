@@ -8,6 +8,7 @@ source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 write_settings 'log_replicas = 0'
 add_ssh_site a 9000 127.0.0.2 127.0.0.3
 echo 'gateway_hosts = ["127.0.0.2"]' >> sites.toml
+sed -i '1i live_variables = ["PROJECT_NAME"]' sites.toml
 write_table 80
 cat > member.sh <<SCRIPT
 #!/bin/sh

@@ -13,6 +13,7 @@ write_blocking_model "directory=\${WORK:-.}/\$RUN_NAME/\$1; mkdir -p \$directory
 tee $PWD/reports/\$1.txt < \$directory/flow.txt; rm -r \$directory"
 write_table 20
 write_local_site 1 'order = "id"'
+sed -i '1i live_variables = ["WORK", "RUN_NAME"]' sites.toml
 command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
 start_job "${command[@]}"
 cancel_job_after 10

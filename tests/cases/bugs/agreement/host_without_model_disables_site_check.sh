@@ -7,6 +7,7 @@ source "$(dirname "$0")/../../lib/origin_host.sh"
 write_ssh_site
 sed -i 's/^\[\[site\]\]/&\nname = "home"\nworkers = 1\naddress = "127.0.0.1"\n&/' sites.toml
 echo 'command_prefix = ["env", "SCALE=2"]' >> sites.toml
+sed -i '1i live_variables = ["SCALE"]' sites.toml
 (echo x; seq 60) > table.csv
 # A member takes 1 s longer until the ssh site has saved a result. The observer ignores paths below /proc.
 cat > model.sh <<SCRIPT

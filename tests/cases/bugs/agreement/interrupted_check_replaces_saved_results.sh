@@ -6,7 +6,8 @@
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 compile_scaled_model
-command=(--workers 4 -- ./model 32 1 2000)
+write_local_site 4 'live_variables = ["UNRELATED_SETTING"]'
+command=(--config sites.toml -- ./model 32 1 2000)
 start_job "${command[@]}"
 cancel_job_after 4
 first_count=$(count_saved_rows out)

@@ -15,6 +15,7 @@ name = "s1"
 workers = 2
 command_prefix = ["env", "RAIN_SCALE=2"]
 TOML
+sed -i '1i live_variables = ["RAIN_SCALE"]' sites.toml
 { echo x; seq 80; } > table.csv
 # The observer ignores paths below /proc.
 cat > model.sh <<SCRIPT

@@ -9,6 +9,7 @@ for row in $(seq 20); do echo other > second/$row; done
 write_blocking_model 'rm -f "$WORK/$RUN/$1"; echo done > "$WORK/$RUN/$1"; printf $1'
 write_table 20
 write_local_site 1 'order = "id"'
+sed -i '1i live_variables = ["WORK", "RUN"]' sites.toml
 command=(--config sites.toml --table table.csv -- sh model.sh {x})
 ! is_control || export RUN=b
 WORK=$PWD/first start_job "${command[@]}"

@@ -12,6 +12,7 @@ write_blocking_model "until [ -e /proc/$$/cwd/port.\$LICENSE_PORT ]; do sleep 0.
 echo done > $PWD/reports/\$1.txt; printf \$1"
 write_table 20
 write_local_site 1 'order = "id"'
+sed -i '1i live_variables = ["LICENSE_PORT"]' sites.toml
 command=(--config sites.toml --table table.csv -- sh model.sh '{x}')
 touch port.27000
 LICENSE_PORT=27000 start_job "${command[@]}"

@@ -3,7 +3,6 @@
 # has another value in the shell that resumes the job.
 # Expected: every result has the first value, or the resume has a nonzero status.
 # CONTROL=1 writes no reports.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir reports

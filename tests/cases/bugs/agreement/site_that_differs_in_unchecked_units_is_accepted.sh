@@ -3,7 +3,6 @@
 # small one.
 # Expected: every result is that of the master's site, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same height.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 write_two_site_model 'printf $(($1 > ${LEVEE:-100} ? 0 : $1))'

@@ -8,6 +8,7 @@ source "$(dirname "$0")/../../lib/barrier.sh"
 attempt_command=$(is_control && echo "echo 7" || echo "od -An -N2 -tu2 /dev/urandom")
 write_two_site_model 'echo $((100 * $1 * ${RAIN_SCALE:-1})) > cells.txt; '"$attempt_command > attempt.txt"
 echo 'command_prefix = ["env", "RAIN_SCALE=2"]' >> sites.toml
+sed -i '1i live_variables = ["RAIN_SCALE"]' sites.toml
 run_two_site_job --output-column flooded_cells=cells.txt --output-column attempt_id=attempt.txt \
   --discard-stdout -- sh model.sh '{x}'
 ((exit_status == 2)) && report_pass "refused with exit status 2: $(tail -n 1 stderr)"

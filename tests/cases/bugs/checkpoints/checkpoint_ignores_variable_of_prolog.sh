@@ -1,9 +1,8 @@
 #!/bin/bash
 # A Slurm task prolog exports RAIN_SCALE, which the model reads, and a new ALLOCATION_TOKEN for each allocation. A member
 # has saved a checkpoint when its allocation is cancelled, and the next one gets another RAIN_SCALE.
-# Expected: the saved volume has one scale.
+# Expected: the saved volume has one scale, or status 2 names RAIN_SCALE and nothing is saved.
 # CONTROL=1 keeps RAIN_SCALE, and expects that the member continues.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/clusters.sh"
 
 has_checkpoint() { find out batch -path '*/checkpoints/*' -type f -exec grep -lF "volume 10" {} + 2> /dev/null | grep -q .; }
@@ -33,7 +32,11 @@ wait_until 60 has_checkpoint || report_setup_error "no checkpoint was stored: $(
 wait_until 10 has_status out "status['running_count'] and not status['sites'][1]['startable_count']"
 [ -n "${CONTROL:-}" ] || echo 2 > scale
 scancel 1
-wait "$run_pid" || report_setup_error "exit status $?: $(tail -n 1 stderr)"
+wait "$run_pid"
+exit_status=$?
+[[ -z ${CONTROL:-} && $exit_status = 2 && $(count_saved_rows out) = 0 ]] && grep -q 'differs from revision 1 in .RAIN_SCALE,' stderr &&
+  report_pass "the second allocation is refused"
+((exit_status == 0)) || report_setup_error "exit status $exit_status: $(tail -n 1 stderr)"
 volume=$(metacomm export out | awk -F, 'NR == 2 { print $4 }')
 [ "$volume" = $((20 * $(cat scale))) ] || report_failure "exit status 0, and the volume $volume has both scales"
 [ -z "${CONTROL:-}" ] || [ "$(wc -l < starts.log)" = 1 ] || report_failure "the member has started from the beginning"

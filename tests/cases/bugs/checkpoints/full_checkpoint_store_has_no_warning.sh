@@ -5,8 +5,6 @@
 # Likely cause: CheckpointServer::GrantUpload answers kNoSpace while any upload is under way, and
 # CheckpointSession::RequestUploadSlot reports nothing for that answer. A site also keeps only its latest warning.
 # CONTROL=1 has a store that is too small for any checkpoint.
-# Expected failure: race
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

@@ -3,7 +3,6 @@
 # allocation ends, and the job is resumed in a second one.
 # Expected: the member continues from its checkpoint.
 # CONTROL=1 gives the variable the same value both times.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > model.c <<'C'

@@ -8,8 +8,9 @@
 source "$(dirname "$0")/../../lib/common.sh"
 
 { echo x; seq 40; } > table.csv
+printf 'live_variables = ["SCALE"]\n[[site]]\nname = "lab"\nworkers = 2\n' > sites.toml
 # shellcheck disable=SC2016 # The member's shell expands it.
-options=(--workers 2 --table table.csv --output-column value=- --discard-stdout -- sh -c 'echo $(({x} * SCALE))')
+options=(--config sites.toml --table table.csv --output-column value=- --discard-stdout -- sh -c 'echo $(({x} * SCALE))')
 SCALE=1 run_job 30 "${options[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"
 [ -n "${CONTROL:-}" ] || metacomm limit out 10 > /dev/null || report_setup_error "limit failed"

@@ -7,6 +7,7 @@ source "$(dirname "$0")/../../lib/common.sh"
 
 { echo x; seq 1 200; } > table.csv
 printf 'order = "id"\n[[site]]\nname = "lab"\nworkers = 1\n' > sites.toml
+sed -i '1i live_variables = ["RAIN_SCALE"]' sites.toml
 arguments=(--config sites.toml --table table.csv --output-column y=- --discard-stdout -- sh -c 'echo $(({x} * RAIN_SCALE))')
 RAIN_SCALE=5 run_job 30 "${arguments[@]}"
 ((exit_status == 0)) || report_setup_error "the first run has exit status $exit_status"

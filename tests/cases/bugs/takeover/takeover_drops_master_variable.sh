@@ -5,5 +5,6 @@
 # CONTROL=1 leaves the first master alone.
 source "$(dirname "$0")/../../lib/master_settings.sh"
 
+sed -i '1i live_variables = ["ROUND_COUNT"]' sites.toml
 export ROUND_COUNT=8
 report_takeover_result

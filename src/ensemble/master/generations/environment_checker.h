@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "ensemble/context/variable_scan.h"
+#include "ensemble/protocol/admission.h"
+#include "result_log/state/log_state.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+// Keeps the workers of each site in the environment that it has recorded for the revision
+// (docs/internals/environment.md). No I/O.
+class EnvironmentChecker {
+ public:
+  struct Decision {
+    enum class Kind : uint8_t {
+      kAdmit,
+      kRestart,        // In the environment with environment_id, or in the agent's own if that is 0.
+      kBeginRevision,  // Then check the worker again.
+      kRefuse,
+    };
+    Kind kind = Kind::kAdmit;
+    std::string message;
+    uint64_t environment_id = 0;
+  };
+
+  // `scan_code` passes the user's own code to the scan. `state` may change between calls.
+  EnvironmentChecker(const JobDescription& job, const LogState& state,
+                     std::function<void(VariableScan&)> scan_code)
+      : job_(job), state_(state), scan_code_(std::move(scan_code)) {}
+
+  // `request` must have a launch_environment.
+  Decision CheckWorker(SiteIndex site, const AdmissionRequest& request);
+  // Call when a worker has been admitted after kAdmit. Returns the record to append, if any.
+  std::optional<EnvironmentRecord> AdmitWorker(SiteIndex site, const AdmissionRequest& request,
+                                               uint64_t epoch);
+
+  // Names the variables whose current values workers have not got, or is empty.
+  const std::string& warning() const { return warning_; }
+
+ private:
+  using Names = std::set<std::string>;
+
+  Names ListDifferences(const VariableDigests& first, const VariableDigests& second) const;
+  Names SelectNamedVariables(Names names);
+  // Whether results of the current revision have its values, or may get them in this launch.
+  bool IsInUse(const EnvironmentRecord& record) const;
+  // Returns the record that the worker must follow, or null.
+  const EnvironmentRecord* FindBindingRecord(const std::string& site_name, const AdmissionRequest& request);
+  bool AcceptsChanges(const EnvironmentRecord& record) const;
+  Decision CompareSites(const std::string& site_name, const VariableDigests& digests);
+
+  const JobDescription& job_;
+  const LogState& state_;
+  const std::function<void(VariableScan&)> scan_code_;
+  std::map<std::string, bool> is_named_;  // For the variables that have been scanned for.
+  std::string warning_;
+};
+
+}  // namespace metacomm
