@@ -130,6 +130,7 @@ def test_port_in_use_is_named_and_the_same_command_works_later(workspace, progra
     with socket.create_server(("127.0.0.1", first_port)):
         output = workspace.run_job(*program, configuration=configuration, expected_status=2).read_output()
     assert f"127.0.0.1:{first_port}: Address already in use" in output
+    assert "give the site another first_port" in output
     workspace.run_job(*program, configuration=configuration).verify_results()
 
 

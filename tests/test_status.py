@@ -188,3 +188,13 @@ def test_eta_waits_for_more_than_the_first_results(workspace, probe):
         return status["eta_seconds"] is not None
 
     workspace.start_job(probe, 30_000, 250, 1, options=["--workers", 1]).wait_for_status(has_eta)
+
+
+def test_health_checks_after_failures_are_no_duplicates(workspace):
+    """One worker gets no copies, so it repeats a saved unit only as its canary."""
+    workspace.write_file("members.csv", "x\n" + "".join(f"{index}\n" for index in range(40)))
+    options = ["--table", "members.csv", "--workers", 1]
+    command = "[ {x} -lt 3 -o {x} -ge 35 ] && sleep 0.4"
+    job = workspace.run_job("sh", "-c", command, options=options, expected_status=1)
+    status = job.get_status()
+    assert (status["failed_count"], status["duplicate_count"]) == (32, 0)

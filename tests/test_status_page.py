@@ -2,14 +2,21 @@
 
 import http.client
 import json
+import os
+import time
 from urllib.parse import parse_qs, urlsplit
 
+import numpy
 import psutil
 import pytest
+import xarray
 from browser_support import start_browser
 from harness import wait_until
 from launcher_support import finish_job, hold_unit, wait_for_workers
 from prometheus_client.parser import text_string_to_metric_families
+from selenium.webdriver import ActionChains
+from selenium.webdriver.support.ui import Select
+from table_support import format_numbered_table, run_copies, run_table, start_table
 
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
 
@@ -130,6 +137,10 @@ def test_failures_are_grouped_and_text_stays_text(workspace, browser):
     options = ["--table", "members.csv", "--workers", 2]
     job = workspace.run_job(*command, output="<i>output", options=options, expected_status=1)
     workspace.run_metacomm("exclude", job.output_directory, "n[1-2]")
+    assert (
+        "is a site"
+        in workspace.run_metacomm("exclude", job.output_directory, "local", expected_status=2).stderr
+    )
     open_page(browser, start_server(workspace, job.output_directory)[1])
     wait_for_text(browser, "summary", MARKUP)
     assert get_texts(browser, "summary b") == ["3 units", "1 unit"]
@@ -311,3 +322,164 @@ def test_site_counts_after_a_limit_are_exact(workspace):
         "echo", "{value}", options=options, configuration=workspace.write_configuration(sites)
     )
     assert [site["saved_count"] for site in job.get_status()["sites"]] == [10, 0]
+
+
+def open_series_page(workspace, browser, series):
+    """Runs a member for each DataArray of `series`, and returns the job."""
+    paths = [workspace.directory / f"{index}.nc" for index in range(len(series))]
+    for path, values in zip(paths, series, strict=True):
+        values.to_netcdf(path)
+    job = run_copies(workspace, paths, "--output-array=flow=result")
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    return job
+
+
+def make_hydrograph(values, hour_step=1, units="m3 s-1"):
+    time_axis = ("time", hour_step * numpy.arange(len(values)), {"units": "hours since 2024-06-01 06:00"})
+    return xarray.DataArray(numpy.array(values, float), {"time": time_axis}, attrs={"units": units})
+
+
+def point_at_plot(browser):
+    """Returns the readout for the middle of the plot."""
+    canvas = browser.find_element("css selector", "#ensemble canvas")
+    browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", canvas)
+    ActionChains(browser).move_to_element(canvas).perform()
+    return get_texts(browser, "#ensemble-readout")[0]
+
+
+@pytest.mark.parametrize("difference", [{"hour_step": 2}, {"units": "ft3 s-1"}])
+def test_members_that_summarize_refuses_are_not_plotted(workspace, browser, difference):
+    open_series_page(
+        workspace, browser, [make_hydrograph([1, 5, 2]), make_hydrograph([1, 5, 2], **difference)]
+    )
+    refusal = workspace.run_metacomm(
+        "summarize", "output", "--field=flow", "--output=s.nc", expected_status=2
+    )
+    wait_for_text(browser, "#ensemble figcaption", refusal.stderr.removeprefix("metacomm: ").strip())
+    assert not browser.find_element("css selector", "#ensemble canvas").is_displayed()
+    assert browser.get_log("browser") == []
+
+
+def test_map_with_dry_cells_needs_their_meaning(workspace, browser):
+    open_series_page(
+        workspace, browser, [xarray.DataArray(numpy.full((3, 3), depth)) for depth in [2.0, *[numpy.nan] * 3]]
+    )
+    wait_for_text(browser, "#ensemble figcaption", "is missing in some members")
+    Select(browser.find_element("id", "ensemble-missing")).select_by_value("0")
+    wait_for_text(browser, "#ensemble figcaption", "Share of members above 0.1")
+    assert point_at_plot(browser).endswith(": 25% of the members")
+    assert browser.get_log("browser") == []
+
+
+def test_bands_have_dates_and_are_readable_beside_an_outlier(workspace, browser):
+    series = [make_hydrograph([412 + index / 1000] * 3) for index in range(40)]
+    open_series_page(workspace, browser, [make_hydrograph([1e12] * 3), *series])
+    wait_for_text(browser, "#ensemble-legend", "all members: 412 to 1,000,000,000,000, beyond the axis")
+    assert point_at_plot(browser).startswith(
+        "2024-06-01 07:00 (index 1): median 412.02; 25\u201375% 412.01 to 412.03;"
+    )
+    script = """const canvas = document.querySelector("canvas");
+        const column = canvas.getContext("2d").getImageData(canvas.width / 2, 0, 1, canvas.height).data;
+        return column.filter((alpha, index) => index % 4 === 3 && alpha > 60).length"""
+    assert browser.execute_script(script) > 200, "the 5-95% band fills most of the frame"
+    assert browser.get_log("browser") == []
+
+
+def test_narrow_distribution_keeps_its_digits_and_bins_beside_an_outlier(workspace, browser):
+    values = [-9999, *(round(412.3 + index / 1000, 3) for index in range(100))]
+    url = start_server(workspace, run_scalar_table(workspace, values).output_directory)[1]
+    open_page(browser, url)
+    wait_for_text(
+        browser, "#ensemble figcaption", "from 412.304 to 412.394; 1 value is missing, not finite or beyond"
+    )
+    wait_for_text(browser, "#ensemble figcaption", "the range is -9,999 to 412.399")
+    assert max(json.loads(send_request(url, "/ensemble.json?layer=0&threshold=0")[1])["plot"]["counts"]) == 3
+
+
+def test_whole_numbers_have_bins_of_whole_numbers(workspace, browser):
+    url = start_server(workspace, run_scalar_table(workspace, range(140, 200)).output_directory)[1]
+    assert (
+        json.loads(send_request(url, "/ensemble.json?layer=0&threshold=0")[1])["plot"]["counts"] == [2] * 30
+    )
+    open_page(browser, url)
+    wait_for_text(browser, "#ensemble figcaption", "Distribution")
+    first, last = map(int, point_at_plot(browser).removesuffix(": 2 members").split(" to "))
+    assert (first % 2, last) == (0, first + 1)
+
+
+def test_groups_of_failures_follow_a_retry(workspace, browser):
+    marker = workspace.directory / "marker"
+    arguments = [workspace, format_numbered_table(6), "sh", "-c", '[ -e "$0" ] # {x}', marker]
+    configuration = workspace.write_configuration([{"name": "a", "workers": 2}], max_attempts=1)
+    job = run_table(*arguments, configuration=configuration, expected_status=1)
+    open_page(browser, start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "details pre", "Unit 0:")
+    browser.find_element("css selector", "summary").click()
+    wait_until(lambda: len(get_texts(browser, "details tbody tr")) == 6)
+    workspace.run_metacomm("retry", job.output_directory, "--units", "0-1")
+    wait_for_text(browser, "details pre", "Unit 2:")
+    wait_until(lambda: get_texts(browser, "#failed, summary b") == ["4", "4 units"])
+    wait_until(lambda: get_texts(browser, "details td:nth-child(1)") == ["2", "3", "4", "5"])
+    assert browser.get_log("browser") == []
+
+
+def test_resume_after_a_retry_is_starting_and_has_no_old_total(workspace):
+    marker = workspace.write_file("marker", "")
+    arguments = [
+        workspace,
+        format_numbered_table(6),
+        "sh",
+        "-c",
+        'until [ -e "$0" ]; do sleep 0.05; done # {x}',
+        marker,
+    ]
+    job = run_table(*arguments)
+    workspace.run_metacomm("retry", job.output_directory, "--units", "0-3")
+    # The previous master has been silent for an hour.
+    report_path = job.output_directory / "master_status.json"
+    report = json.loads(report_path.read_text())
+    report_path.write_text(json.dumps({**report, "updated_at": time.time() - 3600}))
+    os.utime(report_path, (time.time() - 3600,) * 2)
+    marker.unlink()
+    url = start_server(workspace, job.output_directory)[1]
+    job = start_table(*arguments)
+    reports, deadline = set(), time.monotonic() + 60
+    while ("running", 2) not in reports and time.monotonic() < deadline:
+        status = json.loads(send_request(url, "/status.json")[1])
+        reports.add((status["state"], status["saved_count"]))
+    assert reports <= {("interrupted", 2), ("starting", 0), ("starting", 2), ("running", 2)}
+    marker.touch()
+    job.wait_for_exit()
+
+
+@pytest.mark.parametrize("width", [320, 390])
+def test_cards_and_unit_ids_fit_a_narrow_screen(workspace, browser, width):
+    names = [f"national-supercomputing-centre-{name}" for name in ("north", "south")]
+    configuration = workspace.write_configuration([{"name": name, "workers": 1} for name in names])
+    marker = workspace.directory / "marker"
+    command = '[ {x} != 100 ] || until [ -e "$0" ]; do sleep 0.05; done'
+    job = start_table(
+        workspace, format_numbered_table(101), "sh", "-c", command, marker, configuration=configuration
+    )
+    job.wait_for_saved_count(1)
+    phone = {"width": width, "height": 700, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    try:
+        open_page(browser, start_server(workspace, job.output_directory)[1])
+        wait_until(lambda: "100" in get_texts(browser, "#running td") and get_texts(browser, ".link.up"))
+        script = """const listLines = (element) => {
+              const range = document.createRange();
+              range.selectNodeContents(element);
+              return [...range.getClientRects()];
+            };
+            const getEdge = (cell) => cell.closest("section").getBoundingClientRect().right - 12;
+            const overflows = (cell) => listLines(cell).some((box) => box.right > getEdge(cell));
+            const wraps = (cell) => cell.matches("#running td:first-child") && listLines(cell).length > 1;
+            const cells = [...document.querySelectorAll("td")];
+            return cells.filter((cell) => overflows(cell) || wraps(cell)).map((cell) => cell.textContent)"""
+        assert browser.execute_script(script) == []
+        assert "0.0000" not in get_texts(browser, "#worker-time")[0]
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    marker.touch()
+    job.wait_for_exit()

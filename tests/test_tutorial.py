@@ -55,3 +55,4 @@ def test_tutorial_commands_work_as_written(workspace):
     assert {row["site"] for row in cluster_rows} == {"lab", "campus", "national"}
     with xarray.open_dataset(workspace.directory / "flood.nc") as dataset:
         assert dict(dataset["flow"].sizes) == {"realization": 200, "time": 10}
+        assert xarray.load_dataset(workspace.directory / "summary.nc").time.equals(dataset.time)

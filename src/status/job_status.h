@@ -221,15 +221,17 @@ struct RunStatus {
   uint64_t master_incarnation = 0;
   std::optional<double> started_at;
   NotifiedConditions notified;
-  std::map<std::string, std::string> pending_reasons;  // By site; see SiteStatus::slurm_reason.
-  std::map<std::string, uint64_t> lost_sites;          // See LostSites.
+  std::map<std::string, std::string> pending_reasons;   // By site; see SiteStatus::slurm_reason.
+  std::map<std::string, std::string> request_failures;  // See JobMonitor::ListRequestFailures.
+  std::map<std::string, uint64_t> lost_sites;           // See LostSites.
   // Set once the run has ended.
   std::optional<double> ended_at;
   std::optional<int> exit_status;
   int rank_exit_status = 0;
   std::string message;
   METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, notified,
-                       pending_reasons, lost_sites, ended_at, exit_status, rank_exit_status, message)
+                       pending_reasons, request_failures, lost_sites, ended_at, exit_status, rank_exit_status,
+                       message)
 };
 
 // processes.json, which the supervisor writes.

@@ -155,5 +155,35 @@ TEST(ConvertOrDefaultTest, DamagedDocumentGivesTheDefaults) {
   EXPECT_EQ(ConvertOrDefault<JobStatus>({{"saved_count", 3}}).saved_count, 3);
 }
 
+TEST_F(JobStatusTest, RunIsStartingUntilItsSupervisorHasReported) {
+  run_ = {};
+  EXPECT_EQ(DeriveAt(1000).state, JobState::kStarting);
+}
+
+TEST_F(JobStatusTest, WarnsOfFailedRequestsUntilTheSiteWaitsOrHasWorkers) {
+  run_.request_failures = {{"a", "exited with status 1"}, {"b", "exited with status 1"}};
+  EXPECT_THAT(
+      DeriveAt(100).warnings,
+      testing::ElementsAre(HasSubstr("at site b has failed, and is repeated: it exited with status 1")));
+  run_.pending_reasons = {{"b", "Priority"}};
+  EXPECT_THAT(DeriveAt(100).warnings, testing::ElementsAre(HasSubstr("site b waits in Slurm's queue")));
+}
+
+TEST_F(JobStatusTest, WarnsOfALinkThatLimitsItsSite) {
+  SiteStatus& site = master_.sites.emplace_back(SiteStatus{.name = "b",
+                                                           .state = SiteState::kConnected,
+                                                           .rate = 3,
+                                                           .worker_count = 6,
+                                                           .backlog_count = 100,
+                                                           .startable_count = 50,
+                                                           .mean_unit_seconds = 0.5});
+  EXPECT_THAT(DeriveAt(100).warnings,
+              testing::ElementsAre(HasSubstr("link of site b carries only 25% of the results")));
+  // It is sending the backlog of a cut faster than it computes.
+  site.rate = 13;
+  site.backlog_count = 1000;
+  EXPECT_THAT(DeriveAt(100).warnings, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace metacomm

@@ -13,6 +13,9 @@ namespace {
 
 // Rates of a master that has been silent for this long are not shown.
 constexpr double kRateExpirySeconds = 3;
+// A link that keeps up has a backlog of about one round trip.
+constexpr double kMinLinkQueueSeconds = 10;
+constexpr double kMinLinkShare = 0.75;
 
 void DeriveState(const RunStatus& run, bool is_supervised, double unix_time, JobStatus& status) {
   const bool is_current = status.incarnation != 0 && status.incarnation == run.master_incarnation;
@@ -30,7 +33,9 @@ void DeriveState(const RunStatus& run, bool is_supervised, double unix_time, Job
     status.message.clear();
     return;
   }
-  const bool has_reported_in_run = status.updated_at >= run.started_at.value_or(0) && status.incarnation != 0;
+  // A supervisor has its lock before it has written `run`.
+  const bool has_reported_in_run =
+      run.started_at && status.updated_at >= *run.started_at && status.incarnation != 0;
   if (run.mode == JobMode::kMpi) {
     status.state = JobState::kRunning;
     status.message.clear();
@@ -84,6 +89,33 @@ LinkStatus DeriveLink(const std::array<const SiteStatus*, 2>& ends, bool is_know
   return link;
 }
 
+// After AddPendingReasons. A site that has workers, or waits in the queue, has had a request accepted since.
+void AddRequestFailures(const std::map<std::string, std::string>& failures, JobStatus& status) {
+  for (const SiteStatus& site : status.sites) {
+    const auto failure = failures.find(site.name);
+    if (failure == failures.end() || site.worker_count > 0 || !site.slurm_reason.empty()) continue;
+    status.warnings.push_back(
+        fmt::format("the request for an allocation at site {} has failed, and is repeated{}", site.name,
+                    failure->second.empty() ? "" : ": it " + failure->second));
+  }
+}
+
+// The workers of such a site alternate between computing and waiting, so their momentary count shows nothing.
+void AddLinkWarnings(JobStatus& status) {
+  for (const SiteStatus& site : status.sites) {
+    if (site.state != SiteState::kConnected || site.name == status.master_site || site.rate == 0 ||
+        site.mean_unit_seconds == 0 ||
+        static_cast<double>(site.backlog_count) < kMinLinkQueueSeconds * site.rate)
+      continue;
+    const double share = site.rate * site.mean_unit_seconds / static_cast<double>(site.worker_count);
+    if (share >= kMinLinkShare || site.startable_count == 0) continue;
+    status.warnings.push_back(
+        fmt::format("the link of site {} carries only {:.0f}% of the results that its workers can compute; "
+                    "save fewer outputs, or declare their precision",
+                    site.name, 100 * share));
+  }
+}
+
 }  // namespace
 
 JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const RunStatus& run,
@@ -126,7 +158,11 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
           is_lost ? std::max(unix_time - static_cast<double>(lost->second) / 1e6, 0.0) : 0;
     }
   }
-  if (!has_ended) AddPendingReasons(run.pending_reasons, status);
+  if (!has_ended) {
+    AddPendingReasons(run.pending_reasons, status);
+    AddRequestFailures(run.request_failures, status);
+  }
+  if (status.state == JobState::kRunning) AddLinkWarnings(status);
   status.links.clear();
   for (const LinkDescription& link : job.links) {
     const auto [first, second] = std::minmax(link.dialing_site, link.listening_site);

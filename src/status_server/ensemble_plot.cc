@@ -5,7 +5,10 @@
 #include <random>
 
 #include "datatype/field_attributes.h"
+#include "datatype/scalar.h"
 #include "ensemble/master/requested_steering.h"
+#include "export/netcdf/result_survey.h"
+#include "status_server/histogram.h"
 #include "summary/field_summary.h"
 
 namespace metacomm {
@@ -15,7 +18,7 @@ namespace {
 constexpr uint64_t kMaxSampleSize = 128 << 20;
 constexpr uint64_t kMinSampleCount = 20, kMaxSampleCount = 10'000;
 constexpr unsigned kPlotThreadCount = 2;
-constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500, kBinCount = 40;
+constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500;
 
 // One unit from each of `count` equal parts of `units`. A regular stride could coincide with a table's
 // design.
@@ -72,7 +75,35 @@ std::vector<std::vector<double>> ReduceMatrix(std::span<const double> values, ui
   return reduced;
 }
 
-Json PlotSeries(const ElementStatistics& statistics, const PlotRequest& request) {
+// The coordinate of a series at the first element of each group of `axis`, or null if it has none.
+Json DescribeCoordinate(RunResults& results, const FieldSummary& summary, const Axis& axis) {
+  const StoredResult result = results.reader().ReadResult(summary.longest_unit_id);
+  const ResultLayout& layout = results.GetLayout(result.type_id);
+  VariableParts parts;
+  layout.SplitResult(result.bytes, parts);
+  for (const size_t index : layout.ListCoordinates(summary.variable_index)) {
+    const ResultVariable& coordinate = layout.variables()[index];
+    const size_t size = coordinate.format.size;
+    if (coordinate.is_text || parts[index].size() != 1 ||
+        parts[index][0].size() != summary.statistics.count.size() * size ||
+        coordinate.GetLocalName() !=
+            layout.variables()[summary.variable_index].GetAttribute(kDimensionsAttribute))
+      continue;
+    std::vector<double> values;
+    for (uint64_t element = axis.begin; element < axis.end; element += axis.stride) {
+      // As text, because a double does not hold every count of nanoseconds.
+      std::string text;
+      AppendScalarText(coordinate.format, &parts[index][0][element * size], text);
+      values.push_back(std::strtod(text.c_str(), nullptr));
+    }
+    return {
+        {"units", coordinate.units}, {"calendar", coordinate.GetAttribute("calendar")}, {"values", values}};
+  }
+  return nullptr;
+}
+
+Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequest& request) {
+  const ElementStatistics& statistics = summary.statistics;
   const uint64_t length = statistics.count.size();
   const Axis axis = ChooseAxis(request.columns, length, kMaxPointCount);
   const auto reduce = [&](const std::vector<double>& values, uint64_t row, Extreme extreme) {
@@ -82,6 +113,7 @@ Json PlotSeries(const ElementStatistics& statistics, const PlotRequest& request)
   for (uint64_t row = 0; row < 5; ++row)
     quantiles.push_back(reduce(statistics.quantiles, row, row < 2 ? Extreme::kMinimum : Extreme::kMaximum));
   return {{"columns", axis.Format()},
+          {"coordinate", DescribeCoordinate(results, summary, axis)},
           {"quantiles", quantiles},
           {"lowest_medians", reduce(statistics.quantiles, 2, Extreme::kMinimum)},
           {"minimum", reduce(statistics.minimum, 0, Extreme::kMinimum)},
@@ -104,44 +136,44 @@ Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
           {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
 }
 
-// Returns the least and the greatest finite value of a scalar, or zeros if it has none.
-std::pair<double, double> FindFiniteRange(RunResults& results, const RangeSet& units,
-                                          const FieldSummary& summary, SummaryOptions options) {
-  const ElementStatistics& statistics = summary.statistics;
-  std::vector<double> values = {statistics.minimum[0], statistics.maximum[0]};
-  const uint64_t count = statistics.count[0];
-  if (count > 2 && (std::isinf(values[0]) || std::isinf(values[1]))) {
-    // These quantiles are the sorted values, apart from the rounding of their ranks.
-    options.statistics.probabilities.clear();
-    for (uint64_t rank = 0; rank < count; ++rank) {
-      const double probability = static_cast<double>(rank) / static_cast<double>(count - 1);
-      options.statistics.probabilities.insert(
-          options.statistics.probabilities.end(),
-          {std::nextafter(probability, 0.0), probability, std::nextafter(probability, 1.0)});
-    }
-    values = SummarizeField(results, units, summary.variable_index, options).statistics.quantiles;
-  }
-  std::erase_if(values, [](double value) { return !std::isfinite(value); });
-  if (values.empty()) return {0, 0};
-  return {std::ranges::min(values), std::ranges::max(values)};
+Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummary& summary,
+                   const MissingValueRule& missing_values, const PlotWindow& window) {
+  std::vector<double> values = ReadScalarValues(results, units, summary.variable_index);
+  MissingValueFilter(missing_values, 1).FilterRows(values.data(), std::vector<uint64_t>(values.size(), 1));
+  const Histogram histogram = BuildHistogram(std::move(values), window.begin, window.end);
+  return {{"edges", histogram.edges},
+          {"counts", histogram.counts},
+          {"has_whole_numbers", histogram.has_whole_numbers},
+          {"range", {summary.statistics.minimum[0], summary.statistics.maximum[0]}},
+          {"percentiles", summary.statistics.quantiles}};
 }
 
-// Bin i has the values above edge i, up to edge i + 1.
-std::vector<double> ChooseBinEdges(std::pair<double, double> range, const PlotWindow& window) {
-  const double low = window.begin.value_or(range.first), high = window.end.value_or(range.second);
-  const double width = high > low ? (high - low) / (kBinCount - 1) : std::fmax(std::abs(low), 1) / 1000;
-  std::vector<double> edges(kBinCount + 1);
-  for (size_t index = 0; index < edges.size(); ++index)
-    edges[index] = low + (static_cast<double>(index) - 0.5) * width;
-  return edges;
-}
-
-Json PlotHistogram(const ElementStatistics& statistics, const std::vector<double>& edges,
-                   const std::vector<uint64_t>& exceedance_counts) {
-  std::vector<uint64_t> counts(kBinCount);
-  for (size_t index = 0; index < counts.size(); ++index)
-    counts[index] = exceedance_counts[index] - exceedance_counts[index + 1];
-  return {{"edges", edges}, {"counts", counts}, {"percentiles", statistics.quantiles}};
+// Returns null if no member has an element. Throws kInvalidArgument as SummarizeField does.
+Json PlotField(RunResults& results, const RangeSet& units, size_t variable_index,
+               const PlotRequest& request) {
+  const ResultVariable& variable = results.job_layout().variables()[variable_index];
+  const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
+  const bool is_histogram =
+      !is_grid && (variable.is_ragged
+                       ? SurveyVariables(results, {units, {variable_index}}).at(variable_index).maximum_length
+                       : variable.GetElementCount()) == 1;
+  SummaryOptions options{.statistics = {.temporary_directory = std::filesystem::temp_directory_path(),
+                                        .thread_count = kPlotThreadCount},
+                         // The caption of a histogram counts the values that it leaves out.
+                         .missing_values = ParseMissingValueRule(
+                             is_histogram && request.missing_as.empty() ? "omit" : request.missing_as)};
+  if (is_grid) options.statistics.thresholds = {request.threshold};
+  if (!is_grid) options.statistics.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
+  const FieldSummary summary = SummarizeField(results, units, variable_index, options);
+  if (summary.statistics.count.empty()) return nullptr;
+  Json plot = {{"units", summary.units},
+               {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
+               {"member_count", summary.member_count},
+               {"layer_count", 1}};
+  plot.update(is_histogram ? PlotHistogram(results, units, summary, options.missing_values, request.columns)
+              : is_grid    ? PlotMap(summary, request)
+                           : PlotSeries(results, summary, request));
+  return plot;
 }
 
 bool IsScalar(const ResultVariable& variable) { return !variable.is_ragged && variable.shape.empty(); }
@@ -175,38 +207,23 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   if (names.empty() || saved_units.empty()) return {{"fields", Json::array()}};
   const std::string& name = request.field_name.empty() ? names.front() : request.field_name;
   const size_t variable_index = FindNumericVariable(results, name);
-  const ResultVariable& variable = results.job_layout().variables()[variable_index];
-  const bool is_grid = variable.shape.size() + variable.is_ragged >= 2;
-
-  SummaryOptions options{
-      {.temporary_directory = std::filesystem::temp_directory_path(), .thread_count = kPlotThreadCount},
-      true,
-      {MissingValueRule::Kind::kOmit}};
-  if (is_grid) options.statistics.thresholds = {request.threshold};
-  if (!is_grid) options.statistics.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
   const RangeSet sample = SampleUnits(saved_units, sample_count);
-  const FieldSummary summary = SummarizeField(results, sample, variable_index, options);
-  if (summary.statistics.count.empty()) return {{"fields", names}};
-
-  Json plot = {{"field", name},
-               {"units", summary.units},
-               {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
-               {"member_count", summary.member_count},
+  results.RestrictLayouts(sample);
+  results.RestoreShapes();
+  Json plot;
+  try {
+    plot = PlotField(results, sample, variable_index, request);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInvalidArgument) throw;
+    return {{"fields", names}, {"field", name}, {"refusal", error.what()}};
+  }
+  if (plot.is_null()) return {{"fields", names}};
+  plot.update({{"field", name},
                {"saved_count", saved_units.size()},
                {"failed_count", state.failed_units.size()},
-               {"unit_count", results.unit_count()},
-               {"layer_count", 1}};
-  if (!is_grid && summary.statistics.count.size() == 1) {
-    options.statistics.thresholds =
-        ChooseBinEdges(FindFiniteRange(results, sample, summary, options), request.columns);
-    const FieldSummary bins = SummarizeField(results, sample, variable_index, options);
-    plot.update(
-        PlotHistogram(summary.statistics, options.statistics.thresholds, bins.statistics.exceedance_counts));
-  } else {
-    plot.update(is_grid ? PlotMap(summary, request) : PlotSeries(summary.statistics, request));
-  }
+               {"unit_count", results.unit_count()}});
   return {{"fields", names}, {"plot", plot}};
 }
 

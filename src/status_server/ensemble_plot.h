@@ -17,10 +17,12 @@ struct PlotRequest {
   uint64_t layer_index = 0;  // Among the grids of a field with more than two dimensions.
   double threshold = 0;
   PlotWindow columns, rows;
+  std::string missing_as;  // As in `summarize`.
 };
 
-// Returns {fields, plot} for page/ensemble.js. A large run is plotted from a sample of its members. Elements
-// that share a pixel are reduced to their extremes.
+// Returns {fields, plot} for page/ensemble.js, or {fields, field, refusal} if `summarize` would refuse the
+// members. A large run is plotted from a sample of them. Elements that share a pixel are reduced to their
+// extremes.
 Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request);
 
 }  // namespace metacomm

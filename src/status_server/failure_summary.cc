@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "ensemble/master/requested_steering.h"
 #include "table/input/text.h"
 #include "table/member/failure_message.h"
 
@@ -23,7 +24,9 @@ void FailureSummary::RefreshGroups() {
   const TimePoint start_time = GetMonotonicTime();
   if (results_ && start_time < next_read_time_) return;
   auto results = std::make_unique<RunResults>(output_directory_);
-  groups_ = GroupFailures(*results, results->state().failed_units);
+  const LogState& state = results->state();
+  groups_ =
+      GroupFailures(*results, state.failed_units.Subtract(SelectPendingRetryUnits(output_directory_, state)));
   results_ = std::move(results);
   next_read_time_ = start_time + 20 * (GetMonotonicTime() - start_time);
 }

@@ -141,7 +141,7 @@ void ServeStatus(const Path& directory, int port) {
     return FormatJson(BuildEnsemblePlot(
         directory, {request.get_param_value("field"), std::stoull(request.get_param_value("layer")),
                     std::stod(request.get_param_value("threshold")), ParseWindow(request, "x"),
-                    ParseWindow(request, "y")}));
+                    ParseWindow(request, "y"), request.get_param_value("missing_as")}));
   });
   AddRoute(server, "/metrics", "text/plain; version=0.0.4; charset=utf-8",
            [&](const auto&) { return FormatMetrics(MarkSitesStoppedIfEnded(ReadJobStatus(directory))); });

@@ -175,6 +175,16 @@ size_t FindNumericVariable(const RunResults& results, const std::string& name) {
       fmt::format("the results have no numeric field '{}'; they have: {}", name, fmt::join(names, ", ")));
 }
 
+std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units, size_t variable_index) {
+  const NetcdfVariable variable = DescribeNumericVariable(results, variable_index);
+  std::vector<double> values(units.size());
+  const UnitIndex index(units);
+  // A result may be large, whatever the field.
+  for (size_t row = 0; row < values.size(); ++row)
+    ReadRows(results, results.reader(), variable, index.SelectUnits(row, 1), 1, &values[row]);
+  return values;
+}
+
 FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t variable_index,
                             SummaryOptions options) {
   const RangeSet saved_units = units.Intersect(results.state().saved_units);

@@ -42,6 +42,10 @@ std::vector<double> ConvertPercentiles(const std::vector<double>& percentiles);
 size_t FindNumericVariable(const RunResults& results, const std::string& name);
 bool IsNumeric(const ResultVariable& variable);
 
+// Returns the value of each of the saved `units`, or NaN for a missing one, of a field with at most one
+// element.
+std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units, size_t variable_index);
+
 // Summarizes the saved units among `units`. A float32 field is summarized as such, and any other as float64.
 // Throws kInvalidArgument if the members' units or coordinates differ, if options.missing_values refuses an
 // element, or for an invalid weight.

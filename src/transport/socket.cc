@@ -157,8 +157,11 @@ FileDescriptor ListenOn(const SocketAddress& address) {
         listen(result.get(), INT32_MAX) == 0) {
       return result;
     }
-    error = std::strerror(errno);
-    if (errno != EADDRNOTAVAIL) break;
+    const int error_number = errno;
+    error = std::strerror(error_number);
+    if (error_number == EADDRINUSE && address.port != 0)
+      error += "; if another job uses this host, give the site another first_port";
+    if (error_number != EADDRNOTAVAIL) break;
   }
   throw Error(ErrorCode::kSystem, "cannot listen on " + FormatAddress(address) + ": " + error);
 }

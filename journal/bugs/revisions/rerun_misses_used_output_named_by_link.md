@@ -13,7 +13,7 @@ A worker repeats such an attempt with the link. `rerun` keeps its directory, and
 
 ## Fix
 
-Open. No fix has been tried. The kept directory has the output by its real name.
+`rerun` empties its directory and repeats the attempt, in the same loop as a worker.
 
 ## Cost
 

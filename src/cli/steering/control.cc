@@ -10,6 +10,8 @@
 #include "ensemble/master/requested_steering.h"
 #include "ensemble/protocol/scheduler_timings.h"
 #include "launcher/config/host_list.h"
+#include "launcher/config/job_files.h"
+#include "launcher/config/placement.h"
 #include "launcher/supervisor/status_reader.h"
 
 namespace metacomm {
@@ -98,6 +100,28 @@ CommandAction DefineCancel(CLI::App& command) {
   };
 }
 
+// A site's name matches no host, unless one has that name too.
+void RefuseSiteNames(const Path& directory, const std::set<std::string>& names) {
+  const JobStatus status = ReadJobStatus(directory, /*includes_processes=*/true);
+  for (const SiteStatus& site : status.sites) {
+    if (!names.contains(site.name) || std::ranges::count(status.agents, site.name, &AgentStatus::host) > 0 ||
+        std::ranges::count(status.processes, site.name, &ProcessStatus::host) > 0)
+      continue;
+    const auto has_host = [&](const SiteConfig& config) {
+      return std::ranges::count(config.hosts, site.name) > 0;
+    };
+    if (site.name == GetHostName() ||
+        std::ranges::any_of(LoadStoredConfig(FindJobDirectory(directory)).sites, has_host))
+      continue;
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format(
+            "{} is a site, but exclude takes host names; `metacomm status {} --json` lists them under "
+            "processes",
+            site.name, directory.string()));
+  }
+}
+
 struct ExcludeArguments {
   std::vector<std::string> patterns;
   bool is_undone = false;
@@ -114,6 +138,7 @@ CommandAction DefineExclude(CLI::App& command) {
     for (const std::string& pattern : arguments->patterns) {
       for (const std::string& host : ExpandHostPattern(pattern)) change.hosts.insert(host);
     }
+    if (!arguments->is_undone) RefuseSiteNames(*directory, change.hosts);
     SubmitCommand(*directory, change);
     const std::set<std::string> hosts = ReadRequestedSteering(*directory).excluded_hosts;
     fmt::print("Excluded hosts: {}\n", hosts.empty() ? "none" : fmt::to_string(fmt::join(hosts, ", ")));

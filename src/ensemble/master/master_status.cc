@@ -35,13 +35,6 @@ std::string FormatDispatcherKey(size_t site_index, const std::pair<Incarnation, 
   return fmt::format("{}-{}-{}", site_index, key.first, key.second);
 }
 
-// The first units to end are the short ones, so an ETA needs 16 for each worker, or 1% of the job.
-bool HasRepresentativeResults(const JobStatus& status) {
-  uint64_t worker_count = 0;
-  for (const SiteStatus& site : status.sites) worker_count += site.worker_count;
-  return status.saved_count >= std::min(16 * worker_count, status.unit_count / 100);
-}
-
 }  // namespace
 
 MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
@@ -119,7 +112,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   const LeaseScheduler& scheduler = node.scheduler();
   status.saved_count = node.GetSavedCount();
   status.failed_count = node.GetFailedCount();
-  status.duplicate_count += node.duplicate_count();
+  auto duplicate_count = static_cast<int64_t>(status.duplicate_count + node.duplicate_count());
   counters_.master_reissue_count = previous_counters_.master_reissue_count + scheduler.reissue_count();
   status.sites.clear();
   for (size_t index = 0; index < scheduler.sites().size(); ++index) {
@@ -134,7 +127,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
       counters_.dispatcher_totals[name] = {counters.totals.success_seconds, counters.totals.lost_seconds,
                                            counters.totals.idle_seconds, counters.totals.duplicate_count};
     }
-    status.duplicate_count += SumNewTotals(index, scheduler.sites()[index]).duplicate_count;
+    duplicate_count += SumNewTotals(index, scheduler.sites()[index]).duplicate_count;
     const size_t previous_count = status.quarantined_workers.size();
     for (const QuarantinedWorkers& workers : scheduler.sites()[index].quarantined_workers) {
       status.quarantined_hosts.push_back(workers.host);
@@ -161,7 +154,8 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.message = std::move(*cause);
   }
   stall_detector_.UpdateState(status, now);
-  status.eta_seconds = HasRepresentativeResults(status) ? scheduler.EstimateRemainingSeconds() : std::nullopt;
+  status.eta_seconds = eta_gate_.FilterEstimate(status, scheduler.EstimateRemainingSeconds());
+  status.duplicate_count = std::max<int64_t>(duplicate_count, 0);
 }
 
 DispatcherTotals MasterStatus::SumNewTotals(size_t index, const SiteRecord& site) const {

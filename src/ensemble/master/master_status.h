@@ -4,6 +4,7 @@
 #include <future>
 
 #include "ensemble/master/master_node.h"
+#include "status/eta_gate.h"
 #include "status/job_status.h"
 #include "status/rate_window.h"
 #include "status/stall_detector.h"
@@ -37,7 +38,7 @@ class MasterStatus {
     uint64_t master_reissue_count = 0;
     std::map<std::string, std::pair<uint64_t, uint64_t>> dispatcher_counters;  // Deaths and re-issues.
     // The fields of DispatcherTotals that the status includes.
-    std::map<std::string, std::tuple<double, double, double, uint64_t>> dispatcher_totals;
+    std::map<std::string, std::tuple<double, double, double, int64_t>> dispatcher_totals;
     METACOMM_JSON_FIELDS(CarriedCounters, master_reissue_count, dispatcher_counters, dispatcher_totals)
   };
 
@@ -52,6 +53,7 @@ class MasterStatus {
   void AddSchedulerStatus(const MasterNode& node, JobStatus& status, TimePoint now);
 
   const ProcessContext& context_;
+  EtaGate eta_gate_;
   StallDetector stall_detector_{context_.job.reissue_timeout};
 
   JobStatus previous_status_;  // The last one of the previous master.

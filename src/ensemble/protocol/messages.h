@@ -276,7 +276,8 @@ struct DispatcherTotals {
   // Of its workers: in executions with a result, in those without since their latest checkpoints, and in
   // none.
   double success_seconds = 0, lost_seconds = 0, idle_seconds = 0;
-  uint64_t duplicate_count = 0;  // Results that the gateways have discarded.
+  // Results that the gateways have discarded, less those of canaries, which repeat a saved unit on purpose.
+  int64_t duplicate_count = 0;
   METACOMM_FIELDS(success_seconds, lost_seconds, idle_seconds, duplicate_count)
 };
 
@@ -367,8 +368,8 @@ struct SiteDirective {
   bool has_side_effects = false;
   DurationDirective durations;
   DurationClasses changed_durations;
-  RangeSet unsaved_units;          // Those of finished_units that are withdrawn or have failed.
-  uint64_t launch_epoch = 0;       // As in LogState.
+  RangeSet unsaved_units;     // Those of finished_units that are withdrawn or have failed.
+  uint64_t launch_epoch = 0;  // As in LogState.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
                   unsaved_units, launch_epoch)

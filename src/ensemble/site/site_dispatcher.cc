@@ -140,6 +140,11 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
 }
 
+bool SiteDispatcher::EndCanaryWithoutResult(Worker& worker) {
+  if (worker.is_running_canary) ++session_.totals().duplicate_count;
+  return std::exchange(worker.is_running_canary, false);
+}
+
 void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now) {
   const RangeSet units = unit_return.units.Intersect(worker.units);
   if (units.empty()) return;
@@ -162,7 +167,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
   } else {
     failures_.RecordFailure(worker, units.front(), unit_return.reason, unit_return.message, now);
   }
-  worker.is_running_canary = false;
+  EndCanaryWithoutResult(worker);
   if (worker.units.empty()) pool_.SetStartTime(worker, now);
 }
 
@@ -230,7 +235,7 @@ void SiteDispatcher::ClaimUnits(const RangeSet& units) {
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
   window_.RecordDelivery(update.removed_size);
-  session_.totals().duplicate_count += update.duplicate_count;
+  session_.totals().duplicate_count += static_cast<int64_t>(update.duplicate_count);
   ClaimUnits(update.added_units.Subtract(update.removed_units));
   state_.RemoveLease(update.saved_units);
 }
@@ -483,14 +488,18 @@ void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
       is_open ? selector_.SelectHealthCheck(breaker, session_.IsMasterResponsive(now), now) : RangeSet();
   if (!units) return;
   worker.is_running_canary = units->empty() && state_.canary();
-  if (worker.is_running_canary) units = RangeSet::Of(*state_.canary());
+  if (worker.is_running_canary) {
+    units = RangeSet::Of(*state_.canary());
+    // Already now, so that the master hears of it before it counts the result.
+    --session_.totals().duplicate_count;
+  }
   if (!units->empty()) AssignUnits(worker, *units, false, now);
 }
 
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
   // A damaged spool file takes the inputs of waiting units with it.
   if (!units.Subtract(state_.inputs().units()).empty()) {
-    if (std::exchange(worker.is_running_canary, false)) state_.SetCanary(std::nullopt);
+    if (EndCanaryWithoutResult(worker)) state_.SetCanary(std::nullopt);
     return state_.SetState(state_.GetWaitingUnits().Subtract(state_.inputs().units()), kReturning);
   }
   // An outage may have ended while the worker was idle.

@@ -54,6 +54,8 @@ class SiteDispatcher : private FailureTracker::Environment {
 
   void HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now);
   void HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now);
+  // Returns whether `worker` was running the canary.
+  bool EndCanaryWithoutResult(Worker& worker);
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
   void HandleFenceRequest(Worker& worker, const FenceRequest& request);

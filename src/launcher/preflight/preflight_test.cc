@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "datatype/field_attributes.h"
+
 namespace metacomm {
 namespace {
 
@@ -24,6 +26,18 @@ TEST(PreflightTest, ProjectionIsLimitedByTheMeasuredLink) {
   trials[1].compression = {2, {{"depth", 0.001}}, 6};
   EXPECT_THAT(FormatProjection(config, trials), testing::EndsWith("8.00 after, 100% of its bandwidth\n"));
   EXPECT_EQ(FormatProjection(config, {{.status = status}}), "");
+}
+
+TEST(PreflightTest, AdvisesNoPrecisionForCoordinates) {
+  const TypePtr number = Type::MakeScalar(CType::kDouble, GetNativeAbi());
+  const TypePtr type = Type::MakeRecord(
+      {{"depth", number},
+       {.name = "depth.x", .type = number, .attributes = {{kCoordinateOfAttribute, "depth"}}}});
+  const std::array values = {1.5, 740005.0};
+  const SharedBytes result =
+      SharedBytes::Copy({reinterpret_cast<const uint8_t*>(values.data()), sizeof values});
+  EXPECT_THAT(EstimateCompression(type, {result, result}).precisions,
+              testing::ElementsAre(testing::Key("depth")));
 }
 
 }  // namespace

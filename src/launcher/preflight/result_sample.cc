@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "codec/result_codec.h"
+#include "datatype/field_attributes.h"
 #include "datatype/packed_value.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
@@ -77,7 +78,9 @@ CompressionEstimate EstimateCompression(const TypePtr& type, const std::vector<S
   CompressionEstimate estimate{.ratio = MeasureRatio(record, results)};
   for (size_t index = 0; index < fields.size(); ++index) {
     std::vector<double>& values = magnitudes[index];
-    if (values.empty() || fields[index].precision != 0) continue;
+    if (values.empty() || fields[index].precision != 0 ||
+        fields[index].attributes.contains(kCoordinateOfAttribute))
+      continue;
     const auto large_value =
         values.begin() + static_cast<ptrdiff_t>(kLargeValueQuantile * static_cast<double>(values.size()));
     std::ranges::nth_element(values, large_value);

@@ -8,11 +8,23 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "launcher/config/job_files.h"
 #include "launcher/supervisor/status_reader.h"
 #include "status/status_text.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
+namespace {
+
+// Such a job has no other host that could take over.
+bool RunsOnOneHost(const Path& output_directory) {
+  return std::ranges::all_of(
+      ReadJobDescription(FindJobDirectory(output_directory)).sites, [](const SiteDescription& site) {
+        return site.gateways.empty() || site.gateways.front().site_address.host == "127.0.0.1";
+      });
+}
+
+}  // namespace
 
 Console::Console(Path output_directory, ConsoleLevel level)
     : output_directory_(std::move(output_directory)),
@@ -85,7 +97,8 @@ void Console::ShowTakeover(const JobStatus& status, TimePoint now) {
   if (status.takeover.is_available || status.state != JobState::kRunning) takeover_time_ = now;
   const bool is_settled = status.takeover.is_available || now - takeover_time_ >= kSettlingTime;
   if (is_settled &&
-      std::exchange(shown_availability_, status.takeover.is_available) != status.takeover.is_available)
+      std::exchange(shown_availability_, status.takeover.is_available) != status.takeover.is_available &&
+      (status.takeover.is_available || !RunsOnOneHost(output_directory_)))
     PrintMessage(FormatTakeover(status.takeover));
 }
 

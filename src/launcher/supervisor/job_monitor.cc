@@ -325,6 +325,18 @@ std::map<std::string, std::string> JobMonitor::ListPendingReasons() const {
   return reasons;
 }
 
+std::map<std::string, std::string> JobMonitor::ListRequestFailures() const {
+  std::map<std::string, std::string> failures;
+  for (const auto& [key, group] : groups_) {
+    if (key.first != ProcessRole::kAllocation) continue;
+    for (const auto& [index, entry] : group) {
+      if (entry.state.failure_count > 0 && failures[key.second].empty())
+        failures[key.second] = entry.state.failure;
+    }
+  }
+  return failures;
+}
+
 LostSites JobMonitor::ListLostSites() const {
   for (const auto& [key, group] : groups_) {
     if (key.first == ProcessRole::kMaster) return group.at(kMasterRank).state.lost_sites;

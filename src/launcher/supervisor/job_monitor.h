@@ -55,6 +55,9 @@ class JobMonitor {
   std::vector<ProcessStatus> ListProcesses() const;
   // By site: why Slurm has not granted an allocation.
   std::map<std::string, std::string> ListPendingReasons() const;
+  // By site whose latest requests for an allocation have failed: the last cause, or "" during another
+  // request.
+  std::map<std::string, std::string> ListRequestFailures() const;
   LostSites ListLostSites() const;
   // 0 if the master has not been started here.
   Incarnation GetMasterIncarnation() const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <list>
+#include <thread>
 
 #include "base/system/executable.h"
 #include "ensemble/identity/process_code.h"
@@ -290,6 +291,11 @@ int StartMaster(const ManualStartOptions& options) {
 
 int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_rank,
                  std::optional<uint32_t> worker_count) {
+  // A starting `metacomm run` writes table_program, the workers' command, before the job's description.
+  const Path output_directory = options.job;
+  while (!exists(output_directory / kJobDirectory / kJobFile) &&
+         FindLockHolder(output_directory / kLauncherLock))
+    std::this_thread::sleep_for(50ms);
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
   const SiteDescription& site = SelectSite(job, options.site);
   const uint32_t count = worker_count.value_or(CountAutomaticWorkers(site.cores_per_worker));

@@ -161,6 +161,13 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
     ApplyUnreportedLimit(output_directory, status);
     ApplyPendingRetries(output_directory, status);
   }
+  // The report is that of the previous run's master.
+  if (status.state == JobState::kStarting && status.incarnation != 0 &&
+      (!status.started_at || status.updated_at < *status.started_at)) {
+    ReadCountsFromLog(output_directory, status);
+    status.message.clear();
+  }
+  if (status.state == JobState::kStarting) ApplyPendingRetries(output_directory, status);
   AddDiskWarning(output_directory, status);
   status.takeover = ReadTakeoverStatus(output_directory, job, HasEnded(status.state));
   if (status.state == JobState::kInterrupted && MayHaveGoneOnElsewhere(output_directory)) {

@@ -57,6 +57,7 @@ RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
           .started_at = started_at_,
           .notified = notified_,
           .pending_reasons = monitor.ListPendingReasons(),
+          .request_failures = monitor.ListRequestFailures(),
           .lost_sites = monitor.ListLostSites()};
 }
 

@@ -22,9 +22,11 @@ export function createSvg(tag, attributes, ...children) {
 }
 
 // Leaves equal text in place, so that a selection survives the refresh.
-export function setText(id, text) {
-  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+export function replaceText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
 }
+
+export const setText = (id, text) => replaceText(getElement(id), text);
 
 export function setNotice(id, text) {
   setText(id, text);

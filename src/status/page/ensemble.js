@@ -1,6 +1,7 @@
 // The section with a plot of the results so far: its requests, its controls, and zooming.
 
 import { createHtml, fetchJson, getElement, setText } from "./dom.js";
+import { formatQuantity } from "./format.js";
 import { MAX_LABEL_WIDTH, formatValue } from "./plot_frame.js";
 import { MAP_HEIGHT, drawBands, drawHistogram, drawMap } from "./plots.js";
 
@@ -9,7 +10,7 @@ const MIN_DRAG_PIXELS = 6;
 const HINT = "Point at the plot to read values, and drag to zoom.";
 
 const section = getElement("ensemble");
-const [fieldInput, layerInput, thresholdInput] = section.querySelectorAll("select, input");
+const [fieldInput, layerInput, thresholdInput, missingInput] = section.querySelectorAll("select, input");
 const canvas = section.querySelector("canvas");
 const caption = section.querySelector("figcaption");
 const selection = getElement("ensemble-selection");
@@ -17,13 +18,14 @@ let requestCount = 0;
 let zoom = {};
 let timer, shownPlot, drawing, drawnWidth, dragStart;
 
-function describeSubject({ exceedance, threshold, percentiles, edges, counts, units, columns, member_count: memberCount }) {
+function describeSubject({ exceedance, threshold, percentiles, edges, counts, range, units, columns, member_count: memberCount }) {
   const unitText = units ? ` ${units}` : "";
   if (percentiles) {
-    // One outlier widens the bins, so they alone do not give enough digits.
-    const format = (value) => (value === null ? "not finite" : formatValue(value, Math.min((edges[1] - edges[0]) / 100, Math.abs(value) / 100 || 1)));
+    const resolution = Math.min(edges[1] - edges[0], percentiles[4] - percentiles[0] || Infinity) / 100;
+    const format = (value) => (value === null ? "not finite" : formatValue(value, Math.min(Math.abs(resolution), Math.abs(value) / 100 || 1)));
     const omittedCount = counts.reduce((remainder, count) => remainder - count, memberCount);
-    const note = omittedCount > 0 ? `; ${formatValue(omittedCount, 1)} values are missing, not finite or beyond the axis` : "";
+    const omitted = `${formatQuantity(omittedCount, "value")} ${omittedCount === 1 ? "is" : "are"} missing, not finite or beyond the axis`;
+    const note = omittedCount > 0 ? `; ${omitted}, and the range is ${range.map(format).join(" to ")}` : "";
     return `Distribution: median ${format(percentiles[2])}${unitText}, 5–95% from ${format(percentiles[0])} to ${format(percentiles[4])}${note}`;
   }
   const subject = exceedance ? `Share of members above ${threshold}${unitText}` : "Median, 25–75% and 5–95% bands";
@@ -37,15 +39,21 @@ function describePlot(plot) {
   const bias = plot.saved_count + plot.failed_count < plot.unit_count
     ? " The others may differ: long members may be over-represented or still missing."
     : "";
-  return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${count(plot.unit_count)} members.${bias}`;
+  return `${describeSubject(plot)}. From ${sample}${count(plot.saved_count)} saved of ${formatQuantity(plot.unit_count, "member")}.${bias}`;
 }
 
-function renderPlot({ fields, plot }) {
+function renderPlot({ fields, plot, field = plot?.field, refusal }) {
   section.hidden = fields.length === 0;
   if ([...fieldInput.options].map((option) => option.value).join() !== fields.join()) {
-    fieldInput.replaceChildren(...fields.map((name) => new Option(name, name, false, name === plot?.field)));
+    fieldInput.replaceChildren(...fields.map((name) => new Option(name, name, false, name === field)));
   }
-  if (!plot) return;
+  for (const element of section.querySelectorAll(".plot, #ensemble-legend, output")) element.hidden = !plot;
+  if (!plot) {
+    shownPlot = drawing = undefined;
+    thresholdInput.parentElement.hidden = layerInput.parentElement.hidden = true;
+    caption.textContent = refusal ? `No plot. “metacomm summarize” says: ${refusal}.` : "No saved member has a value.";
+    return;
+  }
   thresholdInput.parentElement.hidden = !plot.exceedance;
   layerInput.parentElement.hidden = plot.layer_count === 1;
   layerInput.max = plot.layer_count - 1;
@@ -71,9 +79,9 @@ async function refreshPlot() {
   clearTimeout(timer);
   const requestIndex = ++requestCount;
   const startTime = performance.now();
-  const width = canvas.parentElement.clientWidth || document.body.clientWidth - 80;
+  const width = section.querySelector("figure").clientWidth || document.body.clientWidth - 80;
   const pixelCounts = { x_pixels: Math.max(width - MAX_LABEL_WIDTH, 1), y_pixels: MAP_HEIGHT };
-  const query = { field: fieldInput.value, layer: layerInput.value || 0, threshold: thresholdInput.value || 0, ...pixelCounts, ...zoom };
+  const query = { field: fieldInput.value, layer: layerInput.value || 0, threshold: thresholdInput.value || 0, missing_as: missingInput.value, ...pixelCounts, ...zoom };
   try {
     const reply = await fetchJson(`ensemble.json?${new URLSearchParams(query)}`);
     if (requestIndex === requestCount) renderPlot(reply);
@@ -128,7 +136,7 @@ fieldInput.addEventListener("change", () => {
   setText("ensemble-readout", HINT);
   setZoom({});
 });
-for (const input of [layerInput, thresholdInput]) input.addEventListener("change", refreshPlot);
+for (const input of [layerInput, thresholdInput, missingInput]) input.addEventListener("change", refreshPlot);
 new ResizeObserver(() => canvas.parentElement.clientWidth !== drawnWidth && requestAnimationFrame(drawPlot)).observe(canvas.parentElement);
 setText("ensemble-readout", HINT);
 refreshPlot();

@@ -1,9 +1,9 @@
 // The groups of failed units. The members of a group are fetched when it is opened.
-import { createHtml, fetchJson, getElement, setText } from "./dom.js";
+import { createHtml, fetchJson, getElement, replaceText, setText } from "./dom.js";
 import { formatNumber, formatQuantity } from "./format.js";
 
-// Adds the next page of the group's members to its table or, with `isRefresh`, those that the first page has gained.
-// The rows that are shown stay, and so does their scroll position.
+// Adds the next page of the group's members to its table or, with `isRefresh`, updates those of the first page.
+// The other rows stay, and so does their scroll position.
 async function loadMembers(details, isRefresh = false) {
   const [table, button] = [details.querySelector("table"), details.querySelector("button")];
   const body = table.tBodies[0];
@@ -15,6 +15,11 @@ async function loadMembers(details, isRefresh = false) {
     const page = await fetchJson(`failed_units.json?group=${details.dataset.unit}&first_unit=${firstUnit}`);
     const createCells = (tag, texts) => createHtml("tr", {}, ...texts.map((text) => createHtml(tag, {}, text)));
     table.tHead.replaceChildren(createCells("th", ["Unit", ...page.column_names, "Last host", "Message"]));
+    if (isRefresh) {
+      const unitIds = new Set(page.units.map(({ unit_id: unitId }) => unitId));
+      const lastUnitId = page.remaining_count > 0 ? page.units.at(-1).unit_id : Infinity;
+      for (const row of [...body.rows]) if (getUnitId(row) <= lastUnitId && !unitIds.has(getUnitId(row))) row.remove();
+    }
     const rows = new Map([...body.rows].map((row) => [getUnitId(row), row]));
     for (const unit of page.units.filter(({ unit_id: unitId }) => !rows.has(unitId))) {
       const nextRow = [...rows].find(([unitId]) => unitId > unit.unit_id)?.[1] ?? null;
@@ -35,8 +40,8 @@ function createGroup(group) {
   const details = createHtml(
     "details",
     { "data-key": group.key },
-    createHtml("summary", {}, createHtml("b", {}), " ", group.message.split("\n")[0]),
-    createHtml("pre", {}, `Unit ${group.unit_id}: ${group.message}`),
+    createHtml("summary", {}, createHtml("b", {}), " ", createHtml("span", {})),
+    createHtml("pre", {}),
     createHtml("div", { class: "members" }, createHtml("table", {}, createHtml("thead", {}), createHtml("tbody", {}))),
     button,
   );
@@ -60,12 +65,13 @@ function renderGroups({ groups, group_count: groupCount }) {
   const oldElements = new Map([...list.children].map((details) => [details.dataset.key, details]));
   const elements = groups.map((group) => {
     const details = oldElements.get(group.key) ?? createGroup(group);
+    const oldText = details.querySelector("summary").textContent + details.dataset.unit;
     details.dataset.unit = group.unit_id;
-    const count = details.querySelector("summary b");
-    const countText = formatQuantity(group.count, "unit");
+    replaceText(details.querySelector("summary b"), formatQuantity(group.count, "unit"));
+    replaceText(details.querySelector("summary span"), group.message.split("\n")[0]);
+    replaceText(details.querySelector("pre"), `Unit ${group.unit_id}: ${group.message}`);
     if (group.count < details.querySelector("tbody").rows.length) details.dispatchEvent(new Event("toggle"));
-    else if (count.textContent !== countText && details.open) loadMembers(details, true);
-    count.textContent = countText;
+    else if (details.open && oldText !== details.querySelector("summary").textContent + group.unit_id) loadMembers(details, true);
     return details;
   });
   if (elements.length !== list.children.length || elements.some((details, index) => details !== list.children[index])) {

@@ -19,7 +19,8 @@ export function formatValue(value, resolution) {
 }
 
 // Returns pairs of a value and its label.
-export function listTicks({ low, high, isInteger }, maxCount) {
+export function listTicks({ low, high, isInteger, labels }, maxCount) {
+  if (labels) return labels.filter((_, index) => index % Math.ceil(labels.length / maxCount) === 0);
   const span = Math.abs(high - low);
   const magnitude = 10 ** Math.floor(Math.log10(span / maxCount));
   const step = Math.max(magnitude * [1, 2, 5, 10].find((factor) => span / (factor * magnitude) <= maxCount), isInteger ? 1 : 0);
@@ -28,7 +29,8 @@ export function listTicks({ low, high, isInteger }, maxCount) {
   return values.map((value) => [value, formatValue(value, step)]);
 }
 
-// An axis has `low` at the left or bottom, `high`, `title` and `isInteger`. Without a size, the frame fills the width.
+// An axis has `low` at the left or bottom, `high`, `title`, and `isInteger` or else `labels` to choose its ticks from.
+// Without a size, the frame fills the width.
 // Returns the frame's context, its edges, and its mappings between values and pixels.
 export function drawFrame(canvas, x, y, { width, height = FRAME_HEIGHT } = {}) {
   const context = canvas.getContext("2d");
@@ -51,8 +53,9 @@ export function drawFrame(canvas, x, y, { width, height = FRAME_HEIGHT } = {}) {
   }
   Object.assign(context, { fillStyle: getColor("--muted"), textAlign: "center" });
   for (const [value, label] of listTicks(x, Math.max((right - left) / (measure(listTicks(x, 10)) + 50), 1))) {
+    const halfWidth = context.measureText(label).width / 2;
     context.fillRect(getX(value), bottom, 1, 4);
-    context.fillText(label, Math.min(getX(value), canvasWidth - context.measureText(label).width / 2), bottom + 17);
+    context.fillText(label, Math.min(Math.max(getX(value), halfWidth), canvasWidth - halfWidth), bottom + 17);
   }
   context.fillText(x.title, (left + Math.max(right, left + 100)) / 2, bottom + 36);
   context.save();

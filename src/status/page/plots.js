@@ -2,9 +2,14 @@
 
 import { FRAME_HEIGHT, MAX_LABEL_WIDTH, drawFrame, formatValue, getColor } from "./plot_frame.js";
 import { findRuns } from "./charts.js";
+import { labelCoordinate } from "./coordinates.js";
+import { formatQuantity } from "./format.js";
 
 export const MAP_HEIGHT = 1.4 * FRAME_HEIGHT;
 const MISSING_SHADE = [150, 150, 150];
+
+// The axis ends at the 5–95% band if the range of all members is this many times wider.
+const MAX_RANGE_RATIO = 10;
 
 const addUnits = (text, units) => (units ? `${text} (${units})` : text);
 
@@ -20,20 +25,37 @@ function findGroup({ begin, end, stride }, value) {
   return [index, first === last ? formatValue(first, 1) : `${formatValue(first, 1)}–${formatValue(last, 1)}`];
 }
 
-export function drawBands(canvas, { field, units, dimensions, columns, quantiles, minimum, maximum, lowest_medians: lowestMedians, member_count: memberCount, saved_count: savedCount }) {
+// Returns the least and the greatest value of `bands`, or zeros.
+function findRange(bands) {
+  const values = bands.flatMap(([, lows, highs]) => [...lows, ...highs]).filter((value) => value !== null);
+  return values.length > 0 ? [Math.min(...values), Math.max(...values)] : [0, 0];
+}
+
+function makeSeriesAxis(columns, dimensionName, coordinate) {
+  const axis = makeIndexAxis(columns, dimensionName, "array");
+  if (!coordinate) return axis;
+  const { labels, units } = labelCoordinate(coordinate);
+  return { ...axis, title: addUnits(dimensionName, units), labels: labels.map((label, index) => [columns.begin + index * columns.stride, label]) };
+}
+
+export function drawBands(canvas, { field, units, dimensions, columns, coordinate, quantiles, minimum, maximum, lowest_medians: lowestMedians, member_count: memberCount, saved_count: savedCount }) {
   const bands = [
     [memberCount < savedCount ? "range of the sample" : "all members", minimum, maximum, 0.1],
     ["5–95%", quantiles[0], quantiles[4], 0.22],
     ["25–75%", quantiles[1], quantiles[3], 0.3],
     ["median", lowestMedians, quantiles[2], 1],
   ];
-  const values = bands.flatMap(([, lows, highs]) => [...lows, ...highs]).filter((value) => value !== null);
-  const low = values.length > 0 ? Math.min(...values) : 0;
-  const high = Math.max(...values, low + (Math.abs(low) * 1e-12 || 1e-300));
+  const [fullRange, bandRange] = [findRange(bands), findRange(bands.slice(1))];
+  const isClipped = bandRange[1] > bandRange[0] && fullRange[1] - fullRange[0] > MAX_RANGE_RATIO * (bandRange[1] - bandRange[0]);
+  const [low, greatest] = isClipped ? bandRange : fullRange;
+  const high = Math.max(greatest, low + (Math.abs(low) * 1e-12 || 1e-300));
   const padding = high - low > 1e-300 && high - low > 2e-12 * Math.abs(low) ? 0.03 * (high - low) : (Math.abs(low) || 1) * 1e-3;
   const y = { low: low - padding, high: high + padding, title: addUnits(field, units) };
-  const frame = drawFrame(canvas, makeIndexAxis(columns, dimensions, "array"), y);
-  const { context, getX, getY } = frame;
+  const x = makeSeriesAxis(columns, dimensions, coordinate);
+  const frame = drawFrame(canvas, x, y);
+  const { context, getX, top, bottom } = frame;
+  const getY = (value) => Math.min(Math.max(frame.getY(value), top), bottom);
+  const format = (value) => formatValue(value, Math.min(y.high - y.low, Math.abs(value) || 1) / 1000);
   const getCenter = (index) => getX(Math.min(columns.begin + (index + 0.5) * columns.stride - 0.5, columns.end - 1));
   const color = getColor("--accent");
   Object.assign(context, { fillStyle: color, strokeStyle: color, lineJoin: "round", lineCap: "round" });
@@ -47,19 +69,20 @@ export function drawBands(canvas, { field, units, dimensions, columns, quantiles
       Object.assign(context, { globalAlpha: Math.min(opacity + 0.2, 1), lineWidth: opacity === 1 ? 2 : 1 }).stroke();
     }
   }
-  const describePoint = (x) => {
-    const [index, elements] = findGroup(columns, x);
-    const format = (value) => formatValue(value, Math.min(y.high - y.low, Math.abs(value) || 1) / 1000);
+  const describePoint = (position) => {
+    const [index, elements] = findGroup(columns, position);
     const parts = bands.filter(([, lows, highs]) => lows[index] !== null && highs[index] !== null).reverse().map(
       ([name, lows, highs]) => `${name} ${[...new Set([lows[index], highs[index]].map(format))].join(" to ")}`,
     );
-    return `Index ${elements}: ${parts.join("; ") || "no value"}`;
+    return `${x.labels ? `${x.labels[index][1]} (index ${elements})` : `Index ${elements}`}: ${parts.join("; ") || "no value"}`;
   };
-  return { frame, describePoint, legend: bands.map(([name, , , opacity]) => [name, color, Math.min(1.5 * opacity, 1)]) };
+  const legend = bands.map(([name, , , opacity]) => [name, color, Math.min(1.5 * opacity, 1)]);
+  if (isClipped) legend[0][0] += `: ${fullRange.map(format).join(" to ")}, beyond the axis`;
+  return { frame, describePoint, legend };
 }
 
-export function drawHistogram(canvas, { field, units, edges, counts }) {
-  const x = { low: edges[0], high: edges.at(-1), title: addUnits(field, units) };
+export function drawHistogram(canvas, { field, units, edges, counts, has_whole_numbers: isInteger }) {
+  const x = { low: edges[0], high: edges.at(-1), isInteger, title: addUnits(field, units) };
   const frame = drawFrame(canvas, x, { low: 0, high: Math.max(...counts, 1), isInteger: true, title: "members" });
   const { context, getX, getY, bottom } = frame;
   context.fillStyle = getColor("--accent");
@@ -68,9 +91,10 @@ export function drawHistogram(canvas, { field, units, edges, counts }) {
     context.fillRect(getX(edges[index]), bottom - height, getX(edges[index + 1]) - getX(edges[index]) - 1, height);
   });
   const describePoint = (value) => {
-    const index = Math.max(edges.findLastIndex((edge) => edge < value), 0);
-    const [first, last] = edges.slice(index, index + 2).map((edge) => formatValue(edge, (edges[1] - edges[0]) / 10));
-    return `${first} to ${last}: ${formatValue(counts[index] ?? 0, 1)} members`;
+    const index = Math.min(Math.max(edges.findLastIndex((edge) => edge < value), 0), counts.length - 1);
+    const bounds = isInteger ? [edges[index] + 0.5, edges[index + 1] - 0.5] : edges.slice(index, index + 2);
+    const texts = bounds.map((bound) => formatValue(bound, isInteger ? 1 : (edges[1] - edges[0]) / 10));
+    return `${[...new Set(texts)].join(" to ")}: ${formatQuantity(counts[index], "member")}`;
   };
   return { frame, describePoint, legend: [] };
 }

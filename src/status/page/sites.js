@@ -36,9 +36,9 @@ export function renderSites(status) {
   ];
   getElement("outages").replaceChildren(...notices.map((text) => createHtml("p", { class: "notice" }, text)));
   const formatWorkerTime = ({ worker_seconds: seconds }) =>
-    ["saved", "discarded", "idle"].map((kind) => `${formatNumber(seconds[kind] / 3600)} ${kind}`).join(", ");
+    ["saved", "discarded", "idle"].map((kind) => `${seconds[kind] < 0.05 ? "0 s" : formatDuration(seconds[kind])} ${kind}`).join(", ");
   const siteTimes = status.sites.length > 1 ? status.sites.map((site) => ` · ${site.name}: ${formatWorkerTime(site)}`) : [];
-  setText("worker-time", `Worker hours: ${formatWorkerTime(status)}${siteTimes.join("")}`);
+  setText("worker-time", `Worker time: ${formatWorkerTime(status)}${siteTimes.join("")}`);
   const formatHosts = (hosts) => hosts.join(", ") || "none";
   setText(
     "hosts",

@@ -156,6 +156,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes
     const bool was_killed = outcome_.has_killed_descendants || WasKilled(outcome_);
     // On a network file system, a file that is mapped cannot be removed.
     if (options_.kept_directory.empty()) outcome_ = {};
+    if (!result && !options_.kept_directory.empty()) fs::remove_all(options_.kept_directory);
     directories_.ClearAttempt();
     if (was_killed) {
       directories_.RenewPaths();
@@ -189,8 +190,8 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   if (keeps_output_links_) scratch.KeepOutputLinks();
   const std::vector<std::string> output_paths = collector_.ListPaths(unit_id, cells);
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
-  for (const auto& [path, header_line_count] : collector_.ListValuePaths(unit_id, cells))
-    scratch.MarkValueOutput(path, header_line_count);
+  for (const auto& [path, declaration] : collector_.ListValuePaths(unit_id, cells))
+    scratch.MarkValueOutput(path, declaration);
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
@@ -235,8 +236,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
     for (const std::string& target : targets) stager_.StopSharing(target);
     return std::nullopt;
   }
-  if (result.kind == Kind::kFailure && outcome_.is_success() && options_.kept_directory.empty() &&
-      scratch.NeedsOutputLinks()) {
+  if (result.kind == Kind::kFailure && outcome_.is_success() && scratch.NeedsOutputLinks()) {
     keeps_output_links_ = true;
     return std::nullopt;
   }

@@ -2,7 +2,6 @@
 # As in used_output_named_by_link_is_missing, for metacomm rerun.
 # Expected: exit status 0.
 # CONTROL=1 has no old results_v2/flow.txt.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir -p model/results_v2
