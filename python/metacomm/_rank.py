@@ -17,8 +17,10 @@ def run_rank() -> int:
     if os.environ["METACOMM_RANK"] != "0":
         if not HASH_SEED_VARIABLE.keys() <= os.environ.keys():  # A site's command_prefix has removed it.
             os.execve(sys.executable, sys.orig_argv, HASH_SEED_VARIABLE | dict(os.environ))
+        from ._template import serve_as_template
         from ._worker import run_worker
 
+        serve_as_template()
         run_worker(runs_script=False)
     status = library.mc_python_run_master(ctypes.c_double(IDLE_SECONDS))
     if status not in (SUCCESS, ERROR_UNIT_FAILED):

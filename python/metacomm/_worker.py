@@ -15,8 +15,9 @@ from ._function import command_line, loading
 from ._function.modules import source_finder
 from ._function.process_version import ProcessVersion
 from ._function.unpacking import unpack_function
-from ._library import ComputeFunction, PrepareFunction, check_status, library
+from ._library import ComputeFunction, PrepareFunction, ReplaceFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
+from ._template import write_template_request
 from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
 
 # The library keeps 16 KiB of a message, and the end of a traceback matters most.
@@ -171,6 +172,10 @@ def run_worker(runs_script: bool) -> NoReturn:
     share_script_definitions()
     mark_module_searches()
     worker = Worker()
-    callbacks = PrepareFunction(worker.prepare_call), ComputeFunction(worker.compute_result)
+    callbacks = (
+        PrepareFunction(worker.prepare_call),
+        ComputeFunction(worker.compute_result),
+        ReplaceFunction(write_template_request if not runs_script else lambda: None),
+    )
     check_status(library.mc_python_run_worker(*callbacks, runs_script))
     raise AssertionError("mc_python_run_worker returned")

@@ -67,6 +67,16 @@ class ProcessRecord {
   void SetAborted() { page_[kAbortedOffset] = 1; }
   void SetExitReason(ExitReason reason) { page_[kExitReasonOffset] = static_cast<uint8_t>(reason); }
 
+  // For a process that forks the rank's workers. After one has asked to be restarted, this announces another
+  // with the next incarnation. Returns false if the process must end instead.
+  bool BeginSuccessor() {
+    if (GetExitReason() != ExitReason::kRestart || IsFinished() || GetSuccessorCount() == UINT8_MAX)
+      return false;
+    SetExitReason(ExitReason::kNone);
+    page_[kSuccessorCountOffset] = GetSuccessorCount() + 1;
+    return true;
+  }
+
   void SetMasterFault(MasterFault fault) { page_[kMasterFaultOffset] = static_cast<uint8_t>(fault); }
   // A master calls this at each commit while it serves.
   void CountHeartbeat() { page_[kHeartbeatOffset] = page_[kHeartbeatOffset] % 255 + 1; }
@@ -100,6 +110,7 @@ class ProcessRecord {
   std::optional<uint64_t> GetRunningUnit() const;
   bool IsRunningSideEffects() const { return page_[kRunningSideEffectsOffset] != 0; }
   bool HasRunSideEffects() const { return page_[kHasSideEffectsOffset] != 0; }
+  uint8_t GetSuccessorCount() const { return page_[kSuccessorCountOffset]; }
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
   ExitReason GetExitReason() const { return static_cast<ExitReason>(page_[kExitReasonOffset]); }
@@ -119,6 +130,7 @@ class ProcessRecord {
     kExitReasonOffset,
     kHasSideEffectsOffset,
     kRunningSideEffectsOffset,
+    kSuccessorCountOffset,
     kUnitOffset = 8,
     kHeartbeatOffset = 16,
     kMasterFaultOffset,

@@ -130,3 +130,25 @@ def test_process_is_replaced_once_the_checks_of_its_files_outweigh_its_work(run_
             process_id = pool.submit(find_gauges, 10000).result()
             assert any(pool.submit(find_gauges, 0).result() != process_id for _ in range(5000))
     """)
+
+
+def test_forked_worker_is_reported_like_any_other(workspace, run_script):
+    source = """
+import numpy, os
+SCALE = 1
+
+def get_parent_id(dies):
+    return os.abort() if dies else SCALE and os.getppid()
+"""
+    workspace.write_file("basin.py", source)
+    workspace.write_file("job.toml", 'max_attempts = 1\n[[site]]\nname = "lab"\nworkers = 1\n')
+    run_script("""
+        import basin
+
+        with metacomm.Pool(output="output", config="job.toml") as pool:
+            parent_ids = [pool.submit(basin.get_parent_id, False).result() for basin.SCALE in range(1, 6)]
+            assert parent_ids[0] != parent_ids[1] and len(set(parent_ids[1:])) < 4, parent_ids
+            assert "signal 6" in str(pool.submit(basin.get_parent_id, True).exception())
+            assert pool.submit(basin.get_parent_id, False).result() != parent_ids[-1]
+    """)
+    assert "worker deaths 1," in workspace.run_metacomm("status", "output", expected_status=None).stdout

@@ -307,3 +307,65 @@ def test_caches_of_files_give_what_cleared_ones_do(workspace, run_script, seed):
     # Without the script's own check, only the workers' replacement gives the right values.
     workspace.write_file("job.toml", 'result_tolerance = inf\n[[site]]\nname = "lab"\nworkers = 2\n')
     run_script(CACHING_SCRIPT, seed)
+
+
+RESULT_MODULE = """
+SCALE, SETTINGS, DEPTHS = 1, {"rain": 1}, [1]
+
+def get_rain():
+    return SETTINGS["rain"]
+
+class Scaled:
+    def __call__(self):
+        return SCALE
+
+class Rained:
+    def __call__(self):
+        return get_rain()
+
+class Derived(Rained):
+    def __init__(self):
+        self.depth = DEPTHS[0]
+
+RESULTS = {
+    "method": (Scaled, "SCALE"),
+    "helper of a method": (Rained, "SETTINGS"),
+    "inherited method": (Derived, "SETTINGS"),
+    "lambda": (lambda: lambda: SCALE + DEPTHS[0], None),
+    "helper of a lambda": (lambda: lambda: get_rain(), "SETTINGS"),
+}
+
+def set_variables(names, value):
+    global SCALE
+    SCALE = value if "SCALE" in names else 1
+    SETTINGS["rain"] = value if "SETTINGS" in names else 1
+    DEPTHS[0] = value if "DEPTHS" in names else 1
+
+def make_result(kind, names):
+    set_variables(names, 2)
+    return RESULTS[kind][0]()
+"""
+
+RESULT_SCRIPT = """
+    import basin, random
+
+    generator = random.Random(int(sys.argv[1]))
+    with metacomm.Pool(config="job.toml") as pool:
+        for step in range(15):
+            kind = generator.choice(list(basin.RESULTS))
+            names = generator.sample(["SCALE", "SETTINGS", "DEPTHS"], generator.randrange(3))
+            expected = basin.make_result(kind, names)()
+            basin.set_variables((), 1)
+            future, read_name = pool.submit(basin.make_result, kind, names), basin.RESULTS[kind][1]
+            if read_name in names:
+                assert f"reads basin.{read_name}, which" in str(future.exception()), (kind, names)
+            else:
+                assert future.result()() == expected, (kind, names)
+"""
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_result_behaves_as_after_a_direct_call_or_is_refused(workspace, run_script, seed):
+    workspace.write_file("basin.py", RESULT_MODULE)
+    workspace.write_file("job.toml", 'max_attempts = 1\n[[site]]\nname = "lab"\nworkers = 2\n')
+    run_script(RESULT_SCRIPT, seed)

@@ -24,18 +24,15 @@ using namespace std::string_literals;
 using PrepareFunction = void (*)(const char* header, const mc_array* function, const mc_array* shared_inputs);
 // Must call mc_python_set_result, mc_python_set_failure or mc_python_replace_process.
 using ComputeFunction = void (*)(const void* input, size_t size);
+// Precedes the end of a process that another one must replace.
+using ReplaceFunction = void (*)();
 
 constexpr Duration kProcessStartTime = 500ms;
 
-// The unit returns to its dispatcher, and the agent starts this rank again.
-ExecutionOutcome RequestNewProcess() {
-  ProcessRecord::Attach().SetExitReason(ExitReason::kRestart);
-  return {ExecutionOutcome::Kind::kUnstarted};
-}
-
 class CallWorker {
  public:
-  CallWorker(PrepareFunction prepare, ComputeFunction compute) : prepare_(prepare), compute_(compute) {}
+  CallWorker(PrepareFunction prepare, ComputeFunction compute, ReplaceFunction replace)
+      : prepare_(prepare), compute_(compute), replace_(replace) {}
 
   EnsembleDefinition MakeDefinition() {
     EnsembleDefinition ensemble;
@@ -60,6 +57,13 @@ class CallWorker {
   }
 
   void SetOutcome(ExecutionOutcome outcome) { outcome_ = std::move(outcome); }
+
+  // The unit returns to its dispatcher, and this rank is started again.
+  ExecutionOutcome RequestNewProcess() const {
+    replace_();
+    ProcessRecord::Attach().SetExitReason(ExitReason::kRestart);
+    return {ExecutionOutcome::Kind::kUnstarted};
+  }
 
  private:
   void AcceptSharedInput(const TypePtr& type, ByteView packed) {
@@ -130,6 +134,7 @@ class CallWorker {
 
   const PrepareFunction prepare_;
   const ComputeFunction compute_;
+  const ReplaceFunction replace_;
   CallDefinition first_definition_;
   SharedBytes shared_inputs_;
   SharedBytes changed_definition_;
@@ -148,9 +153,10 @@ CallWorker* running_worker = nullptr;
 extern "C" {
 
 // Exits the process at the end of the ensemble. Unless `runs_script`, its arguments are metacomm's own.
-int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute, int runs_script) {
+int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute, ReplaceFunction replace,
+                         int runs_script) {
   return GuardApiCall([&] {
-    running_worker = new CallWorker(prepare, compute);
+    running_worker = new CallWorker(prepare, compute, replace);
     EnsembleDefinition ensemble = running_worker->MakeDefinition();
     // Those do not affect results, so they keep the value that the logs of earlier releases have.
     if (runs_script == 0)
@@ -184,10 +190,14 @@ int mc_python_set_failure(const char* message, int is_host_fault) {
 
 int mc_python_replace_process() {
   return GuardApiCall([&] {
-    running_worker->SetOutcome(RequestNewProcess());
+    running_worker->SetOutcome(running_worker->RequestNewProcess());
     return MC_SUCCESS;
   });
 }
+
+// These two are for python/metacomm/_template.py, whose children inherit the record.
+void mc_python_attach_record() { ProcessRecord::Attach().SetMode(ProcessMode::kEnsemble); }
+int mc_python_begin_successor() { return ProcessRecord::Attach().BeginSuccessor() ? 1 : 0; }
 
 int mc_python_begin_module_search() { return Observer::GetInstance().BeginModuleSearch() ? 1 : 0; }
 void mc_python_end_module_search() { Observer::GetInstance().EndModuleSearch(); }

@@ -45,6 +45,7 @@ struct NodeAgent::Process {
   TimePoint start_time;
   std::optional<RemainingProcesses> remaining_processes;  // After its exit.
   StartupWatchdog startup_watchdog;
+  uint8_t successor_count = 0;      // See ProcessRecord::BeginSuccessor.
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
   bool is_completing_unit = false;  // One with side effects, after the end of the job.
@@ -294,6 +295,7 @@ void NodeAgent::StartProcess(Process& process) {
   for (const auto& pipe : process.pipes) pipe->Flush(true);
   process.pipes.clear();
   process.record.reset();
+  process.successor_count = 0;
   process.start_time = GetMonotonicTime();
   process.startup_watchdog = {};
   const bool may_replay = state.is_reissued && (state.incarnation != 0 || process.is_requested_start);
@@ -513,6 +515,13 @@ void NodeAgent::ScheduleRestart(Process& process) {
 
 void NodeAgent::ReadRecord(Process& process) {
   if (!process.record) return;
+  for (; process.successor_count < process.record->GetSuccessorCount(); ++process.successor_count) {
+    if (site_client_)
+      site_client_->ReportExit(
+          {.rank = process.state.index, .incarnation = process.state.incarnation, .is_requested = true});
+    ++process.state.incarnation;
+    callbacks_.on_state(process.state);
+  }
   if (process.holder_slot && process.holder_slot->UpdateProcessState(process.state))
     callbacks_.on_state(process.state);
   if (IsService(process.state.role) && !process.state.is_finished && process.record->IsFinished()) {
