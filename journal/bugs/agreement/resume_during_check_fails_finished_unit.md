@@ -14,10 +14,7 @@ The member is unsaved, and its repetition may have damaged its files, so the res
 
 ## Fix
 
-Open: a killed repetition reports nothing, so saving the first result could keep a truncated file. Any member of this
-model that is cancelled after it has created its report fails in the same way.
-
-To avoid it: remove the member's report, and retry it.
+A repetition passes the unit's [fence](../../fences.md), so the log shows whether it has touched the files. If not, the held result is saved.
 
 ## Cost
 

@@ -9,6 +9,7 @@
 #include "ensemble/observer/observer.h"
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
+#include "upgrade/pending_rewrites.h"
 
 namespace metacomm {
 
@@ -165,6 +166,8 @@ void ExperimentGuard::ApplyRetries() {
 
 void ExperimentGuard::ResolveSavedResults() {
   const LogState& state = log_.state();
+  if (const std::optional<RetryRequest> retry = upgrade::MakeRewriteRetry(state))
+    BeginGeneration(PlanRetry(state, *retry).generation);
   DisputeInterruptedChecks(log_, ComputeMasterEnvironmentId(context_));
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (state.steering.acceptance_id != 0) {

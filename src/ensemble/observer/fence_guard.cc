@@ -117,6 +117,7 @@ bool FenceGuard::AdmitDescriptorWrite(const std::string& resolved_path) {
 }
 
 bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access) {
+  if (access == FileAccess::kExtend && page_.execution.is_check) return true;
   if (fence_directories_.size() >= kMaxCachedDirectoryCount) fence_directories_.clear();
   const auto [entry, is_new] =
       fence_directories_.try_emplace(resolved_path.substr(0, resolved_path.rfind('/')));

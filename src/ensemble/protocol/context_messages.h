@@ -23,7 +23,8 @@ struct ContextTask {
   bool is_exclusive = false;  // If it is repeated, it stays with its worker, or fails if it has none.
   bool is_probe = false;      // It only asks for the ContextActivity.
   SharedBytes tail;           // The packed input.
-  METACOMM_FIELDS(id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
+  uint64_t launch_epoch = 0;  // As in LogState.
+  METACOMM_FIELDS(launch_epoch, id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
 };
 
 struct ContextActivity {

@@ -14,7 +14,8 @@ struct FenceRequest {
   // Of the token that blocks it.
   uint32_t blocker_epoch = 0;
   SiteIndex blocker_site = 0;
-  METACOMM_FIELDS(unit_id, generation, execution_id, blocker_epoch, blocker_site)
+  bool is_check = false;  // The execution is a ContextTask, which needs no lease.
+  METACOMM_FIELDS(unit_id, generation, execution_id, blocker_epoch, blocker_site, is_check)
 };
 
 // The answer, once the log has the epoch. There is no refusal: the execution waits, or its lease ends.

@@ -242,16 +242,18 @@ void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
 
 // The master decides between sites, and the dispatcher between its own executions.
 void SiteDispatcher::HandleFenceRequest(Worker& worker, const FenceRequest& request) {
-  if (!state_.leases().units().Contains(request.unit_id)) return StopWorker(worker);
-  // If the worker gives up the unit, it runs behind the queue.
-  worker.copied_units.Insert(request.unit_id);
+  if (!request.is_check) {
+    if (!state_.leases().units().Contains(request.unit_id)) return StopWorker(worker);
+    // If the worker gives up the unit, it runs behind the queue.
+    worker.copied_units.Insert(request.unit_id);
+  }
   const auto may_deliver = [&](const auto& entry) {
     const Worker& other = entry.second;
     return other.units.Contains(request.unit_id) &&
            (!other.fence_request || other.fence_request->unit_id != request.unit_id);
   };
-  if (state_.SelectUnfinished(RangeSet::Of(request.unit_id)).empty() ||
-      std::ranges::any_of(pool_.workers(), may_deliver))
+  if (!request.is_check && (state_.SelectUnfinished(RangeSet::Of(request.unit_id)).empty() ||
+                            std::ranges::any_of(pool_.workers(), may_deliver)))
     return;
   std::vector<FenceRequest>& requests = session_.pending_report().fence_requests;
   std::erase_if(requests, [&](const FenceRequest& other) { return other.unit_id == request.unit_id; });

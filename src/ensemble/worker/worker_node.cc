@@ -411,9 +411,17 @@ void WorkerNode::RecordUnobserved() {
   if (!std::exchange(is_unobserved_, true)) must_report_ = needs_flush_ = true;
 }
 
+void WorkerNode::BeginCheck(const ContextTask& task, TimePoint now) {
+  CloseBatch();
+  batch_prototype_.generation = ensemble_.generation;
+  checked_unit_ = task.unit_id;
+  launch_epoch_ = std::max(launch_epoch_, task.launch_epoch);
+  start_time_ = now;
+}
+
 void WorkerNode::SetFenceStatus(const FenceStatus& status, TimePoint now) {
   const bool had_request = fence_wait_ && fence_wait_->request;
-  if (!running_unit_ || !status.is_waiting) {
+  if (!GetFencedUnit() || !status.is_waiting) {
     fence_wait_.reset();
   } else {
     if (!fence_wait_) {
@@ -427,8 +435,8 @@ void WorkerNode::SetFenceStatus(const FenceStatus& status, TimePoint now) {
     RecordSideEffects();
     fence_wait_->request.reset();
     if (status.blocker_epoch >= std::max(fence_wait_->granted_epoch, 1U)) {
-      fence_wait_->request = {*running_unit_, batch_prototype_.generation, fence_wait_->execution_id,
-                              status.blocker_epoch, status.blocker_site};
+      fence_wait_->request = {*GetFencedUnit(),     batch_prototype_.generation, fence_wait_->execution_id,
+                              status.blocker_epoch, status.blocker_site,         !running_unit_};
     }
   }
   if (fence_wait_ && fence_wait_->request) {

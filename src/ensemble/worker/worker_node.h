@@ -84,9 +84,15 @@ class WorkerNode {
   // The units have side effects that no observer sees.
   void RecordUnobserved();
   bool PresumesSideEffects() const { return has_side_effects_ || site_presumes_side_effects_; }
+  // Until EndCheck, the next three methods apply to the task's execution.
+  void BeginCheck(const ContextTask& task, TimePoint now);
+  void EndCheck() {
+    checked_unit_.reset();
+    fence_wait_.reset();
+  }
   FenceExecution DescribeExecution() const {
-    return {ensemble_.discards.GetUnitGeneration(running_unit_.value()), launch_epoch_,
-            batch_prototype_.site};
+    return {ensemble_.discards.GetUnitGeneration(GetFencedUnit().value()), launch_epoch_,
+            batch_prototype_.site, !running_unit_};
   }
   // Precedes each Tick. No timeout applies while the unit waits, but a blocked one is abandoned in the end.
   void SetFenceStatus(const FenceStatus& status, TimePoint now);
@@ -131,6 +137,7 @@ class WorkerNode {
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   // Returns the unit that was running.
   uint64_t EndExecution();
+  std::optional<uint64_t> GetFencedUnit() const { return running_unit_ ? running_unit_ : checked_unit_; }
   void SendDelayedReturn();
   Duration GetRunningTime() const;
   Duration GetMaxTickInterval() const;
@@ -183,7 +190,7 @@ class WorkerNode {
   };
   std::deque<QueuedBlock> queue_;
   uint64_t queued_count_ = 0;
-  std::optional<uint64_t> running_unit_;
+  std::optional<uint64_t> running_unit_, checked_unit_;
   SharedBytes running_payload_;  // Owns the running unit's input.
   TimePoint start_time_;
   TimePoint end_time_, busy_since_;     // Of the latest success, and of the units that ran back to back.

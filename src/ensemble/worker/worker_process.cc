@@ -209,6 +209,18 @@ class WorkerProcess : private WorkerEnvironment {
            node_.IsDrained();
   }
 
+  void FollowFence() {
+    node_.SetFenceStatus(Observer::GetInstance().UpdateFence(node_.granted_epoch()), GetMonotonicTime());
+  }
+
+  // The node has no ticks during a ContextTask.
+  void ScheduleCheckTick() {
+    check_timer_ = loop_.StartTimer(WorkerNode::kTickInterval, [this] {
+      ScheduleCheckTick();
+      Update([&] { FollowFence(); });
+    });
+  }
+
   [[gnu::hot]] void ScheduleTick() {
     if (!node_.NeedsTick() || tick_interval_ <= node_.GetTickInterval()) return;
     if (tick_interval_ != Duration::max()) loop_.CancelTimer(tick_timer_);
@@ -218,9 +230,8 @@ class WorkerProcess : private WorkerEnvironment {
       RestoreDrainHandler();
       if (Observer::GetInstance().HasFixedOutputPath()) node_.RecordSideEffects();
       Update([&] {
-        const TimePoint now = GetMonotonicTime();
-        node_.SetFenceStatus(Observer::GetInstance().UpdateFence(node_.granted_epoch()), now);
-        node_.Tick(now);
+        FollowFence();
+        node_.Tick(GetMonotonicTime());
       });
     });
   }
@@ -361,6 +372,9 @@ class WorkerProcess : private WorkerEnvironment {
         !ensemble_.isolates_units)
       return node_.BeginDrain();
     node_.SetBusy(true);
+    node_.BeginCheck(task, GetMonotonicTime());
+    Observer::GetInstance().BeginFence(node_.DescribeExecution());
+    ScheduleCheckTick();
     FlushFromComputeThread();
     const auto timer =
         loop_.StartTimer(unit_timeout_.value_or(365 * 24h), [this] { Update([&] { node_.BeginDrain(); }); });
@@ -381,6 +395,9 @@ class WorkerProcess : private WorkerEnvironment {
     const bool has_gained_code = code_.UpdateFingerprint();
     lock.lock();
     loop_.CancelTimer(timer);
+    loop_.CancelTimer(check_timer_);
+    node_.EndCheck();
+    EndFence(false);
     if (has_gained_code && !RequestAdmission(lock, node_.ensemble().hash, code_.fingerprint()))
       sample.reset();
     ApplyObservation(lock);
@@ -513,7 +530,7 @@ class WorkerProcess : private WorkerEnvironment {
   bool is_computing_ = false;
   bool is_awaiting_verdict_ = false;
   uint64_t deferred_hash_ = 0;  // Of the description for which units run before the verdict.
-  EventLoop::TimerId tick_timer_;
+  EventLoop::TimerId tick_timer_, check_timer_;
   Duration tick_interval_ = Duration::max();  // Of tick_timer_, while it runs.
 };
 

@@ -98,8 +98,11 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   SessionId session = record.session.value();
   session.index = kAdmissionSessionIndex;
+  if (task.id != 0) task_units_.Insert(task.unit_id);
+  ContextTask sent_task = task;
+  sent_task.launch_epoch = log_.state().launch_epoch;
   // The next master must know of a repeated unit.
-  run_when_durable_([this, index = record.gateway_index, session, task] {
+  run_when_durable_([this, index = record.gateway_index, session, task = std::move(sent_task)] {
     environment_.Send(index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});
   });
 }
@@ -109,6 +112,10 @@ void ContextService::RevokeAdmissions() {
 }
 
 void ContextService::DiscardExecutions(uint64_t unit_id) {
+  // The repetition of an earlier master has needed an epoch to change the files of the held result.
+  if (!task_units_.Contains(unit_id) && !log_.state().fence_epochs.contains(unit_id) &&
+      files_.unobserved_sites().empty())
+    return;
   begin_generation_(
       {.revision = log_.state().generations.GetRevision(), .discarded_units = RangeSet::Of(unit_id)});
 }

@@ -55,6 +55,7 @@ class ContextService : private ContextChecker::Environment {
   ContextChecker::Reference reference_;  // While its input is being made.
   SpillBuffer spill_buffer_{context_.data_directory};
   std::optional<TaskThread> reader_thread_;
+  RangeSet task_units_;  // This master has sent a task for each.
 };
 
 // Identifies the environment of this process.

@@ -7,14 +7,17 @@ uint32_t FenceArbiter::GetLoggedEpoch(uint64_t unit_id) const {
   return entry != log_.fence_epochs.end() ? entry->second : 0;
 }
 
-std::optional<uint32_t> FenceArbiter::GrantEpoch(SiteIndex site, const FenceRequest& request, TimePoint now) {
+std::optional<FenceArbiter::Grant> FenceArbiter::GrantEpoch(SiteIndex site, const FenceRequest& request,
+                                                            TimePoint now) {
   const uint64_t unit_id = request.unit_id;
-  if (log_.HasOutcome(unit_id) || !sites_[site].leases.units().Contains(unit_id) ||
+  if (log_.HasOutcome(unit_id) || (!request.is_check && !sites_[site].leases.units().Contains(unit_id)) ||
       !log_.generations.SelectStaleUnits(RangeSet::Of(unit_id), request.generation).empty())
     return std::nullopt;
+  const uint32_t epoch = GetLoggedEpoch(unit_id), next_epoch = std::max(epoch, request.blocker_epoch) + 1;
+  if (request.is_check) return Grant{next_epoch, std::max(epoch, 1U)};
   UnitRecord& record = records_[unit_id];
-  const uint32_t epoch = GetLoggedEpoch(unit_id);
-  if (record.execution_id == request.execution_id && epoch > request.blocker_epoch) return epoch;
+  if (record.execution_id == request.execution_id && epoch > request.blocker_epoch)
+    return Grant{epoch, epoch};
   // The site's dispatcher has waited for its own executions.
   if (request.blocker_site != site && request.blocker_site < sites_.size()) {
     const SiteRecord& blocker = sites_[request.blocker_site];
@@ -25,7 +28,7 @@ std::optional<uint32_t> FenceArbiter::GrantEpoch(SiteIndex site, const FenceRequ
     if (may_deliver && !is_overdue) return std::nullopt;
   }
   record = {request.execution_id};
-  return std::max(epoch, request.blocker_epoch) + 1;
+  return Grant{next_epoch, next_epoch};
 }
 
 RangeSet FenceArbiter::RejectOutrankedResults(const ResultBatch& batch, TimePoint now) {

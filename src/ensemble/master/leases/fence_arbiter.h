@@ -12,9 +12,13 @@ class FenceArbiter {
   // The references must outlive the arbiter.
   FenceArbiter(const LogState& log, const std::vector<SiteRecord>& sites) : log_(log), sites_(sites) {}
 
-  // Returns the epoch that `request` of `site` gets, if any. The caller logs it before any other call, and
-  // sends it once that is durable.
-  std::optional<uint32_t> GrantEpoch(SiteIndex site, const FenceRequest& request, TimePoint now);
+  struct Grant {
+    uint32_t epoch = 0;
+    // That of a check rejects no result, and only marks the unit. The check discards its executions itself.
+    uint32_t logged_epoch = 0;
+  };
+  // The caller logs a grant before any other call, and sends it once that is durable.
+  std::optional<Grant> GrantEpoch(SiteIndex site, const FenceRequest& request, TimePoint now);
   // Returns the units of `batch` whose files a later execution may have overwritten. Their results must not
   // be saved.
   RangeSet RejectOutrankedResults(const ResultBatch& batch, TimePoint now);

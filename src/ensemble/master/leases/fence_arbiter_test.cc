@@ -19,10 +19,10 @@ class FenceArbiterTest : public testing::Test {
   // Returns 0 without a grant.
   uint32_t RequestEpoch(SiteIndex site, uint64_t execution_id, uint32_t blocker_epoch,
                         SiteIndex blocker_site) {
-    const auto epoch =
+    const auto grant =
         arbiter_.GrantEpoch(site, {kUnitId, 0, execution_id, blocker_epoch, blocker_site}, now_);
-    if (epoch) log_.fence_epochs[kUnitId] = *epoch;
-    return epoch.value_or(0);
+    if (grant) log_.fence_epochs[kUnitId] = grant->logged_epoch;
+    return grant ? grant->epoch : 0;
   }
 
   RangeSet DeliverResults(SiteIndex site, uint32_t epoch) {
@@ -52,6 +52,17 @@ TEST_F(FenceArbiterTest, GrantRejectsOnlyEarlierResultsWithSideEffectsOfItsUnit)
   EXPECT_TRUE(DeliverResults(1, 0).empty());
   EXPECT_TRUE(DeliverResults(0, 2).empty());
   EXPECT_EQ(RequestEpoch(0, 101, 1, 1), 3);
+}
+
+TEST_F(FenceArbiterTest, CheckDisplacesAConnectedSiteWithoutALeaseButNoSavedResult) {
+  sites_[0].leases = {};
+  const FenceRequest request{kUnitId, 0, 100, 1, 1, true};
+  const FenceArbiter::Grant grant = arbiter_.GrantEpoch(0, request, now_).value();
+  EXPECT_EQ(grant.epoch, 2);
+  log_.fence_epochs[kUnitId] = grant.logged_epoch;
+  EXPECT_TRUE(DeliverResults(1, 1).empty());
+  log_.saved_units.Insert(kUnitId);
+  EXPECT_FALSE(arbiter_.GrantEpoch(0, request, now_));
 }
 
 TEST_F(FenceArbiterTest, SavedUnitGetsNoEpoch) {

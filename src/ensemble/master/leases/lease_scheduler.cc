@@ -196,12 +196,13 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
 void LeaseScheduler::HandleFenceRequest(SiteIndex index, const FenceRequest& request, TimePoint now) {
   // The blocker's site may be about to claim its lease.
   if (is_starting_ && request.blocker_site < sites_.size() && IsWaiting(sites_[request.blocker_site])) return;
-  const std::optional<uint32_t> epoch = fences_.GrantEpoch(index, request, now);
-  if (!epoch) return;
-  environment_.AppendFenceEpoch({request.unit_id, *epoch}, [=, this] {
+  const std::optional<FenceArbiter::Grant> grant = fences_.GrantEpoch(index, request, now);
+  if (!grant) return;
+  environment_.AppendFenceEpoch({request.unit_id, grant->logged_epoch}, [=, this] {
     const SiteRecord& site = sites_[index];
     if (site.session)
-      environment_.SendToSite(site.gateway_index, *site.session, FenceGrant{request.execution_id, *epoch});
+      environment_.SendToSite(site.gateway_index, *site.session,
+                              FenceGrant{request.execution_id, grant->epoch});
   });
 }
 

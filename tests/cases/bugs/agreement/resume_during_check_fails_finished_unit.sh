@@ -3,7 +3,6 @@
 # and is then resumed.
 # Expected: status 0, and all 60 members are saved.
 # CONTROL=1 lets members replace their reports.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir reports
