@@ -54,3 +54,27 @@ later, because its name has the process id, it must be in `TMPDIR`. The two cann
 
 A copy is made while all traced threads wait. So a file of many gigabytes that is opened for an update can make the worker miss
 its heartbeats; that was not tried.
+
+## Cost
+
+Whole jobs with one worker, in seconds, three alternating runs. The host had three times as much load as cores, and the new code
+was built with `-O1` against `-O3`, so only large differences mean anything.
+
+| Tasks | 0.4.0 | `stateless_workers` | Without the key | The same, with a kill near the end |
+|---|---|---|---|---|
+| 50,000 of 4 bytes | 2.3, 6.5, 7.0 | 6.2, 5.0, 5.8 | 7.4, 7.7, 4.7 | 10.2, 9.7, 7.8 |
+| 300 of 800 kB | 1.4, 1.4, 1.2 | 0.7, 0.7, 0.6 | 1.1, 1.2, 0.8 | 2.0, 1.6, 1.2 |
+
+Existing programs with three workers on one host, and three kills. All had status 0 and the results of a serial run.
+
+| Program | With its table and the key | With an empty table |
+|---|---|---|
+| schwimmbad's `MPIPool`, 150 tasks | 156 executions | 224 |
+| `mpi4py.futures` 4.1.2, 150 tasks | 156 executions | 243 |
+| `hmmbuild`, 40 alignments | Not counted | Refused for its dates; passes with `varying_values = "any"` |
+
+mHM was not repeated. A Fortran worker with sequential, direct-access and rewritten files left those of a run without a kill,
+apart from the appended lines that its first process had flushed after its last event.
+
+The guessing code is gone, but `src/mpi/` and its bindings shrank by only 70 lines, since the log, the comparison and the replay of
+each kind of call took its place. The tracer and the overlay add about 600.

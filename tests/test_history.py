@@ -11,7 +11,7 @@ from history.checkpoint_scenario import CHECKPOINT_CHECKS, CheckpointScenario
 from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
 from history.record import find_violations
-from history.reissue_checks import REISSUE_CHECKS
+from history.reissue_checks import REISSUE_CHECKS, check_answers, check_success, check_whole_answers
 from history.reissue_host_scenario import run_reissue_host_scenario
 from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
 from history.takeover_scenario import TAKEOVER_CHECKS, TakeoverScenario
@@ -62,6 +62,14 @@ def test_user_history_never_mixes_experiments(workspace, compile_program, seed):
 def test_reissue_history_keeps_every_promise(workspace, compile_program, seed):
     client = compile_program("history/reissue_client.c")
     assert_no_violations(run_reissue_scenario(workspace, client, seed, DURATION), REISSUE_CHECKS)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_reissue_history_with_complete_replays_has_every_answer(workspace, compile_program, seed):
+    client = compile_program("history/reissue_client.c")
+    history = run_reissue_scenario(workspace, client, seed, DURATION, is_stateless=False)
+    # A replay appends nothing to the history, so that has no record of a restart.
+    assert_no_violations(history, [check_answers, check_whole_answers, check_success])
 
 
 @pytest.mark.parametrize("seed", SEEDS[::3])

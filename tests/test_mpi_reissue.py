@@ -355,6 +355,7 @@ def test_killed_agent_does_not_end_the_job(workspace, start_job):
         ("speaks_first long_tasks", "result_tags = [2, 3]\ntask_messages = 2\nresult_messages = 2\n"),
         ("stateful", "does not reproduce its last answer"),
         ("reduces", "contributes to a reduction"),
+        ("reduces", "cannot prove that.\n#stateless_workers = true\n"),
         ("sends_total", "a message with tag 5 that is no answer"),
         ("sends_total same_tags", "as a sum or a count does.\n#stateless_workers = true"),
         ("sends_total same_tags constant", "This table fits"),

@@ -161,10 +161,10 @@ def run_message_scenario(workspace, client, seed, duration):
     return History(workspace.directory / "history")
 
 
-def run_reissue_scenario(workspace, client, seed, duration):
+def run_reissue_scenario(workspace, client, seed, duration, is_stateless=True):
     """Runs a master-worker program with [mpi_reissue]. With an even seed, only workers have faults."""
     generator = random.Random(seed)
-    table = dict(REISSUE_TABLE)
+    table = REISSUE_TABLE | {"stateless_workers": is_stateless}
     if generator.random() < 0.5:
         table |= {"persistent_tags": [3], "persistent_broadcasts": True}
     configuration, site_names = write_configuration(

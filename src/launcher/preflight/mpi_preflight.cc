@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "launcher/config/mpi_reissue_table.h"
 #include "launcher/preflight/mpi_trace.h"
 #include "launcher/slurm/slurm_commands.h"
@@ -96,20 +98,21 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
   PrintVerdict(false, complete_problem);
 
   rules.has_stateless_workers = true;
-  std::string stateless_problem = analysis.problem;
-  if (stateless_problem.empty() && analysis.has_later_contributions && !rules.has_stateless_collectives) {
-    stateless_problem =
-        "after its first task, a worker contributes to a reduction, gather or similar operation. Set "
-        "stateless_collectives if those values do not depend on its tasks, or do not matter, as with timings";
-  }
-  if (stateless_problem.empty()) stateless_problem = TryRestart(options, rules, trial.has_ended, timeout);
-  PrintVerdict(true, stateless_problem);
+  const bool needs_key =
+      analysis.has_later_contributions && !std::exchange(rules.has_stateless_collectives, true);
+  const std::string stateless_problem =
+      analysis.problem.empty() ? TryRestart(options, rules, trial.has_ended, timeout) : analysis.problem;
+  const std::string missing_key =
+      "after its first task, a worker contributes to a reduction, gather or similar operation. Set "
+      "stateless_collectives if those values do not depend on its tasks, or do not matter, as with timings";
+  const std::string verdict = stateless_problem.empty() && needs_key ? missing_key : stateless_problem;
+  PrintVerdict(true, verdict);
 
   if (complete_problem.empty() || stateless_problem.empty()) {
     fmt::print("\nThis table fits the messages seen:\n\n{}",
                FormatMpiReissueTable(analysis, declared_rules, stateless_problem.empty()));
   }
-  const std::string& problem = declared_rules.has_stateless_workers ? stateless_problem : complete_problem;
+  const std::string& problem = declared_rules.has_stateless_workers ? verdict : complete_problem;
   return problem.empty() || !declared_rules.is_enabled() ? kExitSuccess : kExitFailure;
 }
 

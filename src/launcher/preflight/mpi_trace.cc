@@ -176,11 +176,12 @@ std::string FormatMpiReissueTable(const MpiTraceAnalysis& analysis, const MpiRei
       "# This key states that an answered task leaves its worker as it was, including its loop, and that "
       "the\n"
       "# task's side effects can be repeated. The trial cannot prove that.\n";
-  if (analysis.ends_with_answer) {
+  if (analysis.ends_with_answer)
     text +=
-        "# Do not set it if a worker's last answer reports on its earlier tasks, as a sum or a count "
-        "does.\n#";
-  }
+        "# Do not set it if a worker's last answer reports on its earlier tasks, as a sum or a count does.\n";
+  if (analysis.ends_with_answer ||
+      (analysis.has_later_contributions && !declared_rules.has_stateless_collectives))
+    text += '#';
   text += "stateless_workers = true\n";
   if (analysis.has_later_broadcasts) {
     text +=

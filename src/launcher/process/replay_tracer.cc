@@ -45,7 +45,7 @@ constexpr std::pair<FilteredCall, Access> kOtherPathCalls[] = {
 };
 
 Access GetOpenAccess(uint64_t flags) {
-  if ((flags & O_TMPFILE) == O_TMPFILE || ((flags & O_ACCMODE) == O_RDONLY && (flags & O_CREAT) == 0))
+  if ((flags & O_DIRECTORY) != 0 || ((flags & O_ACCMODE) == O_RDONLY && (flags & O_CREAT) == 0))
     return (flags & O_NOFOLLOW) != 0 ? Access::kReadLink : Access::kRead;
   return (flags & O_TRUNC) != 0    ? Access::kReplace
          : (flags & O_APPEND) != 0 ? Access::kAppend
