@@ -127,7 +127,9 @@ def test_maps_of_each_format_keep_their_location(workspace):
     (grids / "l.hdr").write_text(header + "NODATA_value -9999.0\nbyteorder MSBFIRST\n")
     job = run_grid_fields(workspace, sources)
     check_maps(workspace, sources)
-    depth = job.export_dataset().geotiff
+    dataset = job.export_dataset()
+    assert dataset.rotated.attrs["transform"].tolist() == [24, 18, 500000, 18, -24, 400090]
+    depth = dataset.geotiff
     assert (depth.crs, depth.sel(x=500045, y=400075).values.tolist()) == ("EPSG:32614", [2.5, 2.5])
 
 
@@ -200,6 +202,37 @@ def test_rotated_grid_with_coordinates_of_each_cell_keeps_its_location(workspace
     dataset.to_netcdf(path := expected_path.with_name("map.nc"), encoding={"hmax": {"_FillValue": -9999}})
     run_grid_fields(workspace, {"depth": path}, {"depth": ",variable=hmax"})
     check_maps(workspace, {"depth": expected_path})
+
+
+def test_rotated_pole_keeps_its_location(workspace):
+    mapping = {"grid_mapping_name": "rotated_latitude_longitude", "earth_radius": 6371229.0}
+    mapping |= {"grid_north_pole_latitude": 39.25, "grid_north_pole_longitude": -162.0}
+    axes = {
+        "rlat": ("rlat", [2.0, 1.0, 0.0], {"standard_name": "grid_latitude", "axis": "Y"}),
+        "rlon": ("rlon", [-3.0, -2.0, -1.0, 0.0], {"standard_name": "grid_longitude", "axis": "X"}),
+    }
+    variables = {"rain": (("rlat", "rlon"), abs(DEPTH), {"grid_mapping": "pole"}), "pole": ((), 0, mapping)}
+    (workspace.directory / "grids").mkdir()
+    xarray.Dataset(variables, axes).to_netcdf(path := workspace.directory / "grids/rain.nc")
+    run_grid_fields(workspace, {"rain": path})
+    check_maps(workspace, {"rain": path})
+
+
+def test_header_file_that_cannot_be_applied_fails_the_member(workspace):
+    grids = workspace.directory / "grids"
+    grids.mkdir()
+    DEPTH.tofile(grids / "a.flt")
+    for index, (header, expected_text) in enumerate(
+        [
+            ("ENVI\nsamples = 4\n", "declare format=raw"),
+            ("ncols 4\nnrows 3\n", "has no byteorder"),
+            ("ncols 4\nnrows 4\nbyteorder LSBFIRST\n", "describes 1x4x4 values"),
+        ]
+    ):
+        (grids / "a.hdr").write_text(header)
+        settings = {"options": ["--output-array=a.flt,type=float"], "output": f"output{index}"}
+        job = run_table(workspace, "x\n0\n", "sh", "-c", f"cp {grids}/* .", expected_status=1, **settings)
+        assert expected_text in job.export_rows()[0]["error"]
 
 
 def test_declared_system_replaces_that_of_the_file(workspace):

@@ -69,6 +69,20 @@ def test_fields_are_indexed_like_arrays(run_script):
     )
 
 
+def test_grid_of_rioxarray_keeps_its_reference_system(run_script):
+    run_script("""
+        import xarray
+
+        def simulate(x):
+            system = xarray.DataArray(0, attrs={"crs_wkt": 'LOCAL_CS["flume"]'})
+            axes = {"y": [1.5, 0.5], "x": [0.5, 1.5], "spatial_ref": system}
+            return xarray.DataArray(numpy.full((2, 2), x), axes, ("y", "x"))
+
+        dataset = metacomm.map(simulate, {"x": [1.0]}, output="output", workers=1).to_xarray()
+        assert dataset[dataset.value.grid_mapping].crs_wkt == 'LOCAL_CS["flume"]'
+    """)
+
+
 def test_summary_equals_numpy(run_script):
     run_script(
         GRID_RUN

@@ -138,7 +138,7 @@ GeotiffFile::GeotiffFile(std::string path, const GeotiffDescription& description
   }
   const int64_t row_size = width_ * static_cast<int64_t>(element_size_);
   strip_height_ = std::clamp<int64_t>(kStripSize / row_size, 1, height_);
-  const bool is_big = row_size * height_ * description.bands.size() > kMaxClassicSize;
+  const bool is_big = static_cast<uint64_t>(row_size * height_) * description.bands.size() > kMaxClassicSize;
   TIFF_FUNCTION(TIFFSetErrorHandler)(nullptr);
   file_ = {TIFF_FUNCTION(TIFFOpen)(path_.c_str(), is_big ? "w8" : "w"), TIFF_FUNCTION(TIFFClose)};
   CheckSuccess(file_ != nullptr);

@@ -72,6 +72,11 @@ void GridMappingWriter::AttachMapping(int variable_id, const Georeference& geore
     file_.WriteValues(id, {}, {}, &kValue);
   }
   file_.SetText(variable_id, "grid_mapping", name);
+  if (!attributes.contains(kGridTransformAttribute)) return;
+  // rioxarray sees the mapping variable only with decode_coords="all", and otherwise reads this.
+  const auto [x, x_per_column, x_per_row, y, y_per_column, y_per_row] = georeference.transform.value();
+  const std::array affine = {x_per_column, x_per_row, x, y_per_column, y_per_row, y};
+  file_.SetAttribute(variable_id, "transform", NC_DOUBLE, affine.size(), affine.data());
 }
 
 }  // namespace metacomm
