@@ -31,7 +31,9 @@ the ranges of the EPSG dataset.
 
 `axis` is added at the export, not by the readers. So stored runs gain it, and the coordinates of a resumed run stay equal to the old ones.
 
-`tests/test_maps.py` compares four outputs with the member's file for 47 grids: values, three corners in WGS 84, and the vertical code.
+`tests/test_maps.py` compares four outputs with the member's file for 59 grids: values, three corners in WGS 84, and the vertical code.
+
+A rotated pole as WKT 1 with a PROJ4 extension, as older GDAL wrote it, was not recognized. It is WKT 2.
 
 ## Cost
 

@@ -155,6 +155,13 @@ def test_custom_and_compound_systems_of_geotiff_are_kept(workspace):
         "+proj=sinu +lon_0=10 +R=6371007.181",
         "+proj=utm +zone=14 +south +ellps=intl +towgs84=-87,-98,-121 +units=us-ft",
         "+proj=tmerc +lon_0=3 +ellps=clrk80 +pm=paris +to_meter=0.5",
+        "+proj=labrd +lat_0=-18.9 +lon_0=44.1 +azi=18.9 +k=0.9995 +x_0=400000 +y_0=800000 +ellps=intl",
+        "+proj=nzmg +lat_0=-41 +lon_0=173 +x_0=510000 +y_0=423150 +ellps=intl",
+        "+proj=tmerc +axis=wsu +lon_0=25 +ellps=GRS80",
+        *(
+            f"+proj={name} +lon_0=10 +x_0=1000 +R=6371000"
+            for name in ("eqc +lat_ts=30", "mill", "robin", "vandg")
+        ),
         "ESRI:54009",
         "EPSG:26914+5703",
         "EPSG:2277+6360",
@@ -177,6 +184,8 @@ def test_grid_mapping_parameters_of_netcdf_are_kept(workspace):
         f"+proj=laea {origin} +ellps=GRS80",
         "+proj=stere +lat_0=90 +lat_ts=60 +lon_0=-105 +R=6371200",
         "+proj=merc +lat_ts=30 +lon_0=10 +ellps=GRS80",
+        "+proj=cea +lat_ts=30 +lon_0=10 +ellps=GRS80",
+        *(f"+proj={name} {origin} +ellps=GRS80" for name in ("aeqd", "ortho", "stere +k=0.99")),
     ]
     grids = workspace.directory / "grids"
     sources = {f"v{index}": write_grid(grids / f"{index}.nc", text) for index, text in enumerate(systems)}

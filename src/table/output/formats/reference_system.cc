@@ -349,17 +349,22 @@ GeographicSystem ReadGeographicSystem(const GridMapping& mapping) {
   return system;
 }
 
-// WKT 1 has no such method, so GDAL and PROJ take it from an extension.
+// Only WKT 2 has such a method.
 std::string DescribeRotatedPole(const GridMapping& mapping) {
-  const GeographicSystem base = ReadGeographicSystem(mapping);
-  const auto [axis, inverse_flattening] = base.ellipsoid;
-  const auto get_angle = [&](const char* name) { return FindMappingValue(mapping, {name}).value_or(0); };
+  constexpr std::string_view kDegree = R"(ANGLEUNIT["degree",0.0174532925199433])";
+  const auto [axis, inverse_flattening] = ReadGeographicSystem(mapping).ellipsoid;
+  const auto format_angle = [&](std::string_view name, const char* attribute) {
+    return fmt::format(R"wkt(PARAMETER["{} (netCDF CF convention)",{},{}])wkt", name,
+                       FindMappingValue(mapping, {attribute}).value_or(0), kDegree);
+  };
   return fmt::format(
-      R"(PROJCS["unknown",{},PROJECTION["custom_proj4"],UNIT["metre",1],EXTENSION["PROJ4","+proj=ob_tran )"
-      R"(+o_proj=longlat +lon_0={} +o_lon_p={} +o_lat_p={} +a={} +b={} +to_meter=0.0174532925199433 +wktext"]])",
-      FormatGeographicSystem(base), 180 + get_angle("grid_north_pole_longitude"),
-      get_angle("north_pole_grid_longitude"), get_angle("grid_north_pole_latitude"), axis,
-      inverse_flattening == 0 ? axis : axis - axis / inverse_flattening);
+      R"wkt(GEOGCRS["unknown",BASEGEOGCRS["unknown",DATUM["unknown",ELLIPSOID["unknown",{0},{1}]],)wkt"
+      R"wkt(PRIMEM["Greenwich",0,{2}]],DERIVINGCONVERSION["unknown",)wkt"
+      R"wkt(METHOD["Pole rotation (netCDF CF convention)"],{3},{4},{5}],)wkt"
+      R"wkt(CS[ellipsoidal,2],AXIS["longitude",east],AXIS["latitude",north],{2}])wkt",
+      axis, inverse_flattening, kDegree, format_angle("Grid north pole latitude", "grid_north_pole_latitude"),
+      format_angle("Grid north pole longitude", "grid_north_pole_longitude"),
+      format_angle("North pole grid longitude", "north_pole_grid_longitude"));
 }
 
 std::string DescribeMappingParameters(const GridMapping& mapping) {
