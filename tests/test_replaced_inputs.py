@@ -147,7 +147,7 @@ def test_module_that_changes_during_a_run_is_refused(workspace, change):
     directory = workspace.directory
     module = workspace.write_file("lib/python3/depth.py", "print(3)")
     model.settings["environment"] |= {"PYTHONPATH": f"{directory}/first:{module.parent}"}
-    wait = f"while [ {{x}} -ge 2 -a -e {directory}/hold ]; do sleep 0.02; done"
+    wait = f"while [ {{x}} -ge 2 ] && [ -e {directory}/hold ]; do sleep 0.02; done"
     model.command = [
         "sh",
         "-c",

@@ -112,6 +112,8 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"max_attempts", job.max_attempts},
                                    {"live_variables", job.live_variables},
                                    {"result_tolerance", job.result_tolerance},
+                                   {"site_files", job.site_files},
+                                   {"ignored_paths", job.ignored_paths},
                                    {"spool_size_limit", job.spool_size_limit},
                                    {"compression", job.compression},
                                    {"measures_links", job.measures_links},
@@ -158,6 +160,8 @@ JobDescription ParseJobDescription(std::string_view text) {
     if (const auto tolerance = document.find("result_tolerance"); tolerance != document.end())
       job.result_tolerance =
           tolerance->is_null() ? std::numeric_limits<double>::infinity() : tolerance->get<double>();
+    job.site_files = document.value("site_files", job.site_files);
+    job.ignored_paths = document.value("ignored_paths", job.ignored_paths);
     document.at("spool_size_limit").get_to(job.spool_size_limit);
     job.live_variables = document.value("live_variables", std::vector<std::string>());
     document.at("compression").get_to(job.compression);

@@ -106,6 +106,8 @@ struct JobDescription {
   std::vector<std::string> live_variables;  // Patterns of those that a site does not record.
   uint32_t max_attempts = 3;
   double result_tolerance = kDefaultResultTolerance;
+  // Globs of the paths that may differ between sites, and of those on which no result depends.
+  std::vector<std::string> site_files, ignored_paths;
   uint64_t spool_size_limit = uint64_t{16} << 30;  // Bytes per gateway.
   bool compression = true;
   std::vector<SiteDescription> sites;

@@ -18,7 +18,7 @@
 #endif
 
 #ifndef HOLD_PATH
-#define HOLD_PATH "hold"
+#define HOLD_PATH "/proc/self/cwd/hold" /* The observer ignores paths below /proc. */
 #endif
 
 typedef struct {

@@ -17,8 +17,10 @@ Without an input that can be scaled, nothing tells a diagnostic from a result.
 
 ## Fix
 
-Open; no code was tried. The alternative is to accept a site whose results differ. To avoid it: raise
-`result_tolerance`, or save the variables with `--output-array`.
+A file in `site_files` counts as part of the build, and a diagnostic does not fail another build
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: the alternative is to accept a site whose results differ.
 
 ## Cost
 

@@ -14,11 +14,12 @@ Another build explains other bytes, words and run times, so the differing data f
 
 ## Fix
 
-Open: a correct big-endian site shows the same evidence, with another build, other bytes in its binary input, and other
+A data file with other contents is refused, whatever a repeated unit shows, unless `site_files` names it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: a correct big-endian site shows the same evidence, with another build, other bytes in its binary input, and other
 bytes in its output. Its format is unknown, so its numbers cannot be compared. Those of a NetCDF file are
 (site_that_changes_netcdf_file_is_accepted.md).
-
-To avoid it: save the important numbers as arrays or columns too, or send the data with `--shared-input`.
 
 ## Cost
 

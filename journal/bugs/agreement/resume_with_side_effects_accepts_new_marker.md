@@ -14,11 +14,12 @@ A changed test or listing is checked by repeating a saved unit, which side effec
 
 ## Fix
 
-Open. A resume was refused if it found an empty file that earlier units had missed, and that was created between two launches.
+A tested path that appears is another input, unless the journal of the job's own paths has it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: a resume was refused if it found an empty file that earlier units had missed, and that was created between two launches.
 That was undone: it also ended correct jobs whose own members had created the file
 (../agreement/marker_of_other_site_ends_job_after_master_crash.md). Nothing durable records who has created a tested file.
-
-To avoid it: pass such settings as arguments, or as the contents of a file.
 
 ## Cost
 

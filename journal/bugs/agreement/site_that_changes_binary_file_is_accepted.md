@@ -17,7 +17,10 @@ The check of a site compares a binary file by its checksum, and a difference giv
 
 ## Fix
 
-Open: an attempt failed a site with the same code and a differing data file for bytes that differ and repeat for 2 s. It
+A data file with other contents is refused, whatever a repeated unit shows, unless `site_files` names it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: an attempt failed a site with the same code and a differing data file for bytes that differ and repeat for 2 s. It
 was undone, because a site's own settings are such a file too, so it refused correct sites whose output embeds a date or
 a path (../agreement/date_in_binary_output_fails_site.md, ../agreement/site_path_in_binary_output_is_refused.md). A checksum
 cannot tell those from other numbers.
@@ -25,8 +28,6 @@ cannot tell those from other numbers.
 No rule can pass this script: its file has 8 bytes without a format, and a correct model that writes the `threads` of its
 site.cfg there gives the same observations. The variables of a NetCDF file are compared
 (site_that_changes_netcdf_file_is_accepted.md).
-
-To avoid it: save the important numbers as arrays or columns too.
 
 ## Cost
 

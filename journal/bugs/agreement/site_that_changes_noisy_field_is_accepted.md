@@ -18,15 +18,16 @@ In ensemble/context/reproduction.cc, an element that varies by over 1e-3 between
 
 ## Fix
 
-Open: an attempt failed a site with the same code and a differing data file for a varying field that is off by over 30
+A data file with other contents is refused, whatever a repeated unit shows, unless `site_files` names it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: an attempt failed a site with the same code and a differing data file for a varying field that is off by over 30
 times its variation and a factor of 5. It was undone, because a site's own settings are such a file too, so it refused
 correct sites that report their run time (../agreement/slow_site_with_duration_column_is_refused.md). An unlabelled run
 time may differ by any factor.
 
 No rule can pass this script: a correct model that prints its run time, at a site whose site.cfg makes it slower, gives the
 same observations.
-
-To avoid it: seed the model from `{seed}` or the unit id.
 
 ## Cost
 

@@ -17,14 +17,15 @@ The words of a text can fail a site only if the text is short and has no numbers
 
 ## Fix
 
-Open: an attempt failed a site with the same code and a differing data file for other words beside numbers. It was
+A data file with other contents is refused, whatever a repeated unit shows, unless `site_files` names it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: an attempt failed a site with the same code and a differing data file for other words beside numbers. It was
 undone, because a site's own settings are such a file too, so it refused correct sites whose report echoes a setting
 (../agreement/queue_name_in_report_is_refused.md). Nothing tells such a word from an outcome.
 
 No rule can pass this script: a correct model that prints `stage 7 batch` and `stage 7 normal`, with the queue of each site.cfg,
 gives the same observations.
-
-To avoid it: save the outcome as a number, or as an output of its own.
 
 ## Cost
 

@@ -17,9 +17,11 @@ again (K13).
 
 ## Fix
 
-Open; no code was tried. The earlier results cannot be reproduced, since the marker's absence is gone. A refusal would
+A tested path that appears is another input, unless the journal of the job's own paths has it
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: the earlier results cannot be reproduced, since the marker's absence is gone. A refusal would
 end every such program that tests for a file without effect on its numbers, such as a stop file or another job's lock.
-To avoid it: pass the setting as an argument.
 
 ## Cost
 

@@ -18,12 +18,13 @@ An attempt that reads back a file after another unit has written it has a confli
 
 ## Fix
 
-Open. A member that saves `tail -n 1 progress.log` makes the same calls on that file, in the same order, and gets
+The refusal prints the line for `ignored_paths`, with which the job passes
+(../../data-files-are-inputs.md).
+
+Why 0.4.0 left it open: a member that saves `tail -n 1 progress.log` makes the same calls on that file, in the same order, and gets
 another member's value. It must be refused. The two differ only in what the process does with the bytes, which no system
 call shows. Comparing a second execution would append each line twice, and still accept a value that is wrong both
 times.
-
-To avoid it: append and read under a lock, or do not read the log in a member.
 
 ## Cost
 

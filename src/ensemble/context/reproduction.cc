@@ -153,7 +153,6 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
   std::erase_if(selected_magnitudes, [&](const auto& entry) { return is_decoded(entry.first); });
   const double max_selected_magnitude = GetMaximum(selected_magnitudes),
                max_file_magnitude = GetMaximum(magnitudes);
-  const bool has_any_effect = GetMaximum(jumps_) > 0;
   Assessment assessment;
   for (const auto& [path, whole_difference] : MeasureDifferences(reference_, first_sample_, tolerance_)) {
     const double variation = GetValue(variations_, path), difference = GetValue(stable_differences, path);
@@ -189,13 +188,11 @@ Reproduction::Assessment Reproduction::AssessDifferences() const {
       continue;
     // A file also has diagnostics that nobody has selected as results. They may amplify rounding, or depend
     // on no parameter.
-    if (field.is_decoded && (has_other_data_ ? has_any_effect && jump == 0 && effect == 0
-                                             : !is_smooth || difference <= kDifferenceWithoutSensitivity))
-      continue;
+    if (field.is_decoded && (!is_smooth || difference <= kDifferenceWithoutSensitivity)) continue;
     const bool lacks_sensitivity =
         is_threshold || field.is_decoded ? !is_smooth : !has_effect && (scaling_count_ > 0 || !can_scale_);
     if (lacks_sensitivity &&
-        ((difference <= kDifferenceWithoutSensitivity && !has_other_data_) || HasResidualName(path) ||
+        (difference <= kDifferenceWithoutSensitivity || HasResidualName(path) ||
          magnitude <= std::min(kMaxResidualMagnitude, kMaxRelativeResidualMagnitude * max_magnitude)))
       continue;
     assessment.failing[path] = difference;

@@ -24,10 +24,6 @@ class Reproduction {
   Reproduction(ValueSample reference, double tolerance, bool ends_unscaled = false)
       : reference_(std::move(reference)), tolerance_(tolerance), ends_unscaled_(ends_unscaled) {}
 
-  // The results come from the same code and from other data files. A small difference then fails
-  // also in a unit without sensitivity.
-  void AttributeDifferencesToData() { has_other_data_ = true; }
-
   ReproductionStage stage() const { return stage_; }
   // For a caller that can execute repetitions concurrently. It is 0 unless the stage is kRepeated.
   int CountUsefulRepetitions() const;
@@ -56,7 +52,6 @@ class Reproduction {
   const ValueSample reference_;
   const double tolerance_;
   const bool ends_unscaled_;
-  bool has_other_data_ = false;
   ReproductionStage stage_ = ReproductionStage::kFirst;
   ValueSample first_sample_, scaled_sample_;  // The latter is the latest.
   // The first sample, with the reference's values for the elements that have varied widely.

@@ -306,14 +306,9 @@ TEST(ReproductionTest, RandomOutcomeThatRepeatsByChanceIsIgnored) {
   EXPECT_EQ(Reproduce({{"has_failed", {0}}}, execute).difference, 0);
 }
 
-TEST(ReproductionTest, SmallDifferenceWithoutSensitivityFailsOnlyWithOtherData) {
-  for (const bool has_other_data : {false, true}) {
-    Reproduction reproduction(SampleFields({{"peak", {10.5}}}), 1e-3);
-    if (has_other_data) reproduction.AttributeDifferencesToData();
-    while (reproduction.stage() != ReproductionStage::kEnded)
-      reproduction.AddExecution(SampleFields({{"peak", {10.6}}}), 10ms);
-    EXPECT_EQ(reproduction.outcome().difference > 0, has_other_data);
-  }
+TEST(ReproductionTest, SmallDifferenceWithoutSensitivityDoesNotFail) {
+  const Fields first = {{"peak", {10.6}}};
+  EXPECT_EQ(Reproduce({{"peak", {10.5}}}, first, first, first).difference, 0);
 }
 
 TEST(EnvironmentTest, VariablesOfTheSessionAreOmitted) {

@@ -310,6 +310,7 @@ void ExperimentGuard::RefuseRunningUnits(const std::string& message) {
 
 void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& comparison) {
   const uint32_t revision = log_.state().generations.GetRevision();
+  if (comparison.is_between_sites) RefuseRunningUnits(comparison.differences.front());
   if (comparison.is_accepted) revisions_.BeginRevision();
   if (log_.state().generations.GetRevision() == revision)
     RefuseRunningUnits(FormatRefusal(comparison.differences, revision));
@@ -343,6 +344,10 @@ BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
       batch_context.list_first_unit_paths =
           std::bind_front(std::cref(ensemble_.list_first_unit_paths), batch.units.front());
     const InputFileGuard::Comparison comparison = files_.AddBatchFiles(batch, batch_context);
+    if (comparison.is_pending) return BatchDecision::kHold;
+    // The user may have corrected the site since an earlier launch.
+    if (comparison.is_between_sites && batch.generation < log_.state().FindLaunchGeneration()->record.id)
+      return BatchDecision::kDiscard;
     if (!comparison.differences.empty()) {
       const std::string rejection =
           fmt::format("an added worker on host {} was turned away, because it differs from the job in: {}",

@@ -23,6 +23,17 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
                      LoggedInputs::Host{context.host, Observer::GetInstance().working_directory(),
                                         GetFileTableDirectory(context.data_directory, true)}),
       monitor_({acceptance_id_, ensemble.allows_file_changes_between_rounds, host_.get_unix_time()}),
+      ignored_paths_(context.job.ignored_paths, Observer::GetInstance().working_directory()),
+      site_files_({Observer::GetInstance().working_directory(),
+                   {context.job.site_files, Observer::GetInstance().working_directory()},
+                   ensemble.staged_code,
+                   ensemble.allows_file_changes_between_rounds}),
+      master_files_(
+          {Observer::GetInstance().working_directory(), GetFileTableDirectory(context.data_directory, true),
+           log.state().run_id, ensemble.allows_file_changes_between_rounds,
+           [&ensemble](const std::string& name) {
+             return ensemble.find_staged_digest ? ensemble.find_staged_digest(name, true) : std::nullopt;
+           }}),
       initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
   const LogState& state = log.state();
   logged_inputs_->Refresh(state, acceptance_id_ != 0 ? 1 : 0);
@@ -30,7 +41,6 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
     monitor_.ApplyRecord(record);
     IndexRecord(record);
   });
-  site_files_.SetRevision(state.generations.GetRevision());
   monitor_.SetRevision(state.generations.GetRevision());
   if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty()) RefuseRun(refusal);
   if (std::ranges::any_of(context.job.sites,
@@ -39,8 +49,17 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
 }
 
 void InputFileGuard::IndexRecord(const LoggedObservation& record) {
-  // Two sites would otherwise differ by the rounds in which they have read a file.
-  if (!ensemble_.allows_file_changes_between_rounds) site_files_.ApplyRecord(record);
+  if (context_.job.sites.size() > 1) site_files_.ApplyRecord(record);
+}
+
+bool InputFileGuard::IsIgnored(const ObservedFile& file) const {
+  return (file.is_input() || file.kind == ObservedFile::Kind::kTestedPath) &&
+         ignored_paths_.Match(file.GetFilePath());
+}
+
+std::string InputFileGuard::DescribeIgnoredPathsRemedy(const std::vector<std::string>& paths) const {
+  return fmt::format("; if no result depends on that, put `{}` at the top of the configuration",
+                     ignored_paths_.FormatExtendedLine("ignored_paths", paths));
 }
 
 const Fingerprint& InputFileGuard::GetStoredFingerprint(const std::string& site) const {
@@ -102,6 +121,12 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
     for (const ObservedFile& file : record.files) {
       if (differences.size() == kMaxListedDifferenceCount) return;
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
+      if (IsIgnored(file)) continue;
+      if (inputs.HasAppeared(record, file)) {
+        differences.insert(DescribeChangedFile({file.kind, file.path, 1}, context_.host,
+                                               Observer::GetInstance().working_directory()) +
+                           DescribeIgnoredPathsRemedy({file.GetFilePath()}));
+      }
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
         differences.insert(*difference);
       if (!record.site.empty() && inputs.IsRemoved(record, file)) {
@@ -126,6 +151,32 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
   return {differences.begin(), differences.end()};
 }
 
+SiteFileComparator::Comparison InputFileGuard::CompareSites(const LoggedObservation& record) {
+  if (context_.job.sites.size() == 1 || record.site.empty()) return {};
+  return site_files_.CompareRecord(record, [&](const SiteFileComparator::Query& query) {
+    return master_files_.FindFile(query, record.revision, log_.state().job.value().unit_count);
+  });
+}
+
+LoggedObservation InputFileGuard::MakeRecord(const ResultBatch& batch) const {
+  auto files = Deserialize<std::vector<ObservedFile>>(batch.observation);
+  std::erase_if(files, [&](const ObservedFile& file) {
+    return file.kind == ObservedFile::Kind::kPendingAdmission || IsIgnored(file);
+  });
+  return {.site = context_.job.sites.at(batch.site).name,
+          .host = batch.host,
+          .is_master_site = batch.site == context_.job.master_site,
+          .revision = log_.state().generations.GetRevision(),
+          .first_unit = batch.units.front(),
+          .files = std::move(files)};
+}
+
+// This also requests the files of the batches that wait behind another one.
+bool InputFileGuard::AwaitsMasterFile(const ResultBatch& batch) {
+  return !batch.observation.empty() && master_files_.IsReading() &&
+         !log_.state().SelectAcceptedUnits(batch).empty() && CompareSites(MakeRecord(batch)).is_pending;
+}
+
 InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
                                                      const InputFileMonitor::BatchContext& context) {
   logged_inputs_.reset();
@@ -144,11 +195,21 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   // A result may have waited in a spool since before the edit.
   for (const ObservedFile& file : record.files) {
     if (const std::optional<std::string> difference = CompareStagedFile(record, file))
-      return {{*difference}, acceptance_id_ != 0};
+      return {.differences = {*difference}, .is_accepted = acceptance_id_ != 0};
+  }
+  // An edit is reported as such, although it also makes two sites differ.
+  if (const auto [is_pending, refusal] = CompareSites(record);
+      (is_pending || !refusal.empty()) && monitor_.CompareRecord(record, context).differences.empty()) {
+    if (is_pending) return {.is_pending = true};
+    return {.differences = {refusal}, .is_accepted = false, .is_between_sites = true};
   }
   Comparison comparison = monitor_.AddRecord(record, context);
   if (comparison.differences.size() > kMaxListedDifferenceCount)
     comparison.differences.resize(kMaxListedDifferenceCount);
+  if (std::vector<std::string>& paths = comparison.tested_paths; !paths.empty()) {
+    paths.resize(std::min(paths.size(), kMaxListedDifferenceCount));
+    comparison.differences.back() += DescribeIgnoredPathsRemedy(paths);
+  }
   if (comparison.is_applied) IndexRecord(record);
   // The first record tells this log from one of release 0.2.0.
   if (comparison.is_applied &&
@@ -158,26 +219,20 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
 }
 
 InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
+  std::erase_if(files, std::bind_front(&InputFileGuard::IsIgnored, this));
   return AddRecord({.host = context_.host, .is_master_site = true, .files = std::move(files)},
                    {.working_directory = Observer::GetInstance().working_directory()});
 }
 
 InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,
                                                          const InputFileMonitor::BatchContext& context) {
-  auto files = Deserialize<std::vector<ObservedFile>>(batch.observation);
-  std::erase_if(files,
-                [](const ObservedFile& file) { return file.kind == ObservedFile::Kind::kPendingAdmission; });
+  LoggedObservation record = MakeRecord(batch);
   // A worker loses track if its units use more files than it can report.
-  if (const auto file = std::ranges::find(files, ObservedFile::Kind::kUnobserved, &ObservedFile::kind);
-      file != files.end() && !context_.job.sites.at(batch.site).unobserved.is_declared &&
+  if (const auto file = std::ranges::find(record.files, ObservedFile::Kind::kUnobserved, &ObservedFile::kind);
+      file != record.files.end() && !context_.job.sites.at(batch.site).unobserved.is_declared &&
       batch.generation >= log_.state().FindLaunchGeneration()->record.id)
     RefuseRun(DescribeMissingDeclaration(context_.job.sites[batch.site].name, file->path));
-  return AddRecord({.site = context_.job.sites.at(batch.site).name,
-                    .host = batch.host,
-                    .is_master_site = batch.site == context_.job.master_site,
-                    .first_unit = batch.units.front(),
-                    .files = std::move(files)},
-                   context);
+  return AddRecord(std::move(record), context);
 }
 
 std::vector<std::string> InputFileGuard::CompareStagedComponents(SiteIndex site,

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "ensemble/ensemble.h"
-#include "ensemble/master/contexts/site_file_index.h"
+#include "ensemble/master/contexts/master_file_reader.h"
 #include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
@@ -31,6 +31,8 @@ class InputFileGuard {
   // Unless they find differences, these append the files that the log lacks.
   Comparison AddMasterFiles(std::vector<ObservedFile> files);
   Comparison AddBatchFiles(const ResultBatch& batch, const InputFileMonitor::BatchContext& context);
+  // Whether the batch has a file whose version on the master's host is still being read.
+  bool AwaitsMasterFile(const ResultBatch& batch);
   // Describes the files that an added worker would stage in another version than the site's members have
   // read.
   std::vector<std::string> CompareStagedComponents(SiteIndex site, const Fingerprint& fingerprint) const;
@@ -44,7 +46,7 @@ class InputFileGuard {
   }
 
   const InputFileMonitor& monitor() const { return monitor_; }
-  const SiteFileIndex& site_files() const { return site_files_; }
+  const SiteFileComparator& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed.
   std::vector<std::string> ListWarnings() const;
 
@@ -56,6 +58,10 @@ class InputFileGuard {
   std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
                                                const ObservedFile& file) const;
+  LoggedObservation MakeRecord(const ResultBatch& batch) const;
+  bool IsIgnored(const ObservedFile& file) const;
+  std::string DescribeIgnoredPathsRemedy(const std::vector<std::string>& paths) const;
+  SiteFileComparator::Comparison CompareSites(const LoggedObservation& record);
   Comparison AddRecord(LoggedObservation record, const InputFileMonitor::BatchContext& context = {});
   // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
@@ -70,7 +76,9 @@ class InputFileGuard {
   const uint64_t acceptance_id_;
   std::optional<LoggedInputs> logged_inputs_;  // Until the first new record.
   InputFileMonitor monitor_;
-  SiteFileIndex site_files_{ensemble_.staged_code};
+  const PathPatterns ignored_paths_;
+  SiteFileComparator site_files_;
+  MasterFileReader master_files_;
   std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;

@@ -54,7 +54,10 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override;
   BatchDecision CheckContext(const ResultBatch& batch) override {
-    return guard_->contexts().checker().CheckBatch(batch);
+    const BatchDecision decision = guard_->contexts().checker().CheckBatch(batch);
+    return decision == BatchDecision::kAppend && guard_->files().AwaitsMasterFile(batch)
+               ? BatchDecision::kHold
+               : decision;
   }
   BatchDecision CheckHeldUnit(const ResultBatch& batch) override {
     return guard_->contexts().checker().CheckHeldUnit(batch);

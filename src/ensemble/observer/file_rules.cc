@@ -79,8 +79,9 @@ Kind ClassifyReadFile(std::string_view path) {
 std::string DescribeConflict(const std::string& path) {
   return fmt::format(
       "units that run at the same time write {} and read it back, so one would get another's values. Give "
-      "each unit its own path, such as one in its scratch directory or a temporary directory",
-      path);
+      "each unit its own path, such as one in its scratch directory or a temporary directory. If no result "
+      "depends on the file, put this line at the top of the configuration: {}",
+      path, PathPatterns().FormatExtendedLine("ignored_paths", {path}));
 }
 
 bool FileRules::IsExempt(const std::string& path) const {
@@ -88,7 +89,8 @@ bool FileRules::IsExempt(const std::string& path) const {
   return IsBelowAny(path, directories_.exempt) || IsBelowAny(path, directories_.caches) ||
          (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
          path.starts_with("/tmp/hsperfdata_") || path.find(kBytecodeDirectory) != std::string::npos ||
-         (path.find(".cpython-") != std::string::npos && path.find(".pyc") != std::string::npos);
+         (path.find(".cpython-") != std::string::npos && path.find(".pyc") != std::string::npos) ||
+         directories_.ignored_paths.Match(path);
 }
 
 bool FileRules::IsInSharedMemory(const std::string& path) const {
@@ -158,6 +160,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   if (!resolved_path) return std::nullopt;
   const FileState file = environment_.ReadState(*resolved_path);
   const bool is_exclusive = (flags & O_EXCL) != 0;
+  if (file.type == Type::kMissing && (flags & O_CREAT) == 0 && kind == Kind::kData) ReadStatus(path);
   if (file.type == Type::kMissing ? (flags & O_CREAT) == 0 : file.type != Type::kRegular || is_exclusive)
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
@@ -212,6 +215,8 @@ void FileRules::ReadFile(const std::string& path, Kind kind) {
   if (const auto output = outputs_.find(*resolved_path); output != outputs_.end())
     return RecordReadBack(output->first, output->second);
   const FileState file = environment_.ReadState(*resolved_path);
+  // The search for code has its own rules.
+  if (file.type == Type::kMissing && (kind == Kind::kData || kind == Kind::kListing)) return ReadStatus(path);
   if (kind != Kind::kListing) {
     RecordForeignRead(file);
     return RecordInput(path, file, kind);
@@ -243,7 +248,7 @@ void FileRules::RecordExemptRead(const std::string& path) {
 
 void FileRules::ReadStatus(const std::string& path) {
   if (IsExempt(path) || IsBelowAny(path, directories_.privates) || outputs_.contains(path)) return;
-  const std::string name = path + kStatusSuffix;
+  const std::string name = GetStatusPath(path);
   if (!reported_listings_.contains(name) && !listings_.contains(name) && ++status_count_ > kMaxStatusCount &&
       first_tester_ids_.try_emplace(ComputePathKey(path), attempt_id_).first->second == attempt_id_)
     return;
@@ -272,13 +277,42 @@ Duration FileRules::ReadChangeTime(const FileState& file) {
   return directory.modification_time;
 }
 
+void FileRules::RecordOwnPath(const std::string& resolved_path) {
+  // No other site sees a host's temporary files.
+  const std::string& temporary = directories_.temporary;
+  const size_t name_end = resolved_path.find('/', temporary.size());
+  const bool is_temporary =
+      IsInSharedMemory(resolved_path) ||
+      (resolved_path.starts_with(temporary) &&
+       (name_end == std::string::npos || outputs_.contains(resolved_path.substr(0, name_end))));
+  environment_.AppendJournalEntry(resolved_path, directories_.has_other_sites && !is_temporary);
+}
+
+bool FileRules::IsOwnPath(const FileState& file) {
+  return outputs_.contains(file.path) ||
+         environment_.HasJournalEntry(file.path, directories_.has_other_sites) ||
+         environment_.ReadMark(file.path);
+}
+
+// A log that only grows keeps the size that was reported first.
+void FileRules::FinishStatus(const std::string& name, const Listing& status) {
+  const auto [entry, is_new] = reported_listings_.try_emplace(name);
+  ObservedFile& reported = entry->second;
+  if (is_new || (!reported.IsOwnPath() && reported.digest != status.digest &&
+                 std::min(reported.digest, status.digest) <= 1)) {
+    reported = IsOwnPath(status.state)
+                   ? ObservedFile{Kind::kTestedPath, name, kOwnPathDigest}
+                   : ObservedFile{Kind::kTestedPath, name, status.digest, 0, ReadChangeTime(status.state)};
+  }
+  report_.files.push_back(reported);
+}
+
 // The report of a failed attempt is dropped, so each attempt repeats its listings.
 void FileRules::FinishListing(const std::string& name, const Listing& listing) {
+  if (name.ends_with(kStatusSuffix)) return FinishStatus(name, listing);
   const auto [reported, is_new] =
       reported_listings_.try_emplace(name, ObservedFile{Kind::kListing, name, listing.digest});
-  if ((is_new ||
-       (reported->second.digest != listing.digest && !reported->second.DiffersOnlyInSize(listing.digest))) &&
-      !outputs_.contains(listing.state.path) &&
+  if ((is_new || reported->second.digest != listing.digest) && !outputs_.contains(listing.state.path) &&
       !FindCoveringMark(environment_.ReadState(listing.state.path))) {
     reported->second.digest = listing.digest;
     reported->second.change_time =
@@ -355,12 +389,20 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   // own links select a file for this attempt only.
   const std::string& name = path != file.path && HasOwnLink(path) ? file.path : path;
   Duration change_time{};
+  // The unit may have waited for the file.
+  if (const auto status = listings_.find(GetStatusPath(path));
+      status != listings_.end() && status->second.digest == 0)
+    listings_.erase(status);
   if (digest) {
-    Duration& path_time = known_digests_.at(file.path).path_time;
-    if (path_time == 0s)
-      path_time = std::max(environment_.ReadPathTime(name),
-                           name != file.path ? environment_.ReadPathTime(file.path) : 0s);
-    change_time = path_time;
+    KnownDigest& known = known_digests_.at(file.path);
+    if (known.path_time == 0s) {
+      known.path_time = std::max(environment_.ReadPathTime(name),
+                                 name != file.path ? environment_.ReadPathTime(file.path) : 0s);
+      known.is_own_path = environment_.HasJournalEntry(file.path, directories_.has_other_sites);
+    }
+    change_time = known.path_time;
+    // An earlier unit may have missed what another site has written since.
+    if (known.is_own_path) listings_[GetStatusPath(name)] = {name, file, 1 + file.size};
   }
   for (const auto& [directory, time] : link_times_) {
     if (name.starts_with(directory)) change_time = std::max(change_time, time);
@@ -383,6 +425,7 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
 }
 
 FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode) {
+  RecordOwnPath(file.path);
   Output& output =
       outputs_.try_emplace(file.path, Output{.initial_stamp = file.stamp, .had_contents = file.size > 0})
           .first->second;
@@ -676,6 +719,7 @@ void FileRules::RemoveFile(const std::string& path) {
   if (!resolved_path) return;
   held_locks_.erase(*resolved_path);
   const FileState file = environment_.ReadState(*resolved_path);
+  if (file.type != Type::kMissing) RecordOwnPath(file.path);
   if (const auto output = outputs_.extract(file.path)) {
     // What the attempt has both written and removed is a temporary file.
     CheckConflict(file.path, output.mapped());
@@ -697,6 +741,7 @@ void FileRules::RemoveFile(const std::string& path) {
 std::optional<std::string> FileRules::CreateEntry(const std::string& path) {
   std::optional<std::string> resolved_path = ResolveSharedPath(path, false, false);
   if (!resolved_path || environment_.ReadState(*resolved_path).type != Type::kMissing) return std::nullopt;
+  RecordOwnPath(*resolved_path);
   outputs_.try_emplace(*resolved_path, Output{.is_replaced = unit_id_.has_value()});
   if (HasLockName(path)) held_locks_[*resolved_path] = ++operation_count_;
   return resolved_path;

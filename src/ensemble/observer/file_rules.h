@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "ensemble/observer/observed_files.h"
+#include "ensemble/observer/path_patterns.h"
 
 namespace metacomm {
 
@@ -86,6 +87,9 @@ class FileEnvironment {
   // Returns the previous mark. Of two concurrent callers, one gets the other's.
   virtual std::optional<WriterMark> UpdateMark(const std::string& resolved_path,
                                                const MarkUpdate& update) = 0;
+  // As in PathJournal. No entry is lost.
+  virtual void AppendJournalEntry(const std::string& resolved_path, bool is_shared) = 0;
+  virtual bool HasJournalEntry(const std::string& resolved_path, bool is_shared) = 0;
 };
 
 // Each directory ends with a slash.
@@ -97,6 +101,8 @@ struct RuleDirectories {
   // Their files can conflict, but are no inputs or side effects: most are semaphores and memory segments.
   std::vector<std::string> shared_memory;
   std::vector<std::string> systems;  // They are also exempt, but an upgrade of their files calls for a check.
+  PathPatterns ignored_paths;        // They are exempt too.
+  bool has_other_sites = false;      // Their units may see the files that this site's have written.
 };
 
 // Takes the file operations of one rank and its descendants, each before the kernel performs it. Paths are
@@ -205,6 +211,7 @@ class FileRules {
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
     Duration path_time{};  // Zero until it is read.
+    bool is_own_path = false;
   };
   // What another unit had left at a path that the attempt has written or removed.
   struct EarlierVersion {
@@ -251,6 +258,10 @@ class FileRules {
   void RecordInput(const std::string& path, const FileState& file, ObservedFile::Kind kind);
   // Returns when `file` came to be as it is, or to be missing.
   Duration ReadChangeTime(const FileState& file);
+  // It precedes the job's first change of the path.
+  void RecordOwnPath(const std::string& resolved_path);
+  bool IsOwnPath(const FileState& file);
+  void FinishStatus(const std::string& name, const Listing& status);
   void FinishListing(const std::string& name, const Listing& listing);
   void RecordExemptRead(const std::string& path);
   std::optional<WriterMark> FindCoveringMark(const FileState& file);

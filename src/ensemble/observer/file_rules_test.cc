@@ -71,7 +71,10 @@ class MemoryFiles : public FileEnvironment {
     if (const std::optional<WriterMark> mark = update(previous)) marks_[path] = *mark;
     return previous;
   }
+  void AppendJournalEntry(const std::string& path, bool) override { journal.insert(path); }
+  bool HasJournalEntry(const std::string& path, bool) override { return journal.contains(path); }
 
+  std::set<std::string> journal;
   std::map<std::string, File> files;
   std::map<std::string, std::string> links;
   int digest_count = 0;
@@ -199,7 +202,21 @@ TEST_F(FileRulesTest, AfterManyTestedPathsOnlyThoseOfTwoAttemptsAreReported) {
   for (const char* path : {"/own", "/gate"}) first_.ReadStatus(path);
   files_.WriteFile("/gate", "");
   first_.ReadStatus("/gate");
-  EXPECT_THAT(first_.TakeReport().files, ElementsAre(ObservedFile{Kind::kListing, "/gate (status)", 1}));
+  EXPECT_THAT(first_.TakeReport().files, ElementsAre(ObservedFile{Kind::kTestedPath, "/gate (status)", 1}));
+}
+
+TEST_F(FileRulesTest, TestedPathIsAnInputUnlessTheJobHasChangedIt) {
+  const auto test_path = [&](const char* path) {
+    second_.ReadStatus(path);
+    return second_.TakeReport().files.at(0).digest;
+  };
+  for (const char* path : {"/marker", "/reports", "/breach"}) EXPECT_EQ(test_path(path), 0U);
+  first_.CreateDirectory("/reports");
+  files_.journal.insert("/marker");  // By a site with other marks.
+  for (const char* path : {"/marker", "/reports", "/breach"}) files_.WriteFile(path, "");
+  EXPECT_EQ(test_path("/marker"), kOwnPathDigest);
+  EXPECT_EQ(test_path("/reports"), kOwnPathDigest);
+  EXPECT_EQ(test_path("/breach"), 1U);
 }
 
 TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
@@ -212,7 +229,8 @@ TEST_F(FileRulesTest, InputsAreTheSharedFilesThatExist) {
   first_.ExecuteFile("/env/model");
   const AttemptReport report = first_.TakeReport();
   EXPECT_THAT(ListFiles(report),
-              ElementsAre(Pair(Kind::kListing, "/home/.cache/fonts"), Pair(Kind::kData, "/data/rain"),
+              ElementsAre(Pair(Kind::kTestedPath, "/data/absent (status)"),
+                          Pair(Kind::kListing, "/home/.cache/fonts"), Pair(Kind::kData, "/data/rain"),
                           Pair(Kind::kProgram, "/env/model")));
   EXPECT_THAT(report.private_reads, ElementsAre("/scratch/own"));
   EXPECT_FALSE(report.has_side_effects);
@@ -317,7 +335,9 @@ TEST_F(FileRulesTest, WrittenFileIsAnInputAfterAnEditAndInALaterRevision) {
     if (is_edited) files_.WriteFile("/data/parameters", "2");
     second_.SetRevision(is_edited ? 1 : 2, false);
     second_.Read("/data/parameters");
-    EXPECT_THAT(ListFiles(second_.TakeReport()), ElementsAre(Pair(Kind::kData, "/data/parameters")));
+    EXPECT_THAT(ListFiles(second_.TakeReport()),
+                ElementsAre(Pair(Kind::kTestedPath, "/data/parameters (status)"),
+                            Pair(Kind::kData, "/data/parameters")));
   }
 }
 

@@ -132,7 +132,8 @@ HostFiles::HostFiles(const std::string& directory, uint64_t run_id, std::functio
       marks_path_(directory.empty() ? "" : directory + "/file-writers"),
       run_id_(run_id),
       host_key_(ComputeChecksum(AsBytes(GetHostName()), run_id)),
-      on_progress_(std::move(on_progress)) {}
+      on_progress_(std::move(on_progress)),
+      journal_(directory, run_id) {}
 
 std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
   // Unlike realpath(3), this takes no system call per component.

@@ -3,6 +3,7 @@
 
 #include "base/system/file_descriptor.h"
 #include "ensemble/observer/file_rules.h"
+#include "ensemble/observer/path_journal.h"
 
 namespace metacomm {
 
@@ -27,6 +28,12 @@ class HostFiles : public FileEnvironment {
   uint64_t ComputeDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
   std::optional<WriterMark> UpdateMark(const std::string& resolved_path, const MarkUpdate& update) override;
+  void AppendJournalEntry(const std::string& resolved_path, bool is_shared) override {
+    journal_.AppendPath(resolved_path, is_shared);
+  }
+  bool HasJournalEntry(const std::string& resolved_path, bool is_shared) override {
+    return journal_.ContainsPath(resolved_path, is_shared);
+  }
 
  private:
   uint64_t ComputeMarkKey(const std::string& resolved_path) const;
@@ -35,6 +42,7 @@ class HostFiles : public FileEnvironment {
   const uint64_t run_id_, host_key_;
   const std::function<void()> on_progress_;
   FileDescriptor digests_;
+  PathJournal journal_;
 };
 
 }  // namespace metacomm

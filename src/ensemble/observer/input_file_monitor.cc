@@ -91,8 +91,13 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
         if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
           shared_directory_keys_.insert(ComputeDirectoryKey(name, record.site, file.path));
       }
-      Entry entry{file.digest,       file.stamp,      file.change_time,
-                  record.unit_count, file.is_input(), record.acceptance_id == options_.acceptance_id};
+      Entry entry{file.digest,
+                  file.stamp,
+                  file.change_time,
+                  record.unit_count,
+                  file.is_input(),
+                  file.kind == Kind::kTestedPath,
+                  record.acceptance_id == options_.acceptance_id};
       entry.name_key = ComputeNameKey(file);
       if (const Entry* previous = FindEntry(sites_, record.site, file))
         entry.check_count = previous->check_count;
@@ -173,6 +178,10 @@ bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedF
   }
   if (file.kind == Kind::kRemoved || output_keys_.contains(ComputePathKey(file.path))) return true;
   const Entry* entry = file.kind != Kind::kOutput ? FindEntry(sites_, record.site, file) : nullptr;
+  if (entry != nullptr && file.kind == Kind::kTestedPath) {
+    if (!entry->is_tested_path) return false;
+    if (entry->digest == kOwnPathDigest) return true;
+  }
   return entry != nullptr && entry->digest == file.digest &&
          (entry->is_of_this_start || options_.acceptance_id == 0) && !MayChange(record, file, *entry);
 }
@@ -271,11 +280,14 @@ std::optional<PathChange> InputFileMonitor::FindChangedListing(Site& site,
   const Duration checked_time = std::max(options_.start_time, site.listing_time);
   std::optional<PathChange> change;
   for (const ObservedFile& file : record.files) {
-    if (file.kind != Kind::kListing || file.change_time <= checked_time) continue;
+    if (!file.is_listing() || file.change_time <= checked_time) continue;
     const auto entry = site.entries.find(ComputePathKey(file.path));
     if (entry == site.entries.end() || entry->second.digest == file.digest ||
-        file.DiffersOnlyInSize(entry->second.digest) || entry->second.check_count == kMaxListingCheckCount ||
-        MayChange(record, {Kind::kData}, entry->second))
+        entry->second.check_count == kMaxListingCheckCount || MayChange(record, {Kind::kData}, entry->second))
+      continue;
+    // A tested file may have been emptied or filled. One that has contents in both versions is a growing log.
+    if (file.kind == Kind::kTestedPath &&
+        (std::min(file.digest, entry->second.digest) > 1 || entry->second.digest == kOwnPathDigest))
       continue;
     ++entry->second.check_count;
     site.listing_time = std::max(site.listing_time, file.change_time);
@@ -329,8 +341,48 @@ void InputFileMonitor::RecordChange(Site& site, const LoggedObservation& record,
   site.removed_common_paths.clear();
 }
 
-InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record,
-                                                         const BatchContext& context) {
+const InputFileMonitor::Entry* InputFileMonitor::FindOtherExistence(const LoggedObservation& record,
+                                                                    const ObservedFile& file) const {
+  const std::string path = file.GetFilePath();
+  if (output_keys_.contains(ComputePathKey(path))) return nullptr;
+  const bool exists = file.kind != Kind::kTestedPath || file.digest != 0;
+  const Entry* entry = FindEntry(sites_, record.site, {.path = GetStatusPath(path)});
+  if (entry != nullptr && entry->is_tested_path) {
+    if (entry->digest == kOwnPathDigest || (entry->digest != 0) == exists) return nullptr;
+  } else {
+    entry = exists ? nullptr : FindEntry(sites_, record.site, {.path = path});
+  }
+  return entry != nullptr && !MayChange(record, {Kind::kData}, *entry) ? entry : nullptr;
+}
+
+// The master's own tests show in the inputs that it makes.
+void InputFileMonitor::CompareExistence(const LoggedObservation& record, const BatchContext& context,
+                                        Comparison& comparison) const {
+  if (record.site.empty()) return;
+  std::set<std::string> skipped_paths;
+  for (const ObservedFile& file : record.files) {
+    if (file.IsOwnPath() || file.kind == Kind::kOutput) skipped_paths.insert(file.GetFilePath());
+  }
+  std::unordered_map<uint64_t, bool> existences;  // One batch may have both states.
+  for (const ObservedFile& file : record.files) {
+    if (file.kind != Kind::kTestedPath && file.kind != Kind::kData) continue;
+    const std::string path = file.GetFilePath();
+    const bool exists = file.kind == Kind::kData || file.digest != 0;
+    const Entry* entry = FindOtherExistence(record, file);
+    if ((entry == nullptr && existences.try_emplace(ComputePathKey(path), exists).first->second == exists) ||
+        !skipped_paths.insert(path).second)
+      continue;
+    comparison.differences.push_back(DescribeChangedFile(
+        {Kind::kTestedPath, GetStatusPath(path), exists ? 1U : 0U}, record.host, context.working_directory));
+    comparison.tested_paths.push_back(path);
+    // The time of a removal is unknown.
+    if (entry == nullptr || entry->is_of_this_start || !IsBeforeAcceptance(exists ? file : ObservedFile()))
+      comparison.is_accepted = false;
+  }
+}
+
+InputFileMonitor::Comparison InputFileMonitor::CompareRecord(LoggedObservation& record,
+                                                             const BatchContext& context) {
   SetRevision(record.revision);
   std::erase_if(record.files, [&](const ObservedFile& file) {
     if (!file.is_input() || output_keys_.empty()) return false;
@@ -344,14 +396,12 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     if (file.kind == Kind::kOutput) new_output_keys.insert(ComputePathKey(file.path));
   }
   Comparison comparison;
-  bool has_other_staged_files = false;
   for (const ObservedFile& file : record.files) {
     const uint64_t key = ComputePathKey(file.path);
     const Entry* entry = FindEntry(sites_, record.site, file);
-    if (file.kind == Kind::kListing && entry != nullptr && entry->digest != file.digest) {
+    if (file.is_listing() && entry != nullptr && entry->digest != file.digest &&
+        std::max(entry->digest, file.digest) != kOwnPathDigest)
       comparison.has_changed_listing = true;
-      has_other_staged_files |= file.path == kStagedListingPath;
-    }
     if (!file.is_input() || new_output_keys.contains(key)) continue;
     if (entry == nullptr) entry = FindSharedEntry(record, file, context);
     // A revision that another change has begun accepts no edit after the command either.
@@ -365,7 +415,19 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
     if (!IsBeforeAcceptance(file) || entry == nullptr || entry->is_of_this_start)
       comparison.is_accepted = false;
   }
+  CompareExistence(record, context, comparison);
+  return comparison;
+}
+
+InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& record,
+                                                         const BatchContext& context) {
+  Comparison comparison = CompareRecord(record, context);
   if (!comparison.differences.empty()) return comparison;
+  const auto staged_listing = std::ranges::find(record.files, kStagedListingPath, &ObservedFile::path);
+  const Entry* staged_entry =
+      staged_listing != record.files.end() ? FindEntry(sites_, record.site, *staged_listing) : nullptr;
+  const bool has_other_staged_files =
+      staged_entry != nullptr && staged_entry->digest != staged_listing->digest;
   const bool has_earlier_units = sites_.contains(record.site);
   Site& site = UpdateSite(record);
   site.working_directory = context.working_directory;
@@ -377,7 +439,7 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
       FindReplacement(site, record, context, has_other_staged_files);
   if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
-    return {{change->description}, change->is_acceptable};
+    return {.differences = {change->description}, .is_accepted = change->is_acceptable};
   if (!change && has_earlier_units) change = FindChangedPath(site, record);
   if (change) RecordChange(site, record, *change);
   if (!change && context.can_repeat_unit) change = FindChangedListing(site, record);

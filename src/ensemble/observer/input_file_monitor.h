@@ -39,10 +39,14 @@ class InputFileMonitor {
   };
   struct Comparison {
     std::vector<std::string> differences;
-    bool is_accepted = true;  // The acceptance covers all of them.
+    std::vector<std::string> tested_paths;  // Those of them that have appeared or gone.
+    bool is_accepted = true;                // The acceptance covers all of them.
     std::optional<PathChange> path_change;
     bool has_changed_listing = false;  // A directory that the units list has other names than before.
     bool is_applied = false;
+    // InputFileGuard sets these two.
+    bool is_between_sites = false;  // The one difference is the whole refusal.
+    bool is_pending = false;        // The record awaits the master's version of a file.
   };
 
   explicit InputFileMonitor(Options options) : options_(options) {}
@@ -50,8 +54,10 @@ class InputFileMonitor {
   void SetRevision(uint32_t revision);
   // Takes each record that the log has, in its order.
   void ApplyRecord(const LoggedObservation& record);
-  // Compares the files of a new record with the logged ones. If none differs, it removes those that need not
-  // be logged, and applies the record. A replacement that no unit can check is a difference. It returns each
+  // Compares the files of a new record with those that its site has used, and removes the job's outputs.
+  Comparison CompareRecord(LoggedObservation& record, const BatchContext& context);
+  // If CompareRecord finds no difference, this removes the files that need not be logged, and applies the
+  // record. A replacement that no unit can check is a difference. It returns each
   // other change once.
   Comparison AddRecord(LoggedObservation& record, const BatchContext& context);
   // The logged input at `path` was gone when this master started.
@@ -78,6 +84,7 @@ class InputFileMonitor {
     Duration change_time{};
     uint64_t unit_count = 0;  // Of the job, when it was last logged.
     bool is_input = false;
+    bool is_tested_path = false;
     bool is_of_this_start = false;  // The acceptance no longer covers it.
     bool is_removed = false;
     uint8_t check_count = 0;  // Of a listing: how often its change has caused a check.
@@ -115,6 +122,10 @@ class InputFileMonitor {
   bool IsBeforeAcceptance(const ObservedFile& file) const;
   // Whether the units of `record` were added after `entry` was logged, and may read another version.
   bool MayChange(const LoggedObservation& record, const ObservedFile& file, const Entry& entry) const;
+  // Returns the entry that has found `file` missing although it exists, or the reverse.
+  const Entry* FindOtherExistence(const LoggedObservation& record, const ObservedFile& file) const;
+  void CompareExistence(const LoggedObservation& record, const BatchContext& context,
+                        Comparison& comparison) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
   // Removes the common inputs from `keys` for which a new file of `record` is an expected substitute.

@@ -29,7 +29,7 @@ bool IsData(const ObservedFile& file) {
 void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
   for (const ObservedFile& file : files) {
     const uint64_t key = ComputeKey(file);
-    if (process_files_.size() >= kMaxProcessFileCount && file.kind <= ObservedFile::Kind::kListing) {
+    if (process_files_.size() >= kMaxProcessFileCount && (file.is_input() || file.is_listing())) {
       batch_files_.try_emplace(key, BatchFile{file});
     } else if (process_files_.emplace(key, file).second) {
       unlogged_keys_.insert(key);
@@ -92,8 +92,7 @@ Bytes InputReporter::TakeObservation(uint64_t generation) {
   };
   for (const bool is_listing : {false, true}) {
     std::erase_if(batch_files_, [&](const auto& entry) {
-      return (entry.second.file.kind == ObservedFile::Kind::kListing) == is_listing &&
-             take_file(entry.first, entry.second);
+      return entry.second.file.is_listing() == is_listing && take_file(entry.first, entry.second);
     });
   }
   if (batch_files_.size() > kMaxDeferredFileCount) {

@@ -27,6 +27,9 @@ std::string DescribeChangedFile(const ObservedFile& file, const std::string& hos
   if (file.kind == Kind::kStaged)
     return file.path + (file.digest == kMissingFileDigest ? " (removed)" : " (modified)");
   const std::string directory = file.path.starts_with('/') ? "" : " in " + working_directory;
+  if (file.kind == Kind::kTestedPath)
+    return fmt::format("the {} file {} (for which units test{} on host {})",
+                       file.digest == 0 ? "removed" : "new", file.GetFilePath(), directory, host);
   return fmt::format("{}{} (modified{} on host {})", prefix, file.path, directory, host);
 }
 
@@ -83,6 +86,16 @@ bool LoggedInputs::IsRemoved(const LoggedObservation& record, const ObservedFile
   const std::optional<FileState> state = ReadInputState(record, file);
   return state && state->type == FileState::Type::kMissing && !files_.value().ReadMark(state->path) &&
          (record.host == host_.name || !IsOnLocalFileSystem(GetParentDirectory(state->path)));
+}
+
+bool LoggedInputs::HasAppeared(const LoggedObservation& record, const ObservedFile& file) {
+  if (record.site.empty() || !record.is_master_site || file.kind != Kind::kTestedPath || file.digest != 0)
+    return false;
+  HostFiles& files = files_.value();
+  const FileState state = files.ReadState(
+      files.ResolvePath(std::filesystem::path(host_.working_directory) / file.GetFilePath(), true));
+  return state.type != FileState::Type::kMissing && !files.HasJournalEntry(state.path, true) &&
+         (record.host == host_.name || !IsOnLocalFileSystem(state.path));
 }
 
 bool LoggedInputs::IsChanged(const LoggedObservation& record, const ObservedFile& file) {

@@ -59,6 +59,8 @@ class LoggedInputs {
   bool IsChanged(const LoggedObservation& record, const ObservedFile& file);
   // Whether this host lacks the logged file, apart from the same exceptions.
   bool IsRemoved(const LoggedObservation& record, const ObservedFile& file);
+  // Whether this host has a path that a unit has missed, apart from the same exceptions.
+  bool HasAppeared(const LoggedObservation& record, const ObservedFile& file);
 
  private:
   // Returns nullopt unless it is an input of the master's site.

@@ -17,9 +17,12 @@ constexpr uint64_t kMissingFileDigest = 0;
 // The path of the listing that stands for the names of a table's staged files.
 constexpr const char* kStagedListingPath = "the list of staged files";
 
-// Ends the path of the listing for a tested file. Its digest is 0 if that is missing, or else 1 plus its
-// size.
-constexpr const char* kStatusSuffix = " (status)";
+// Ends the path of a kTestedPath, and of the listing that stands for one in logs up to format 3.
+constexpr std::string_view kStatusSuffix = " (status)";
+// The digest of a kTestedPath that the job itself writes, creates or removes.
+constexpr uint64_t kOwnPathDigest = UINT64_MAX;
+// Begins the path of a kStaged that each site takes from its own working directory.
+constexpr const char* kStagedFilePrefix = "file ";
 
 struct ObservedFile {
   // The values are stored in the log: append only.
@@ -40,6 +43,8 @@ struct ObservedFile {
     kCommonInputs,
     // `path` is the serialized AdmissionRequest of code that has run without a verdict. It is not logged.
     kPendingAdmission,
+    // Its existence is an input. `digest` is 0 if it is missing, 1 plus its size, or kOwnPathDigest.
+    kTestedPath,
   };
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.
@@ -51,13 +56,18 @@ struct ObservedFile {
   METACOMM_FIELDS(kind, path, digest, stamp, change_time)
 
   bool is_input() const { return kind <= Kind::kStaged; }
-  // Whether this is a tested file that has contents in both versions, as a growing log has.
-  bool DiffersOnlyInSize(uint64_t other_digest) const {
-    return digest > 1 && other_digest > 1 && path.ends_with(kStatusSuffix);
+  bool is_listing() const { return kind == Kind::kListing || kind == Kind::kTestedPath; }
+  bool IsOwnPath() const { return kind == Kind::kTestedPath && digest == kOwnPathDigest; }
+  // Returns `path` without kStatusSuffix or kStagedFilePrefix.
+  std::string GetFilePath() const {
+    if (kind == Kind::kTestedPath) return path.substr(0, path.size() - kStatusSuffix.size());
+    const std::string_view prefix = kStagedFilePrefix;
+    return kind == Kind::kStaged && path.starts_with(prefix) ? path.substr(prefix.size()) : path;
   }
   bool operator==(const ObservedFile&) const = default;
 };
 
+inline std::string GetStatusPath(const std::string& path) { return path + std::string(kStatusSuffix); }
 inline uint64_t ComputePathKey(const std::string& path) { return ComputeChecksum(AsBytes(path)); }
 
 // Which code the units of a round get from its snapshot.

@@ -165,6 +165,8 @@ void Observer::StartInJob(Scope scope, const JobDescription& job) {
   for (const fs::path& directory : {fs::path(options.table_directory), launch_directory})
     fs::create_directories(directory, error);
   options.directories = ListRuleDirectories(working_directory_, options.table_directory);
+  options.directories.ignored_paths = {job.ignored_paths, working_directory_};
+  options.directories.has_other_sites = job.sites.size() > 1;
   has_declared_side_effects_ = declaration.has_side_effects;
   if (declaration.is_declared) {
     declared_files_ = std::make_unique<HostFiles>(options.table_directory, options.run_id);

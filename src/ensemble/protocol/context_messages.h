@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ensemble/context/reproduction.h"
+#include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
 
@@ -37,16 +38,14 @@ struct ContextResult {
   uint64_t task_id = 0;
   uint32_t context_id = 0;
   std::optional<ValueSample> sample;  // As in Reproduction::AddExecution.
-  // The ComputePathKey of the files that the execution has read, if it was observed in a process of its own.
-  std::optional<std::set<uint64_t>> input_keys;
+  // What the execution and its process have read, apart from code and from the files that the job writes.
+  std::vector<ObservedFile> data_files;
   std::optional<ContextActivity> activity;  // Only in the answer to a probe.
   bool is_lost = false;                     // The worker of an exclusive task is gone.
   std::vector<std::string> output_paths;    // The execution's files of the kind kOutput.
-  bool has_side_effects = false;            // Of the execution. Known only with `input_keys`.
   // It is no answer, but says that a failed execution of the context's task has erased a file.
   bool has_erased_file = false;
-  METACOMM_FIELDS(task_id, context_id, sample, input_keys, activity, is_lost, output_paths, has_side_effects,
-                  has_erased_file)
+  METACOMM_FIELDS(task_id, context_id, sample, data_files, activity, is_lost, output_paths, has_erased_file)
 };
 
 }  // namespace metacomm

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ensemble/identity/code_pin.h"
+
 namespace metacomm {
 
 using Kind = ObservedFile::Kind;
@@ -15,6 +17,7 @@ void AttemptObservation::EndPreparation(CheckpointInputs& checkpoint_inputs) {
     std::ranges::move(observer_.TakeNewDeclaredInputs(), std::back_inserter(process_files_));
   checkpoint_inputs.AddSetupFiles(process_files_);
   observer_.PrepareForLog(process_files_);
+  preparation_files_ = process_files_;
   if (!observer_.inactive_reason().empty())
     process_files_.push_back({Kind::kUnobserved, observer_.inactive_reason()});
   if (observer_.has_declared_side_effects()) process_files_.push_back({Kind::kSideEffect});
@@ -40,6 +43,21 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
 void AttemptObservation::KeepAttemptFiles() {
   if (!has_report_ || ensemble_.isolates_units) return;
   std::ranges::copy(report_.files, std::back_inserter(process_files_));
+}
+
+std::vector<ObservedFile> AttemptObservation::ListCheckedFiles() const {
+  std::vector<ObservedFile> files = preparation_files_;
+  if (has_report_) std::ranges::copy(report_.files, std::back_inserter(files));
+  std::set<std::string> own_paths;
+  for (const ObservedFile& file : files) {
+    if (file.IsOwnPath()) own_paths.insert(file.GetFilePath());
+  }
+  std::erase_if(files, [&](const ObservedFile& file) {
+    if (file.kind == Kind::kOutput) return !ensemble_.isolates_units;
+    const std::filesystem::path path = std::filesystem::path(observer_.working_directory()) / file.path;
+    return file.kind != Kind::kData || own_paths.contains(file.path) || IsElfFile(path) || IsScript(path);
+  });
+  return files;
 }
 
 void AttemptObservation::ReportToNode(WorkerNode& node) {

@@ -41,6 +41,9 @@ class AttemptObservation {
   }
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();
+  // For a ContextResult: the outputs of an isolated attempt, and the data files of any attempt and its
+  // process.
+  std::vector<ObservedFile> ListCheckedFiles() const;
   // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.
   void ReportToNode(WorkerNode& node);
 
@@ -56,7 +59,7 @@ class AttemptObservation {
   uint32_t revision_ = 0;
   bool has_report_ = false;
   AttemptReport report_;
-  std::vector<ObservedFile> process_files_;
+  std::vector<ObservedFile> process_files_, preparation_files_;
   RetainedInputs retained_inputs_;
 };
 

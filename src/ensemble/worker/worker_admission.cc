@@ -45,18 +45,14 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
 }
 
 void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sample,
-                                 const std::optional<AttemptReport>& report) {
+                                 std::vector<ObservedFile> files) {
   if (!task_ || task_->id != task_id) return;
   task_.reset();
   if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
   ContextResult result{task_id, context_id_, std::move(sample)};
-  if (report) {
-    result.has_side_effects = report->has_side_effects;
-    result.input_keys.emplace();
-    for (const ObservedFile& file : report->files) {
-      if (file.is_input()) result.input_keys->insert(ComputePathKey(file.path));
-      if (file.kind == ObservedFile::Kind::kOutput) result.output_paths.push_back(file.path);
-    }
+  for (ObservedFile& file : files) {
+    if (file.kind == ObservedFile::Kind::kOutput) result.output_paths.push_back(file.path);
+    if (file.kind == ObservedFile::Kind::kData) result.data_files.push_back(std::move(file));
   }
   environment_.Send(task_gateway_index_, result);
 }

@@ -385,8 +385,7 @@ class WorkerProcess : private WorkerEnvironment {
     ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
-    std::optional<AttemptReport> report;
-    if (ensemble_.isolates_units && observation_.report() != nullptr) report = *observation_.report();
+    std::vector<ObservedFile> files = observation_.ListCheckedFiles();
     const bool has_erased_file = observation_.report() != nullptr && observation_.report()->has_erased_file;
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
@@ -405,7 +404,7 @@ class WorkerProcess : private WorkerEnvironment {
     node_.SetBusy(false);
     if (!sample && has_erased_file) loop_.RunInline([&] { admission_.ReportErasedFile(); });
     if (!sample) return node_.BeginDrain();
-    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), report); });
+    loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), std::move(files)); });
   }
 
   // After a unit that sleeps or computes, each page of code on this path misses the TLB and the caches. The

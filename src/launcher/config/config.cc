@@ -359,6 +359,8 @@ JobDescription ParseSettings(const ConfigTable& root) {
   job.mpi_reissue = ParseMpiReissueTable(root);
   job.observes_units = root.GetBoolean("observe", true);
   job.result_tolerance = root.GetNonNegativeNumber("result_tolerance", job.result_tolerance);
+  job.site_files = root.GetStrings("site_files");
+  job.ignored_paths = root.GetStrings("ignored_paths");
   job.has_portable_bytes = root.GetBoolean("portable_bytes", false);
   return job;
 }
@@ -384,11 +386,11 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
   const ConfigTable root(
       document, "",
-      {"master_site",         "reissue_timeout",  "site_autonomy", "stall_timeout", "order",
-       "unit_timeout",        "max_attempts",     "log_replicas",  "replica_hosts", "master_host",
-       "spool_size",          "notify",           "compression",   "site",          "link",
-       "portable_bytes",      "result_tolerance", "observe",       "unobserved",    "live_variables",
-       "checkpoint_interval", "mpi_reissue"});
+      {"master_site",    "reissue_timeout",  "site_autonomy",       "stall_timeout", "order",
+       "unit_timeout",   "max_attempts",     "log_replicas",        "replica_hosts", "master_host",
+       "spool_size",     "notify",           "compression",         "site",          "link",
+       "portable_bytes", "result_tolerance", "site_files",          "ignored_paths", "observe",
+       "unobserved",     "live_variables",   "checkpoint_interval", "mpi_reissue"});
   Config config;
   config.text = text;
   config.settings = ParseSettings(root);

@@ -31,3 +31,18 @@ run_two_site_job() {
   wait_for_job
   ((exit_status <= 2)) || require_success "the run"
 }
+# run_job_with_site_files PATTERNS ARGUMENT... is run_two_site_job with those words in `site_files`. Before that, it requires
+# that the job without this line is refused, and that no result of the second site is saved.
+run_job_with_site_files() {
+  local patterns
+  if ! is_control; then
+    run_two_site_job "${@:2}"
+    ((exit_status == 2)) && grep -q 'site_files = \[' stderr ||
+      report_failure "exit status $exit_status without site_files: $(tail -n 1 stderr)"
+    has_status out "status['sites'][1]['saved_count'] == 0" || report_failure "the undeclared site has saved a result"
+    rm -r out barrier
+  fi
+  read -ra patterns <<< "$1"
+  declare_paths site_files "${patterns[@]}"
+  run_two_site_job "${@:2}"
+}

@@ -17,7 +17,8 @@ CDL
 echo \$runoff"
   echo 'scale=10 thread_count=1' | tee site.cfg > away_project/site.cfg
 }
-run_runoff_job() { run_two_site_job "$@" -- sh model.sh site.cfg '{x}'; }
+# The sites' site.cfg may differ, so that their results are compared.
+run_runoff_job() { run_job_with_site_files site.cfg "$@" -- sh model.sh site.cfg '{x}'; }
 use_float_parameters() { sed -i '2,$s/$/.37/' table.csv; }
 report_differing_site() {
   ((exit_status == 2)) && report_pass "the site is refused"

@@ -11,6 +11,9 @@ format_declaration() { echo "unobserved = { inputs = [${2:+\"$2\"}], side_effect
 # format_unobserved SIDE_EFFECTS [INPUT] prints the lines that replace the observer by that declaration.
 format_unobserved() { echo 'observe = false'; format_declaration "$@"; }
 
+# declare_paths KEY PATH... puts `KEY = ["PATH", ...]` at the top of ./sites.toml.
+declare_paths() { sed -i "1i $1 = [$(printf '"%s", ' "${@:2}")]" sites.toml; }
+
 # set_kernel_prefix sets kernel_prefix to a `command_prefix` line that gives a site the system calls of Linux 3.10.
 # With CONTROL=1 the line is empty.
 set_kernel_prefix() {

@@ -19,7 +19,7 @@ constexpr Duration kResponseTimeout = 10s;
 // Bounds the cost of a variable that differs for every worker.
 constexpr size_t kMaxNewContextsPerSite = 64;
 constexpr Duration kUpdateInterval = 20ms;
-constexpr size_t kMaxListedDifferenceCount = 12;
+constexpr size_t kMaxListedComponentCount = 12;
 constexpr const char* kUnobservedFiles = "any file that its units read unobserved";
 
 using enum ContextVerdict;
@@ -28,7 +28,7 @@ bool IsVariable(const std::string& difference) { return difference.starts_with('
 
 std::string DescribeContext(const ContextRecord& record, const std::string& predicate,
                             std::span<const std::string> differences) {
-  const size_t count = std::min(differences.size(), kMaxListedDifferenceCount);
+  const size_t count = std::min(differences.size(), kMaxListedComponentCount);
   return fmt::format(
       "{}site {} (host {}) {}. It differs in {}{}",
       record.is_resume && !record.has_changed_files ? "this resume at " : "", record.site, record.host,
@@ -39,7 +39,7 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
 }  // namespace
 
 ContextChecker::ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                               const SiteFileIndex& site_files, uint32_t master_environment_id,
+                               const SiteFileComparator& site_files, uint32_t master_environment_id,
                                ResultFileDecoder decode_file)
     : job_(job),
       log_(log),
@@ -181,8 +181,7 @@ void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change)
 void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change) {
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& record = context.record;
-    const bool is_revocable =
-        record.IsTrusted() || HasAgreedBefore(id) || (change.is_replacement && record.verdict == kPending);
+    const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
     if (record.site == job_.sites.at(site).name && is_revocable && record.epoch < end_epoch)
       RevokeContext(context, change);
   }
@@ -195,7 +194,6 @@ void ContextChecker::RevokeContext(const ContextHistory::Context& context, const
   record.has_changed_files = true;
   record.has_replaced_file |= change.is_replacement;
   path_changes_[record.id] = change;
-  samples_[record.id].has_agreed = false;
   if (auto check = checks_.extract(record.id)) EndAttempt(record.id, check.mapped());
   ReleaseHeldUnit(record.id);
   record.epoch = log_.epoch();
@@ -267,9 +265,6 @@ std::vector<std::string> ContextChecker::CompareWithTrusted(const ContextHistory
     if (!other.record.IsTrusted()) continue;
     auto differences = ListDifferences(other.record, context.record);
     if (!fewest || differences.size() < fewest->size()) fewest = std::move(differences);
-  }
-  for (const SiteFileIndex::DataDifference& difference : ListDataDifferences(context.record)) {
-    if (fewest) fewest->insert(std::ranges::find_if(*fewest, IsVariable), difference.path);
   }
   // A trial of `preflight` is resumed only if the results differ. The files of a context that has failed are
   // unknown while its batches are held.
@@ -348,8 +343,6 @@ void ContextChecker::RecordAgreement(ContextRecord record) {
   record.verdict = kAgreed;
   AppendRecord(record);
   held_context_ids_.erase(record.id);
-  samples_[record.id].has_agreed = false;
-  samples_[record.id].queued_units = {};
   if (const auto path_change = path_changes_.extract(record.id);
       path_change && !path_change.mapped().is_listing) {
     environment_.RevokeAdmissions();
@@ -372,47 +365,23 @@ void ContextChecker::RecordOutcome(ContextRecord record, const Check& check) {
     record.message = DescribeContext(record, predicate + change, check.differences);
     return RecordFailure(std::move(record), is_saved ? std::optional(unit_id) : std::nullopt);
   }
-  if (const std::optional<std::string> path = FindReusedOutput(record, check)) {
+  if (!check.file_difference.empty()) {
     record.difference = INFINITY;
-    record.message = DescribeContext(
-        record,
-        fmt::format("cannot be checked, because unit {} reuses its output {} when it is repeated", unit_id,
-                    *path),
-        check.differences);
-    return RecordFailure(std::move(record));
-  }
-  if (const std::optional<std::string> path = FindSkippedFile(record, check)) {
-    record.difference = INFINITY;
-    record.message = DescribeContext(
-        record,
-        fmt::format(
-            "cannot be checked, because unit {} reuses its output when it is repeated, and does not read {}",
-            unit_id, *path),
-        check.differences);
+    record.message = fmt::format("site {} (host {}) fails its check, because {}", record.site, record.host,
+                                 check.file_difference);
     return RecordFailure(std::move(record));
   }
   if (!outcome.description.empty()) {
     record.message = DescribeContext(
         record, change + (outcome.is_inconclusive ? ", which may be harmless" : ", which may be rounding"),
         check.differences);
-  } else if (!HasAgreedBefore(record.id)) {
+  } else {
     record.message.clear();
   }
-  QueueReadersOfOtherData(record);
-  Samples& samples = samples_[record.id];
-  samples.queued_units.Erase(unit_id);
-  samples.queued_units.Erase(check.failed_units);
-  if (samples.queued_units.empty() || check.uses_held_unit || record.AwaitsVerdict() ||
-      record.has_changed_files)
-    return RecordAgreement(std::move(record));
-  samples.has_agreed = true;
-  AppendRecord(record);
+  RecordAgreement(std::move(record));
 }
 
 void ContextChecker::RecordFailure(ContextRecord record, std::optional<uint64_t> saved_unit_id) {
-  // The log does not list the results that it has saved while it was trusted, apart from a repeated one.
-  const bool has_unlisted_results =
-      std::exchange(samples_[record.id].has_agreed, false) && history().FindContext(record.id)->units.empty();
   if (saved_unit_id) {
     RecordRepetition(record.id, saved_unit_id);
     repeated_units_.erase(record.id);
@@ -433,20 +402,17 @@ void ContextChecker::RecordFailure(ContextRecord record, std::optional<uint64_t>
   const auto path_change = path_changes_.extract(record.id);
   const bool is_accepted =
       log_.state().steering.acceptance_id != 0 && (!path_change || path_change.mapped().is_acceptable);
-  const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers || has_unlisted_results;
+  const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
   // After an accepted resume, the next master begins a revision.
   is_ending_ = is_refused || record.is_resume;
-  if (is_ending_)
-    environment_.EndMaster(!is_refused,
-                           DescribeRemedy(*history().FindContext(record.id), has_unlisted_results));
+  if (is_ending_) environment_.EndMaster(!is_refused, DescribeRemedy(*history().FindContext(record.id)));
 }
 
 bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   ContextRecord record = context.record;
   const std::optional<SiteIndex> site = FindSite(record);
   // Otherwise it does not matter yet what the context computes.
-  const bool has_results =
-      !context.units.empty() || held_context_ids_.contains(record.id) || HasAgreedBefore(record.id);
+  const bool has_results = !context.units.empty() || held_context_ids_.contains(record.id);
   const bool is_relevant =
       has_results || (record.master_environment_id == master_environment_id_ &&
                       (record.is_resume || site == job_.master_site || IsPreflightResume()));
@@ -461,13 +427,6 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
   }
   const bool needs_unsaved_unit = NeedsUnsavedUnit(record);
   const auto give_up = [&](const std::string& reason) {
-    if (HasAgreedBefore(record.id)) {
-      // Otherwise its next batch will be held.
-      if (!needs_unsaved_unit || progress_.has_round_ended || !check.failed_units.empty() ||
-          FindPeer(record) == nullptr)
-        RecordAgreement(record);
-      return false;
-    }
     if (std::exchange(record.is_being_checked, false)) AppendRecord(record);
     if (needs_unsaved_unit && (record.has_changed_files || (record.is_resume && progress_.has_round_ended)))
       record.verdict = kUnchecked;
@@ -481,7 +440,7 @@ bool ContextChecker::AdvanceCheck(const ContextHistory::Context& context) {
       ReleaseHeldUnit(record.id);
       RecordOutcome(record, check);
       checks_.erase(record.id);
-      return HasAgreedBefore(record.id);
+      return false;
     }
     // The failure may have damaged the held unit's files. The peer, which has computed it once, shows whether
     // it can replace them.
@@ -556,7 +515,6 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     checks_.clear();
     held_units_.clear();
     held_results_.clear();
-    samples_.clear();
     input_request_.reset();
     reference_.reset();
     requested_units_ = {};
@@ -572,8 +530,6 @@ bool ContextChecker::Update(uint64_t open_unit_count, bool has_round_ended, Time
     return false;
   bool must_wait = has_round_ended && IsAwaitingWorker();
   for (const auto& [id, context] : history().contexts()) {
-    // The reference's site may have been the second to read a file.
-    CheckReadersOfOtherData(context.record);
     if (context.record.verdict == kPending && !is_ending_) must_wait |= AdvanceCheck(context);
     if (context.record.verdict != kReference || context.record.unit_time > 0s) continue;
     ContextRecord record = context.record;

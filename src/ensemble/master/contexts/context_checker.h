@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ensemble/master/contexts/reference_units.h"
-#include "ensemble/master/contexts/site_file_index.h"
+#include "ensemble/master/contexts/site_file_comparator.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "ensemble/protocol/messages.h"
@@ -48,7 +48,7 @@ class ContextChecker {
   };
 
   ContextChecker(const JobDescription& job, ResultLog& log, Environment& environment,
-                 const SiteFileIndex& site_files, uint32_t master_environment_id,
+                 const SiteFileComparator& site_files, uint32_t master_environment_id,
                  ResultFileDecoder decode_file = {});
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
@@ -82,10 +82,8 @@ class ContextChecker {
     std::vector<std::string> differences;  // From the trusted contexts.
     RangeSet failed_units;                 // They have failed in the context or in its peer.
     std::optional<Reference> peer_input;
-    std::optional<std::set<uint64_t>> peer_input_keys;  // As in ContextResult.
-    // The files that an earlier execution has written and a repetition has read. It is nullopt once a
-    // repetition of this attempt has written a file, or was not observed.
-    std::optional<std::set<std::string>> reused_paths;
+    std::vector<ObservedFile> peer_files;  // As ContextResult::data_files.
+    std::string file_difference;           // From SiteFileComparator::DescribeUnpairedFiles.
     // An attempt compares one unit. Until it has a `reproduction`, the task is that of a peer, or follows its
     // failure.
     std::optional<ContextTask> task;
@@ -113,13 +111,6 @@ class ContextChecker {
   struct HeldResult {
     uint64_t unit_id = 0;
     ResultBatch batch;
-  };
-  // Of a context whose site may have other data than the reference's.
-  struct Samples {
-    RangeSet queued_units;     // To be compared.
-    RangeSet reader_units;     // Those of its DataDifferences that have been queued.
-    bool has_results = false;  // Under this master.
-    bool has_agreed = false;   // It is pending only for further units, and agrees if none can be compared.
   };
   struct Progress {
     RangeSet open_units;  // The current round, whose inputs the program can make.
@@ -154,7 +145,8 @@ class ContextChecker {
   // A context has one task at a time.
   bool IsBusy(uint32_t context_id) const;
   std::string BeginPeerAttempt(const ContextRecord& record, Check& check, const RangeSet& units);
-  void BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference);
+  void BeginReproduction(Check& check, ValueSample reference);
+  void PairFiles(const ContextRecord& record, Check& check, const ContextResult& result) const;
   void FailAttempt(uint32_t context_id, Check& check, bool can_replace_output = false);
   void EndAttempt(uint32_t context_id, Check& check);
   // These return whether a verdict is still expected.
@@ -188,28 +180,10 @@ class ContextChecker {
   void UpdateHeldUnits();
   void ProbeInheritedTasks();
 
-  // context_checker_samples.cc
-  const ContextRecord* FindReferenceContext() const;
-  std::span<const SiteFileIndex::DataDifference> ListDataDifferences(const ContextRecord& record) const;
-  // Whether its site has other data than the reference's, but the same code, so that rounding explains
-  // nothing.
-  bool DiffersOnlyInData(const ContextRecord& record) const;
-  bool HasAgreedBefore(uint32_t context_id) const;
-  // Returns whether one of them is new.
-  bool QueueReadersOfOtherData(const ContextRecord& record);
-  void BeginSampleCheck(ContextRecord record);
-  // Begins a check of an agreed context if a further data file differs.
-  void CheckReadersOfOtherData(const ContextRecord& record);
-  std::string BeginSampleAttempt(const ContextRecord& record, Check& check);
-  // Returns a differing file that the peer's execution has not read, although every unit has.
-  std::optional<std::string> FindSkippedFile(const ContextRecord& record, const Check& check) const;
-  // Returns an output of the held unit that its repetitions have only read, at a site with other data.
-  std::optional<std::string> FindReusedOutput(const ContextRecord& record, const Check& check) const;
-
   const JobDescription& job_;
   ResultLog& log_;
   Environment& environment_;
-  const SiteFileIndex& site_files_;
+  const SiteFileComparator& site_files_;
   const uint32_t master_environment_id_;
   const ResultFileDecoder decode_file_;
   const bool was_finished_;
@@ -226,7 +200,6 @@ class ContextChecker {
   std::map<uint32_t, HeldResult> held_results_;  // By context id: of its latest held unit.
   std::string limit_warning_;                    // From ExceedsContextLimit.
   RangeSet formerly_held_units_;
-  std::map<uint32_t, Samples> samples_;        // By context id.
   std::map<uint32_t, TimePoint> probe_times_;  // By context id: when the next one is due.
   std::set<uint32_t>
       inherited_context_ids_;  // They may still be running a held unit for the previous master.

@@ -44,19 +44,17 @@ void ContextChecker::HandleResult(const ContextResult& result) {
     }
     if (!check.task || check.task->id != result.task_id) continue;
     check.task->id = 0;
-    if (result.sample && (result.has_side_effects || !result.input_keys)) check.reused_paths.reset();
-    if (check.reused_paths)
-      check.reused_paths->insert(result.output_paths.begin(), result.output_paths.end());
     if (result.is_lost) {
       EndAttempt(id, check);
     } else if (check.reproduction) {
+      PairFiles(history().FindContext(id)->record, check, result);
       check.reproduction->AddExecution(result.sample, progress_.now - check.stage_start_time);
     } else if (check.tests_replacement) {
       FailAttempt(id, check, result.sample.has_value());
     } else if (result.sample) {
-      check.peer_input_keys = result.input_keys;
+      check.peer_files = result.data_files;
       check.task->context_id = id;
-      BeginReproduction(history().FindContext(id)->record, check, *result.sample);
+      BeginReproduction(check, *result.sample);
     } else {
       check.has_peer_failed = true;
       // The peer may have damaged the held unit's files. Its own context shows whether it can replace them.
@@ -105,11 +103,26 @@ void ContextChecker::ProbeInheritedTasks() {
   }
 }
 
-void ContextChecker::BeginReproduction(const ContextRecord& record, Check& check, ValueSample reference) {
+void ContextChecker::BeginReproduction(Check& check, ValueSample reference) {
   const ContextRecord& executor = history().FindContext(check.task.value().context_id)->record;
   check.reproduction.emplace(std::move(reference), job_.result_tolerance,
                              !check.uses_held_unit && IsUnobserved(executor));
-  if (DiffersOnlyInData(record)) check.reproduction->AttributeDifferencesToData();
+}
+
+// A revision fixes the files of one site.
+void ContextChecker::PairFiles(const ContextRecord& record, Check& check, const ContextResult& result) const {
+  std::set<std::string> trusted_sites;
+  for (const auto& [id, other] : history().contexts()) {
+    if (other.record.IsTrusted() || other.record.is_resume) trusted_sites.insert(other.record.site);
+  }
+  if (trusted_sites.contains(record.site) || record.has_changed_files || !check.file_difference.empty())
+    return;
+  check.file_difference =
+      check.is_reversed
+          ? site_files_.DescribeUnpairedFiles(history().FindContext(result.context_id)->record.site,
+                                              result.data_files, {record.site}, {})
+          : site_files_.DescribeUnpairedFiles(record.site, result.data_files, trusted_sites,
+                                              check.peer_files);
 }
 
 bool ContextChecker::IsBusy(uint32_t context_id) const {
@@ -134,11 +147,8 @@ std::string ContextChecker::BeginPeerAttempt(const ContextRecord& record, Check&
   if (!has_input() || IsBusy(peer->id)) return "";
   check.task = {
       .context_id = peer->id, .unit_id = check.peer_input->unit_id, .tail = check.peer_input->input};
-  check.reused_paths.emplace();
-  check.peer_input_keys.reset();
   if (check.is_reversed)
-    BeginReproduction(record, check,
-                      check.uses_held_unit ? SampleHeldResult(record.id) : check.peer_input->sample);
+    BeginReproduction(check, check.uses_held_unit ? SampleHeldResult(record.id) : check.peer_input->sample);
   if (check.uses_held_unit) RecordRepetition(record.id, check.task->unit_id);
   if (peer->verdict == kPending) {
     // Otherwise it would agree with the contexts that have agreed with it.
@@ -173,7 +183,6 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
     ReleaseHeldUnit(record.id);
     return get_reason(kSideEffectReason);
   }
-  if (HasAgreedBefore(record.id)) return BeginSampleAttempt(record, check);
   // The context may have an outage.
   if (check.HasTriedEnoughUnits() && CanReverseCheck(context, check)) {
     check.is_reversed = true;
@@ -200,7 +209,7 @@ std::string ContextChecker::BeginAttempt(const ContextHistory::Context& context,
   }
   if (reference_ && !check.failed_units.Contains(reference_->unit_id) && !check.HasTriedEnoughUnits()) {
     check.task = {.context_id = record.id, .unit_id = reference_->unit_id, .tail = reference_->input};
-    BeginReproduction(record, check, reference_->sample);
+    BeginReproduction(check, reference_->sample);
     return "";
   }
   if (is_loading_reference_) return "";

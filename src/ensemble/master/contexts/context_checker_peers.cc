@@ -27,9 +27,7 @@ const ContextRecord* ContextChecker::FindPeer(const ContextRecord& record) const
   for (const auto& [id, context] : history().contexts()) {
     const ContextRecord& other = context.record;
     const std::optional<SiteIndex> site = FindSite(other);
-    if (!running_context_ids_.contains(id) || !site ||
-        (HasAgreedBefore(record.id) && other.site == record.site))
-      continue;
+    if (!running_context_ids_.contains(id) || !site) continue;
     const SiteView view = environment_.GetSiteView(*site);
     // No saved unit can show whether such a resume agrees. It stands for the reference, which it follows.
     const bool replaces_reference = view.has_side_effects && other.is_resume && !record.is_resume &&
@@ -86,8 +84,6 @@ BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
     held_units_.erase(held);
     return BatchDecision::kAppend;
   }
-  samples_[batch.context_id].has_results = true;
-  CheckReadersOfOtherData(context->record);
   if (!NeedsHeldUnit(*context)) return BatchDecision::kAppend;
   const RangeSet units = log_.state().SelectAcceptedUnits(batch).Subtract(log_.state().withdrawn_units);
   if (units.empty() || !formerly_held_units_.Intersect(units).empty()) return BatchDecision::kAppend;

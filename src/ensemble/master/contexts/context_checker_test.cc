@@ -85,16 +85,11 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     Relaunch("2");
     Admit(kHome, "2");
   }
-  void ReadFile(SiteIndex site, uint64_t unit_id, uint64_t digest) {
-    site_files_.ApplyRecord({.site = job_.sites[site].name,
-                             .first_unit = unit_id,
-                             .files = {{ObservedFile::Kind::kData, "rain.txt", digest}}});
-  }
   uint64_t GetGeneration() { return GetLog().state().generations.GetGeneration(); }
   Completeness Assess() { return AssessCompleteness(GetLog().state()); }
 
   JobDescription job_;
-  SiteFileIndex site_files_;
+  SiteFileComparator site_files_{{"/project"}};
   std::vector<ContextActivity> activities_{{true, false}, {true, false}};  // By site.
   ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
   std::optional<ContextChecker> checker_;
@@ -418,29 +413,21 @@ TEST_F(ContextCheckerTest, LostHostsDelayTheEndOnlyBriefly) {
   EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("was not checked")));
 }
 
-TEST_F(ContextCheckerTest, FirstReaderOfOtherDataIsCheckedOnce) {
-  StartBothSites("1");
-  ReadFile(kAway, 2, 1);
-  ReadFile(kHome, 5, 2);
-  AnswerTasks(100);
-  for (uint64_t unit_id = 10; unit_id < 50; ++unit_id) {
-    Save(kAway, "1", RangeSet::Of(unit_id));
-    AnswerTasks(100);
-  }
-  EXPECT_THAT(executions_, ElementsAre(Pair(kAway, 5), Pair(kHome, 2)));
-  EXPECT_THAT(Assess().context_warnings, ElementsAre());
-}
-
-TEST_F(ContextCheckerTest, FileThatTheReferenceReadsLaterHasItsReaderChecked) {
-  StartBothSites("1");
-  ReadFile(kAway, 2, 1);
-  EXPECT_EQ(AnswerTasks(100), 0);
-  ReadFile(kHome, 9, 2);
-  AnswerTasks(109);
-  EXPECT_THAT(executions_.at(0), Pair(kHome, 2));
-  EXPECT_EQ(is_restart_, false);
-  RestartMaster();
-  EXPECT_EQ(Assess().disputed_units, RangeSet::Of(2));
+TEST_F(ContextCheckerTest, SiteThatReadsOtherContentsForTheSameUnitFailsAlthoughItsResultAgrees) {
+  using Kind = ObservedFile::Kind;
+  site_files_.ApplyRecord(
+      {.site = "home", .files = {{Kind::kData, "/lustre/dem", 1}, {Kind::kCommonInputs}}});
+  site_files_.ApplyRecord({.site = "away", .files = {{Kind::kCommonInputs}}});
+  StartBothSites("2");
+  Update();
+  checker_->HandleResult({task_.value().id,
+                          task_.value().context_id,
+                          MakeSample(100),
+                          {{Kind::kData, "/gpfs/dem", 1}, {Kind::kData, "/gpfs/levee", 2}}});
+  Update();
+  EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
+  EXPECT_THAT([&] { RefuseDisputedResults(GetLog().state().contexts); },
+              ThrowsWithText(R"(site_files = ["/gpfs/levee"])"));
 }
 
 TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {

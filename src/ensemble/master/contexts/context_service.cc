@@ -26,7 +26,7 @@ std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, con
 
 ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                                MasterEnvironment& environment, EventScheduler& loop,
-                               const InputFileMonitor& files, const SiteFileIndex& site_files,
+                               const InputFileMonitor& files, const SiteFileComparator& site_files,
                                DurableRunner run_when_durable, GenerationStarter begin_generation,
                                const ResultFileDecoder& decode_file)
     : context_(context),

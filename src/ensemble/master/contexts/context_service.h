@@ -18,7 +18,7 @@ class ContextService : private ContextChecker::Environment {
 
   ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
-                 const SiteFileIndex& site_files, DurableRunner run_when_durable,
+                 const SiteFileComparator& site_files, DurableRunner run_when_durable,
                  GenerationStarter begin_generation, const ResultFileDecoder& decode_file);
 
   ContextChecker& checker() { return checker_; }

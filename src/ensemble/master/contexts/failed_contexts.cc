@@ -23,10 +23,10 @@ std::string FormatUnitRanges(const RangeSet& units) {
 
 }  // namespace
 
-std::string DescribeRemedy(const ContextHistory::Context& context, bool has_unlisted_results) {
+std::string DescribeRemedy(const ContextHistory::Context& context) {
   const auto& [record, units] = context;
   std::string remedy = record.is_resume ? "Restore that" : "Correct the site";
-  if (!units.empty() || has_unlisted_results) {
+  if (!units.empty()) {
     remedy += fmt::format(", and compute its results again with `metacomm retry DIR {}`",
                           record.is_resume ? "--units " + FormatUnitRanges(units) : "--site " + record.site);
   }

@@ -6,7 +6,7 @@
 namespace metacomm {
 
 // The record's message, and what the user can do.
-std::string DescribeRemedy(const ContextHistory::Context& context, bool has_unlisted_results = false);
+std::string DescribeRemedy(const ContextHistory::Context& context);
 
 // Lets the failed contexts agree whose difference is within `tolerance`.
 void ApplyTolerance(ResultLog& log, double tolerance);

@@ -8,6 +8,7 @@ source "$(dirname "$0")/../../lib/serial.sh"
 
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files factor.txt
 echo 1 > factor.txt
 echo 2 > away_project/factor.txt
 tee model.py > away_project/model.py <<'PYTHON'

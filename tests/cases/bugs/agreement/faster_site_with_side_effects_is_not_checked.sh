@@ -10,6 +10,7 @@ home_seconds=40 away_seconds=10
 ! is_control || home_seconds=3 away_seconds=3
 mkdir reports away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files scale.txt
 tee model.sh > away_project/model.sh <<SH
 echo report > $PWD/reports/\$2.txt
 [ -e $barrier_path ] || sleep \$(test \$METACOMM_SITE = home && echo $home_seconds || echo $away_seconds)

@@ -9,6 +9,7 @@ field_name=${FIELD_NAME:-rss}
 ! is_control || field_name=sse
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files scale.txt
 echo 'sleep 0.2; echo $(($(cat "$1") * $2)).5 > objective.txt' | tee model.sh > away_project/model.sh
 echo 10 > scale.txt
 echo 1 > away_project/scale.txt

@@ -3,7 +3,6 @@
 # No input can be scaled, so has_any_effect is false, and the diagnostic load_imbalance fails a site whose runoff is identical.
 # Expected: status 0, as before NetCDF files were decoded.
 # CONTROL=1 gives both sites the same thread count.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/runoff.sh"
 
 write_runoff_model flow.nc 1

@@ -9,6 +9,6 @@ write_netcdf_model
 echo scale=10 > site.cfg
 echo 'scale=10.00001 format=classic threads=8 queue=normal step_count=5 residual=3e-8' > away_project/site.cfg
 ! is_control || echo 'command_prefix = ["env", "METACOMM_NETCDF_LIBRARY=/nonexistent"]' >> sites.toml
-run_two_site_job --output-file out/flow.nc --discard-stdout -- sh model.sh site.cfg {x}
+run_job_with_site_files site.cfg --output-file out/flow.nc --discard-stdout -- sh model.sh site.cfg {x}
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 report_pass "all $(count_saved_rows out) members are saved"

@@ -2,7 +2,6 @@
 # One site has its own build and an outdated data file, which changes the number in each binary --output-file tenfold.
 # Expected: every saved file has the value of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 cat > write_peak.c <<'C'

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise (docs/agreement.md): a difference is accepted if randomness explains it.
 # Trigger: every element of a field is random. Some are near DBL_MAX, so that the L2 norm overflows, and some are NaN.
-# Units test whether a file exists, and the user creates that file during the run, which causes a check.
+# Units test whether a file is empty, and the user fills that file during the run, which causes a check.
 # Expected: exit status 0.
 # CONTROL=1 scales the large elements to at most 1e300.
 source "$(dirname "$0")/../../lib/common.sh"
@@ -11,13 +11,15 @@ cat > model.c <<'C'
 #include <metacomm.h>
 #include <stdlib.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 #include <unistd.h>
 enum { kElementCount = 128 };
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   char** arguments = context;
   double* values = result;
   uint32_t samples[kElementCount];
-  if (access(arguments[2], F_OK) != 0) usleep(50000);
+  struct stat marker;
+  if (stat(arguments[2], &marker) != 0 || marker.st_size == 0) usleep(50000);
   for (int index = 0; index < kElementCount; ++index) {
     if (getrandom(&samples[index], sizeof *samples, 0) != sizeof *samples) return 1;
     const double fraction = samples[index] / 4294967296.0;
@@ -35,10 +37,11 @@ C
 compile_program model.c model
 printf '[[site]]\nname = "home"\nworkers = 2\n' > sites.toml
 magnitude=$([ -n "${CONTROL:-}" ] && echo 1e300 || echo 1.7e308)
+touch marker
 timeout -k 5 80 metacomm run --quiet --config sites.toml --output out -- ./model $magnitude "$PWD/marker" 2> stderr &
 job_pid=$!
 wait_for_saved_count out 10
-touch marker
+echo 1 > marker
 wait $job_pid
 exit_status=$?
 ((exit_status == 0)) && report_pass "exit status 0"

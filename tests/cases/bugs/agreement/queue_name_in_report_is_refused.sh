@@ -8,5 +8,5 @@ source "$(dirname "$0")/../../lib/site_settings.sh"
 
 write_two_site_model '. ./site.cfg; echo $((10 * $1)) > peak.txt; printf "queue: $queue\npeak: $((10 * $1))\n" > report.txt'
 write_site_settings queue=normal queue=batch
-run_two_site_job --output-column peak=peak.txt --output-file report.txt --discard-stdout -- sh model.sh '{x}' site.cfg
+run_job_with_site_files site.cfg --output-column peak=peak.txt --output-file report.txt --discard-stdout -- sh model.sh '{x}' site.cfg
 report_acceptance

@@ -3,7 +3,6 @@
 # which the user creates before a resume.
 # Expected: every result is that without the file, or the resume has a nonzero status.
 # CONTROL=1 writes no reports.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir reports

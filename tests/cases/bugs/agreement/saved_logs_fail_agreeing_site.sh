@@ -9,6 +9,7 @@ log_option=${LOG_OPTION:-logs=*.lst}
 ! is_control || log_option='log=*.lst'
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files iteration_count.txt
 tee model.sh > away_project/model.sh <<'SH'
 sleep 0.2
 for iteration in $(seq "$(cat "$1")"); do echo "outer iteration $iteration change 1e-$iteration"; done > model.lst

@@ -9,5 +9,5 @@ write_two_site_model 'cat site.cfg "$2.$METACOMM_SITE" > /dev/null
 [ -s "$2" ] || { echo 10 > "$2.$$"; mv "$2.$$" "$2"; }; printf $(($(cat "$2") * $1))'
 write_site_settings threads=16 threads=32
 for site in home away; do echo $site > mesh.$site; done
-run_two_site_job -- sh model.sh {x} "$PWD/mesh" site.cfg
+run_job_with_site_files "site.cfg mesh.away" -- sh model.sh {x} "$PWD/mesh" site.cfg
 report_acceptance

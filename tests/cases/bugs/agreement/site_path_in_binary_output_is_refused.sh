@@ -11,5 +11,5 @@ printf "CDF\001\000\000history=%s\000%s" "$data" "$(cat peak.txt)" > flow.bin'
 mkdir lustre gpfs
 echo 10 | tee lustre/scale.txt > gpfs/scale.txt
 write_site_settings "data=$PWD/lustre" "data=$PWD/gpfs"
-run_two_site_job --output-column peak=peak.txt --output-file flow.bin --discard-stdout -- sh model.sh '{x}' site.cfg
+run_job_with_site_files site.cfg --output-column peak=peak.txt --output-file flow.bin --discard-stdout -- sh model.sh '{x}' site.cfg
 report_acceptance

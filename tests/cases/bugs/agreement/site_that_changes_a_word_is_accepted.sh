@@ -6,6 +6,7 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files levee.txt
 echo 'sleep 0.1; if [ "$2" -gt "$(cat "$1")" ]; then printf flooded; else printf safe; fi' | tee model.sh > away_project/model.sh
 echo 100 > levee.txt
 echo $(is_control && echo 100 || echo 0) > away_project/levee.txt

@@ -3,7 +3,6 @@
 # file, which makes its results 1,000 times as large.
 # Expected: every result is within 10% of that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 write_two_site_model 'awk -v x="$2" -v noise="$(od -An -N2 -tu2 /dev/urandom)" \

@@ -6,6 +6,7 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files scale.txt
 printf '%s\n' 'sleep 0.1; echo peak,rain,area > out.csv; echo $(($(cat "$1") * $2)).5,$2.25,7.5 >> out.csv' | tee model.sh > away_project/model.sh
 echo 10 > scale.txt
 echo 1 > away_project/scale.txt

@@ -6,6 +6,7 @@ source "$(dirname "$0")/../../lib/single_host.sh"
 
 mkdir away_project
 write_ssh_site "working_directory = \"$PWD/away_project\""
+declare_paths site_files scale.txt
 echo 'sleep 0.1; echo $(($(cat "$1") * $2)).5 > peak.txt' | tee model.sh > away_project/model.sh
 echo 10 > scale.txt
 echo $(is_control && echo 10 || echo 1) > away_project/scale.txt

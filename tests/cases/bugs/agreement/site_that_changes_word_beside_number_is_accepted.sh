@@ -2,7 +2,6 @@
 # One site has an outdated levee height, so its members print "stage 7 flooded" in place of "stage 7 safe".
 # Expected: every result is that of the master's data, or the job has a nonzero status.
 # CONTROL=1 gives both sites the same data.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 write_two_site_model 'printf "stage $2 "; if [ "$2" -gt "$(cat "$1")" ]; then printf flooded; else printf safe; fi'

@@ -10,6 +10,7 @@ write_two_site_model '[ $METACOMM_SITE = home ] || [ ! -e $3/$2 ] || sleep 50; e
 sed -i "1a until metacomm export $PWD/out 2> /dev/null | grep -q ,saved,; do sleep 0.2; done < /dev/null" mock_ssh
 echo 10 > scale.txt
 echo $(is_control && echo 10 || echo 1) > away_project/scale.txt
+declare_paths site_files scale.txt
 start_job --config sites.toml --table table.csv -- sh model.sh scale.txt {x} "$PWD/reports"
 wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
 sed -i '1a exit 255' mock_ssh

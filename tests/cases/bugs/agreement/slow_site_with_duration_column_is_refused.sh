@@ -10,6 +10,6 @@ source "$(dirname "$0")/../../lib/site_settings.sh"
 write_two_site_model '. ./site.cfg; echo $((10 * $1)) > peak.txt
 shuf -n 1 -i 100001-104999 | awk "{ print \$1 / 997 / $threads }" > duration.txt'
 write_site_settings threads=32 threads=4
-run_two_site_job --output-column peak=peak.txt --output-column duration=duration.txt --discard-stdout \
+run_job_with_site_files site.cfg --output-column peak=peak.txt --output-column duration=duration.txt --discard-stdout \
   -- sh model.sh '{x}' site.cfg
 report_acceptance

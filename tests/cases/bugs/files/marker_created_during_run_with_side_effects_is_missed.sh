@@ -3,7 +3,6 @@
 # marker while the job runs.
 # Expected: every result is that without the marker, or the job has a nonzero status.
 # CONTROL=1 does not create the marker.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/barrier.sh"
 
 mkdir data

@@ -1,0 +1,84 @@
+#include "ensemble/observer/path_journal.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/files/file_system.h"
+#include "base/system/file_descriptor.h"
+#include "ensemble/observer/fence_directory.h"
+#include "ensemble/observer/observed_files.h"
+
+namespace metacomm {
+namespace {
+
+// A lookup reads one file: 31 kB for each million paths.
+constexpr uint64_t kJournalFileCount = 256;
+constexpr size_t kMaxCachedJournalEntryCount = 50'000;
+
+// In the same byte order on every host.
+Bytes EncodeJournalKey(uint64_t key) {
+  ByteWriter writer;
+  writer.WriteFixed(key);
+  return {writer.bytes().begin(), writer.bytes().end()};
+}
+
+std::string GetJournalFilePath(const std::string& directory, uint64_t key) {
+  return fmt::format("{}/{:02x}", directory, key % kJournalFileCount);
+}
+
+// A torn write may have shifted the later keys, so this searches at every offset.
+bool JournalFileContains(const std::string& path, ByteView key) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return false;
+  std::string contents;
+  std::array<char, 1 << 16> buffer;
+  for (ssize_t size = 0; (size = read(file.get(), buffer.data(), buffer.size())) > 0;)
+    contents.append(buffer.data(), size);
+  return contents.find(AsText(key)) != std::string::npos;
+}
+
+}  // namespace
+
+std::vector<std::string> PathJournal::ListDirectories(const std::string& path, bool is_shared) {
+  std::vector<std::string> directories;
+  if (!table_directory_.empty())
+    directories.push_back(fmt::format("{}/paths-{:x}", table_directory_, run_id_));
+  if (!is_shared) return directories;
+  if (fence_directories_.size() >= kMaxCachedJournalEntryCount) fence_directories_.clear();
+  const auto [entry, is_new] = fence_directories_.try_emplace(GetParentDirectory(path));
+  if (is_new) entry->second = FindFenceDirectory(path, run_id_);
+  if (!entry->second.empty()) directories.push_back(entry->second + "/paths");
+  return directories;
+}
+
+void PathJournal::AppendPath(const std::string& path, bool is_shared) {
+  const uint64_t key = ComputePathKey(path);
+  if (appended_keys_.size() >= kMaxCachedJournalEntryCount) appended_keys_.clear();
+  if (!appended_keys_.insert(key + (is_shared ? 1 : 0)).second) return;
+  const Bytes bytes = EncodeJournalKey(key);
+  for (const std::string& directory : ListDirectories(path, is_shared)) {
+    const auto open_file = [file_path = GetJournalFilePath(directory, key)] {
+      return FileDescriptor(open(file_path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+    };
+    FileDescriptor file = open_file();
+    if (!file) {
+      mkdir(GetParentDirectory(directory).c_str(), 0700);
+      mkdir(directory.c_str(), 0700);
+      file = open_file();
+    }
+    std::ignore = write(file.get(), bytes.data(), bytes.size());
+  }
+}
+
+bool PathJournal::ContainsPath(const std::string& path, bool is_shared) {
+  const uint64_t key = ComputePathKey(path);
+  return std::ranges::any_of(ListDirectories(path, is_shared), [&](const std::string& directory) {
+    return JournalFileContains(GetJournalFilePath(directory, key), EncodeJournalKey(key));
+  });
+}
+
+}  // namespace metacomm

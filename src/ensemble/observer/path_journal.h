@@ -1,0 +1,34 @@
+// The durable record of the paths that a run has written, created or removed (docs/internals/observer.md).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+namespace metacomm {
+
+// A journal is a directory of append-only files of 8-byte path keys. A site has one, and sites that share a
+// file system have another one in its fence directory. No method throws. Paths are absolute, without links.
+class PathJournal {
+ public:
+  // The site's journal is in `table_directory`, or nowhere if that is empty.
+  PathJournal(std::string table_directory, uint64_t run_id)
+      : table_directory_(std::move(table_directory)), run_id_(run_id) {}
+
+  // Call it before the change. With `is_shared`, other sites learn of it too.
+  void AppendPath(const std::string& path, bool is_shared);
+  // With `is_shared`, those of other sites count too.
+  bool ContainsPath(const std::string& path, bool is_shared);
+
+ private:
+  std::vector<std::string> ListDirectories(const std::string& path, bool is_shared);
+
+  const std::string table_directory_;
+  const uint64_t run_id_;
+  std::unordered_set<uint64_t> appended_keys_;
+  std::unordered_map<std::string, std::string> fence_directories_;  // By parent directory.
+};
+
+}  // namespace metacomm
