@@ -8,7 +8,7 @@ from table_support import format_numbered_table, list_column, run_table, start_t
 
 SHIM = """#!/bin/sh
 cd {directory}
-while [ $METACOMM_UNIT_ID -ge 2 -a -e hold ]; do sleep 0.02; done
+while [ $METACOMM_UNIT_ID -ge 2 ] && [ -e hold ]; do sleep 0.02; done
 if [ -e .python-version ]; then cat .python-version; elif [ -e default ]; then cat default; else echo 4; fi
 """
 # The path that is created, and its contents; or the path that is removed.
@@ -161,7 +161,7 @@ def test_module_that_changes_during_a_run_is_refused(workspace, change):
     workspace.write_file("first/depth.py" if change == "shadowed" else module, "print(4)")
     hold.unlink()
     job.wait_for_exit(2)
-    assert "/depth.py" in job.read_output()
+    assert ("the new file first " if change == "shadowed" else "/depth.py") in job.read_output()
     assert set(list_column(job, "stdout", "--status", "saved")) == {"3\n"}
 
 

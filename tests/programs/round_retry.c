@@ -15,7 +15,7 @@ static int make_input(uint64_t unit_id, void* input, void* context) {
 static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
   (void)context;
   *(long*)result = *(const long*)input;
-  return unit_id % 2 == 1 && access("broken", F_OK) == 0;
+  return unit_id % 2 == 1 && access("/proc/self/cwd/broken", F_OK) == 0;
 }
 
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {

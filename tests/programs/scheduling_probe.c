@@ -47,7 +47,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   if (has_marker("crash", unit_name)) abort();
   while (has_marker("hold", unit_name)) usleep(10000);
   while (has_marker("spin", unit_name)) continue;
-  if (access("slow", F_OK) == 0) usleep(200000);
+  if (access("/proc/self/cwd/slow", F_OK) == 0) usleep(200000);
   if (unit_milliseconds > 0) usleep(1000 * unit_milliseconds);
   for (size_t index = 0; index < word_count; ++index)
     ((uint64_t*)result)[index] = mix_bits(*(const uint64_t*)input + index);

@@ -18,8 +18,7 @@ A check needs one version of the data file for all its executions, and the scrip
 
 ## Fix
 
-Open. Taking no reference from units whose file had changed made it more frequent, and is undone. It still occurs, with
-the warning that the difference may be harmless. To avoid it: pass the data as an argument.
+A late site is checked with a unit that is held, so its call is still open (../../checks-of-open-calls.md).
 
 ## Cost
 

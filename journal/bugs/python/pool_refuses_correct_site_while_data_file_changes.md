@@ -17,7 +17,7 @@ Probably the script rewrites the file before the site's repetition reads it.
 
 ## Fix
 
-Open: it is a form of ../python/pool_with_changing_file_cannot_resume_from_other_shell.md.
+A late site is checked with a unit that is held, so its call is still open (../../checks-of-open-calls.md).
 
 ## Cost
 

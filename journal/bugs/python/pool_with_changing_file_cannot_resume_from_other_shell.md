@@ -13,8 +13,7 @@ The resume's check repeated the first call's unit on the file's latest version.
 
 ## Fix
 
-Open. Taking no reference from units whose file has changed was tried. It let a differing site pass more often
-(../python/pool_accepts_differing_site_while_data_file_changes.md), and is undone. To avoid it: pass the data as an argument.
+A saved unit that has read another version of a file refuses no resume (../../checks-of-open-calls.md).
 
 ## Cost
 

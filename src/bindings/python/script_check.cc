@@ -8,6 +8,7 @@
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
 #include "ensemble/master/contexts/context_service.h"
+#include "ensemble/master/contexts/reference_units.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
 
@@ -43,7 +44,7 @@ Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& 
   units = units.Intersect(state.saved_units).Subtract(AssessCompleteness(state, units).outdated_units);
   if (units.empty() || std::isinf(tolerance) || !AreUnitsRepeatable(output_directory, state))
     return {{{"has_unit", !units.empty()}}};
-  std::optional<ContextChecker::Reference> reference = ReadReference(reader, units);
+  std::optional<CheckedUnit> reference = ReadReference(reader, units);
   const ResultCost cost = reference ? reader.ReadResult(reference->unit_id).cost : ResultCost();
   if (!reference || cost.attempt_count == 0) return {{{"has_unit", true}}};
 

@@ -252,8 +252,7 @@ void Reproduction::AddExecution(const std::optional<ValueSample>& sample, Durati
   const Assessment assessment = AssessDifferences();
   if (NeedsScaling(assessment.unexplained)) {
     stage_ = repetition_count_ == 0 ? kRepeated : kScaled;
-  } else if (NeedsRepetition(assessment.failing) ||
-             (ends_unscaled_ && stage_ == kScaled && scaling_count_ > 0)) {
+  } else if (NeedsRepetition(assessment.failing)) {
     stage_ = kRepeated;
   } else {
     End(assessment);

@@ -19,10 +19,8 @@ class Reproduction {
     bool is_inconclusive = false;
   };
 
-  // With `ends_unscaled`, the last execution has the unit's own input, for the sake of the files that it
-  // leaves.
-  Reproduction(ValueSample reference, double tolerance, bool ends_unscaled = false)
-      : reference_(std::move(reference)), tolerance_(tolerance), ends_unscaled_(ends_unscaled) {}
+  Reproduction(ValueSample reference, double tolerance)
+      : reference_(std::move(reference)), tolerance_(tolerance) {}
 
   ReproductionStage stage() const { return stage_; }
   // For a caller that can execute repetitions concurrently. It is 0 unless the stage is kRepeated.
@@ -51,7 +49,6 @@ class Reproduction {
 
   const ValueSample reference_;
   const double tolerance_;
-  const bool ends_unscaled_;
   ReproductionStage stage_ = ReproductionStage::kFirst;
   ValueSample first_sample_, scaled_sample_;  // The latter is the latest.
   // The first sample, with the reference's values for the elements that have varied widely.

@@ -44,7 +44,7 @@ void InputFileMonitor::SetRevision(uint32_t revision) {
   previous_sites_ = std::exchange(sites_, {});
   entry_count_ = 0;
   output_keys_.clear();
-  has_side_effects_ = false;
+  has_side_effects_ = has_changed_input_ = false;
   unobserved_sites_.clear();
 }
 
@@ -91,6 +91,7 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
         if (other != nullptr && file.stamp != 0 && other->stamp == file.stamp)
           shared_directory_keys_.insert(ComputeDirectoryKey(name, record.site, file.path));
       }
+      has_changed_input_ |= options_.allows_changes_between_rounds && IsOtherVersion(record.site, file);
       Entry entry{file.digest,
                   file.stamp,
                   file.change_time,
@@ -353,6 +354,19 @@ const InputFileMonitor::Entry* InputFileMonitor::FindOtherExistence(const Logged
     entry = exists ? nullptr : FindEntry(sites_, record.site, {.path = path});
   }
   return entry != nullptr && !MayChange(record, {Kind::kData}, *entry) ? entry : nullptr;
+}
+
+bool InputFileMonitor::IsOtherVersion(const std::string& site, const ObservedFile& file) const {
+  if (site.empty() || file.IsOwnPath() || (!file.is_input() && file.kind != Kind::kTestedPath)) return false;
+  const Entry* entry = file.is_input() ? FindEntry(sites_, site, file) : nullptr;
+  return (entry != nullptr && entry->digest != file.digest) ||
+         FindOtherExistence({.site = site}, file) != nullptr;
+}
+
+bool InputFileMonitor::HasSeveralVersions(const std::string& site,
+                                          std::span<const ObservedFile> files) const {
+  return has_changed_input_ ||
+         std::ranges::any_of(files, [&](const ObservedFile& file) { return IsOtherVersion(site, file); });
 }
 
 // The master's own tests show in the inputs that it makes.

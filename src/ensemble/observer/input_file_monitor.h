@@ -68,6 +68,11 @@ class InputFileMonitor {
   std::optional<uint64_t> FindRequiredDigest(const std::string& site, const std::string& path,
                                              uint32_t revision) const;
 
+  // Whether the job's units have used two versions of a file, or `files` has another one than the site's
+  // units.
+  bool HasSeveralVersions(const std::string& site, std::span<const ObservedFile> files) const;
+
+  bool allows_changes_between_rounds() const { return options_.allows_changes_between_rounds; }
   bool has_side_effects() const { return has_side_effects_; }
   // Why some units of a site were not observed, by its name. The empty name stands for a master, or for the
   // units of release 0.2.0.
@@ -126,6 +131,7 @@ class InputFileMonitor {
   const Entry* FindOtherExistence(const LoggedObservation& record, const ObservedFile& file) const;
   void CompareExistence(const LoggedObservation& record, const BatchContext& context,
                         Comparison& comparison) const;
+  bool IsOtherVersion(const std::string& site, const ObservedFile& file) const;
   bool IsLogged(const LoggedObservation& record, const ObservedFile& file) const;
   PathChange DescribeNewFile(const ObservedFile& file, bool is_replacement) const;
   // Removes the common inputs from `keys` for which a new file of `record` is an expected substitute.
@@ -145,7 +151,7 @@ class InputFileMonitor {
   size_t entry_count_ = 0;
   std::unordered_set<uint64_t> output_keys_;
   std::unordered_set<uint64_t> shared_directory_keys_;  // Each of a directory and two sites.
-  bool has_side_effects_ = false;
+  bool has_side_effects_ = false, has_changed_input_ = false;
   std::map<std::string, std::string> unobserved_sites_;
 };
 

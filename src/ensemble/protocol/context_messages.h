@@ -38,14 +38,15 @@ struct ContextResult {
   uint64_t task_id = 0;
   uint32_t context_id = 0;
   std::optional<ValueSample> sample;  // As in Reproduction::AddExecution.
-  // What the execution and its process have read, apart from code and from the files that the job writes.
-  std::vector<ObservedFile> data_files;
+  // What the execution and its process have read or tested, apart from modules and the paths that the job
+  // writes.
+  std::vector<ObservedFile> input_files;
   std::optional<ContextActivity> activity;  // Only in the answer to a probe.
   bool is_lost = false;                     // The worker of an exclusive task is gone.
   std::vector<std::string> output_paths;    // The execution's files of the kind kOutput.
   // It is no answer, but says that a failed execution of the context's task has erased a file.
   bool has_erased_file = false;
-  METACOMM_FIELDS(task_id, context_id, sample, data_files, activity, is_lost, output_paths, has_erased_file)
+  METACOMM_FIELDS(task_id, context_id, sample, input_files, activity, is_lost, output_paths, has_erased_file)
 };
 
 }  // namespace metacomm

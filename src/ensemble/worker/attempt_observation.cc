@@ -54,9 +54,13 @@ std::vector<ObservedFile> AttemptObservation::ListCheckedFiles() const {
   }
   std::erase_if(files, [&](const ObservedFile& file) {
     if (file.kind == Kind::kOutput) return !ensemble_.isolates_units;
-    const std::filesystem::path path = std::filesystem::path(observer_.working_directory()) / file.path;
-    return file.kind != Kind::kData || own_paths.contains(file.path) || IsElfFile(path) || IsScript(path);
+    return (file.kind != Kind::kData && file.kind != Kind::kProgram && file.kind != Kind::kTestedPath) ||
+           own_paths.contains(file.GetFilePath());
   });
+  for (ObservedFile& file : files) {
+    const std::filesystem::path path = std::filesystem::path(observer_.working_directory()) / file.path;
+    if (file.kind == Kind::kData && (IsElfFile(path) || IsScript(path))) file.kind = Kind::kProgram;
+  }
   return files;
 }
 

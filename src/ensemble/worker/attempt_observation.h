@@ -41,7 +41,7 @@ class AttemptObservation {
   }
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();
-  // For a ContextResult: the outputs of an isolated attempt, and the data files of any attempt and its
+  // For a ContextResult: the outputs of an isolated attempt, and the inputs of any attempt and its
   // process.
   std::vector<ObservedFile> ListCheckedFiles() const;
   // Passes on what the previous call has found. For an attempt, it precedes WorkerNode::FinishUnit.

@@ -51,8 +51,11 @@ void WorkerAdmission::AnswerTask(uint64_t task_id, std::optional<ValueSample> sa
   if (sample) MaskName(*sample, site_name_ + ' ' + request_.host + ' ' + GetHostName());
   ContextResult result{task_id, context_id_, std::move(sample)};
   for (ObservedFile& file : files) {
-    if (file.kind == ObservedFile::Kind::kOutput) result.output_paths.push_back(file.path);
-    if (file.kind == ObservedFile::Kind::kData) result.data_files.push_back(std::move(file));
+    if (file.kind == ObservedFile::Kind::kOutput) {
+      result.output_paths.push_back(file.path);
+    } else {
+      result.input_files.push_back(std::move(file));
+    }
   }
   environment_.Send(task_gateway_index_, result);
 }

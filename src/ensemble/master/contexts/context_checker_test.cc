@@ -1,5 +1,7 @@
 #include "ensemble/master/contexts/context_checker.h"
 
+#include <random>
+
 #include "ensemble/context/environment.h"
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "result_log/state/completeness.h"
@@ -19,7 +21,7 @@ constexpr uint64_t kUnitCount = 101;
 ValueSample MakeSample(double value) { return {{"flow", {ElementSample{{{0, value / 128}}}}}}; }
 
 // A context is a site and its value of one variable. Each saved result is 100.
-class ContextCheckerTest : public LogClusterTest, private ContextChecker::Environment {
+class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
  protected:
   ContextCheckerTest() {
     job_.sites = {{.name = "home", .worker_count = 2}, {.name = "away", .worker_count = 2}};
@@ -29,7 +31,7 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
   }
 
   void StartChecker(const std::string& value) {
-    checker_.emplace(job_, GetLog(), static_cast<ContextChecker::Environment&>(*this), site_files_,
+    checker_.emplace(job_, GetLog(), static_cast<CheckEnvironment&>(*this), site_files_,
                      ComputeContextId("", {{"$SCALE", value}}));
   }
   void RestartMaster(const std::string& value = "1") {
@@ -85,23 +87,29 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     Relaunch("2");
     Admit(kHome, "2");
   }
+  uint32_t GetRevision() { return GetLog().state().generations.GetRevision(); }
   uint64_t GetGeneration() { return GetLog().state().generations.GetGeneration(); }
   Completeness Assess() { return AssessCompleteness(GetLog().state()); }
 
   JobDescription job_;
   SiteFileComparator site_files_{{"/project"}};
   std::vector<ContextActivity> activities_{{true, false}, {true, false}};  // By site.
-  ContextChecker::SiteView site_view_{SessionId(), 2, 1s};
+  CheckEnvironment::SiteView site_view_{SessionId(), 2, 1s};
   std::optional<ContextChecker> checker_;
   std::optional<ContextTask> task_;
   std::vector<std::pair<SiteIndex, uint64_t>> executions_;  // The site and the unit of each task.
   BatchDecision decision_{};                                // Of the latest Save.
   std::optional<bool> is_restart_;                          // Set by EndMaster.
   TimePoint now_;
+  bool is_pool_ = false, has_changed_file_ = false;
 
  private:
-  ContextChecker::SiteView GetSiteView(SiteIndex) const override { return site_view_; }
+  CheckEnvironment::SiteView GetSiteView(SiteIndex) const override { return site_view_; }
   bool HaveDifferentFiles(const std::string&, const std::string&, bool) const override { return false; }
+  bool AllowsFileChangesBetweenRounds() const override { return is_pool_; }
+  bool HasSeveralVersions(const std::string&, std::span<const ObservedFile>) const override {
+    return has_changed_file_;
+  }
   void LoadReference(const RangeSet& units) override {
     checker_->HandleReference({{units.front(), {}, MakeSample(100)}});
   }
@@ -112,9 +120,9 @@ class ContextCheckerTest : public LogClusterTest, private ContextChecker::Enviro
     task_ = task.stage != ReproductionStage::kEnded ? std::optional(task) : std::nullopt;
     if (task_) executions_.emplace_back(site, task.unit_id);
   }
-  void RevokeAdmissions() override { GetLog().AppendGeneration({}); }
+  void RevokeAdmissions() override { GetLog().AppendGeneration({.revision = GetRevision()}); }
   void DiscardExecutions(uint64_t unit_id) override {
-    GetLog().AppendGeneration({.discarded_units = RangeSet::Of(unit_id)});
+    GetLog().AppendGeneration({.revision = GetRevision(), .discarded_units = RangeSet::Of(unit_id)});
   }
   void EndMaster(bool is_restart, const std::string&) override { is_restart_ = is_restart; }
 };
@@ -428,6 +436,64 @@ TEST_F(ContextCheckerTest, SiteThatReadsOtherContentsForTheSameUnitFailsAlthough
   EXPECT_EQ(Assess().disputed_units, RangeSet(0, 5));
   EXPECT_THAT([&] { RefuseDisputedResults(GetLog().state().contexts); },
               ThrowsWithText(R"(site_files = ["/gpfs/levee"])"));
+}
+
+TEST_F(ContextCheckerTest, ResumeOfAPoolIsNotRefusedForAUnitThatHasReadAnEarlierVersion) {
+  is_pool_ = has_changed_file_ = true;
+  StartResume();
+  AnswerTasks(200);
+  EXPECT_FALSE(is_restart_);
+  EXPECT_EQ(Save(kHome, "2", {10, 12}), RangeSet(10, 12));
+  EXPECT_THAT(Assess().context_warnings, ElementsAre(HasSubstr("the script has changed a file")));
+}
+
+TEST_F(ContextCheckerTest, ResumeOfAPoolWithConstantFilesIsRefusedIfItDiffers) {
+  is_pool_ = true;
+  StartResume();
+  AnswerTasks(200);
+  EXPECT_EQ(is_restart_, false);
+}
+
+// A script makes calls of 1 to 4 units, and changes a file whenever one has returned. A second site joins at
+// some call, answers are late, and the master restarts.
+TEST_F(ContextCheckerTest, LateSiteOfAPoolExecutesOnlyUnitsOfTheOpenCall) {
+  is_pool_ = true;
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    GetLog().AppendGeneration({.revision = GetRevision() + 1, .discarded_units = {0, kUnitCount}});
+    const bool is_site_correct = seed % 2 == 0;
+    const std::string value = std::to_string(2 + seed);
+    const uint32_t away_id = ComputeContextId("away", {{"$SCALE", value}});
+    const uint64_t first_shared_unit = 1 + random() % 20;
+    Admit(kHome, "1");
+    Admit(kAway, value);
+    const auto get_verdict = [&] { return GetLog().state().contexts.FindContext(away_id)->record.verdict; };
+    RangeSet call;
+    for (int step = 0; get_verdict() == ContextVerdict::kPending; ++step) {
+      ASSERT_LT(step, 1000);
+      if (call.Subtract(GetLog().state().saved_units).empty()) {
+        const uint64_t first_unit = call.empty() ? 0 : call.back() + 1;
+        call = RangeSet(first_unit, first_unit + 1 + random() % 4);
+      }
+      const uint64_t unit_id = call.front() + random() % call.size();
+      const bool is_away = unit_id >= first_shared_unit && unit_id % 2 == 0;
+      if (!GetLog().state().HasOutcome(unit_id))
+        Save(is_away ? kAway : kHome, is_away ? value : "1", RangeSet::Of(unit_id), GetGeneration());
+      if (random() % 50 == 0) {
+        RestartMaster();
+        task_.reset();
+        Admit(kHome, "1");
+      }
+      Update();
+      if (!task_ || random() % 3 != 0) continue;
+      const ContextTask task = *std::exchange(task_, std::nullopt);
+      ASSERT_TRUE(call.Contains(task.unit_id));
+      const double factor = task.context_id == away_id && !is_site_correct ? 7 : 1;
+      checker_->HandleResult({task.id, task.context_id, MakeSample(factor * (1.5 + call.front()))});
+    }
+    EXPECT_EQ(get_verdict(), is_site_correct ? ContextVerdict::kAgreed : ContextVerdict::kFailed);
+  }
 }
 
 TEST_F(ContextCheckerTest, HungPeerDoesNotBlockTheHeldUnit) {

@@ -9,9 +9,9 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context) {
   return ComputeContextId("", DescribeEnvironment(context.host));
 }
 
-std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units,
-                                                       const ResultFileDecoder& decode_file) {
-  std::optional<ContextChecker::Reference> reference;
+std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
+                                         const ResultFileDecoder& decode_file) {
+  std::optional<CheckedUnit> reference;
   units.ForEach([&](uint64_t unit_id) {
     if (reference && HasNonzeroNumber(reference->sample)) return;
     const StoredResult result = reader.ReadResult(unit_id);
@@ -40,19 +40,12 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       decode_file_(decode_file),
       checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context), decode_file) {}
 
-ContextChecker::SiteView ContextService::GetSiteView(SiteIndex site) const {
+CheckEnvironment::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);
   // A task must follow the directive that names the excluded hosts.
   const bool has_directive = record.IsActive() && record.directive_time != TimePoint();
-  const auto is_unobserved = [&](SiteIndex index) {
-    return files_.unobserved_sites().contains(context_.job.sites[index].name);
-  };
-  return {has_directive ? record.session : std::nullopt,
-          record.load.worker_count,
-          node_.scheduler().GetUnitTime(site),
-          files_.has_side_effects(),
-          is_unobserved(site),
-          record.contact_time};
+  return {has_directive ? record.session : std::nullopt, record.load.worker_count,
+          node_.scheduler().GetUnitTime(site), files_.has_side_effects(), record.contact_time};
 }
 
 void ContextService::LoadReference(const RangeSet& units) {
@@ -72,7 +65,7 @@ void ContextService::LoadReference(const RangeSet& units) {
   run_when_durable_([this, read_reference] { reader_thread_->Submit(read_reference); });
 }
 
-void ContextService::MakeInput(ContextChecker::Reference reference) {
+void ContextService::MakeInput(CheckedUnit reference) {
   reference_ = std::move(reference);
   environment_.MakeInputs({.units = RangeSet::Of(reference_.unit_id), .size_limit = UINT64_MAX});
 }

@@ -11,7 +11,7 @@ namespace metacomm {
 
 // Connects a ContextChecker to the master's node, the stored results and the program's inputs. Used on the
 // progress thread.
-class ContextService : private ContextChecker::Environment {
+class ContextService : private CheckEnvironment {
  public:
   using DurableRunner = std::function<void(std::function<void()> action)>;
   using GenerationStarter = std::function<void(const GenerationRecord&)>;
@@ -29,14 +29,18 @@ class ContextService : private ContextChecker::Environment {
   std::optional<SharedBytes> SpillBatch(ByteView encoded);
 
  private:
-  ContextChecker::SiteView GetSiteView(SiteIndex site) const override;
+  CheckEnvironment::SiteView GetSiteView(SiteIndex site) const override;
   bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
                           bool shares_files) const override {
     return files_.HaveDifferentFiles(trusted_site, site, shares_files);
   }
+  bool AllowsFileChangesBetweenRounds() const override { return files_.allows_changes_between_rounds(); }
+  bool HasSeveralVersions(const std::string& site, std::span<const ObservedFile> files) const override {
+    return files_.HasSeveralVersions(site, files);
+  }
   void LoadReference(const RangeSet& units) override;
   void LoadInput(uint64_t unit_id) override { MakeInput({unit_id}); }
-  void MakeInput(ContextChecker::Reference reference);
+  void MakeInput(CheckedUnit reference);
   void SendTask(SiteIndex site, const ContextTask& task) override;
   void RevokeAdmissions() override;
   void DiscardExecutions(uint64_t unit_id) override;
@@ -52,7 +56,7 @@ class ContextService : private ContextChecker::Environment {
   const GenerationStarter begin_generation_;
   const ResultFileDecoder decode_file_;
   ContextChecker checker_;
-  ContextChecker::Reference reference_;  // While its input is being made.
+  CheckedUnit reference_;  // While its input is being made.
   SpillBuffer spill_buffer_{context_.data_directory};
   std::optional<TaskThread> reader_thread_;
   RangeSet task_units_;  // This master has sent a task for each.
@@ -63,7 +67,7 @@ uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
 // not set. Units that were continued from a checkpoint are left out.
-std::optional<ContextChecker::Reference> ReadReference(ResultReader& reader, const RangeSet& units,
-                                                       const ResultFileDecoder& decode_file = {});
+std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
+                                         const ResultFileDecoder& decode_file = {});
 
 }  // namespace metacomm

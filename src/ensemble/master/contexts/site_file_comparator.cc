@@ -240,7 +240,7 @@ std::string SiteFileComparator::DescribeUnpairedFiles(const std::string& site,
   std::vector<Difference> differences;
   for (const ObservedFile& file : files) {
     const auto has_read_contents = [&](const Site* other) { return other->digests.contains(file.digest); };
-    if (MustBeEqual(file) && std::ranges::none_of(sites, has_read_contents) &&
+    if (file.kind == Kind::kData && MustBeEqual(file) && std::ranges::none_of(sites, has_read_contents) &&
         std::ranges::count(other_files, file.digest, &ObservedFile::digest) == 0) {
       differences.push_back(
           {GetName(file),

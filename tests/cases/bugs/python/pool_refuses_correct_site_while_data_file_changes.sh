@@ -3,7 +3,6 @@
 # selects the unit. The script rewrites it before the repetition reads it, so the site "does not reproduce a saved result".
 # Expected: no wrong value, and no refusal.
 # CONTROL=1 writes the file only once.
-# Expected failure: race
 source "$(dirname "$0")/../../lib/python.sh"
 
 write_ssh_site ''

@@ -4,7 +4,6 @@
 # scenario on the current file, and refuses the run: "does not reproduce a saved result. It differs in $UNREAD_SETTING".
 # Expected: the sums 3 6 9 12.
 # CONTROL=1 resumes with the same variables.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 cat > script.py <<'PYTHON'
