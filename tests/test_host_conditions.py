@@ -63,7 +63,7 @@ def test_job_outlasts_a_purge_of_its_copies(workspace, min_age_days):
     job = start_table(
         workspace,
         format_numbered_table(12),
-        *("sh", "-c", "while [ {x} -gt 1 -a ! -e $MARKER ]; do sleep 0.05; done; wc -l < forcing.txt"),
+        *("sh", "-c", "while [ {x} -gt 1 ] && [ ! -e $MARKER ]; do sleep 0.05; done; wc -l < forcing.txt"),
         options=["--shared-input", "forcing.txt"],
         environment={"MARKER": str(workspace.directory / "is_purged")},
     )

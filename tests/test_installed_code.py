@@ -30,7 +30,7 @@ class Model:
         self.workspace, self.kind, self.options = workspace, kind, []
         self.gate = workspace.directory / "gate"
         self.installation = workspace.directory / "installation"
-        wait = f"while [ $METACOMM_UNIT_ID != 0 -a ! -e {self.gate} ]; do sleep 0.02; done"
+        wait = f"while [ $METACOMM_UNIT_ID != 0 ] && [ ! -e {self.gate} ]; do sleep 0.02; done"
         self.environment = {"WAIT": wait, "PYTHONPATH": str(self.installation)}
         if kind == "sys_path":
             del self.environment["PYTHONPATH"]
@@ -217,7 +217,7 @@ def test_observed_program_behind_a_switched_link_is_not_used(workspace, invocati
     link, gate = workspace.directory / "current", workspace.directory / "gate"
     link.symlink_to("old")
     workspace.write_file("location", str(link))
-    script = f"while [ $METACOMM_UNIT_ID -ge 1 -a ! -e {gate} ]; do sleep 0.02; done; {invocation}"
+    script = f"while [ $METACOMM_UNIT_ID -ge 1 ] && [ ! -e {gate} ]; do sleep 0.02; done; {invocation}"
     options = ["--shared-input", "location"]
     job = start_table(
         workspace,
@@ -251,7 +251,7 @@ def test_switch_of_a_version_manager_ends_the_run(workspace):
         workspace.write_file(f".pyenv/versions/{version}/tool", f"#!/bin/sh\necho {version}\n", 0o755)
     shim = f"""#!/bin/sh
         cd {workspace.directory}
-        while [ $METACOMM_UNIT_ID != 0 -a ! -e gate ]; do sleep 0.02; done
+        while [ $METACOMM_UNIT_ID != 0 ] && [ ! -e gate ]; do sleep 0.02; done
         exec .pyenv/versions/$(cat .pyenv/version)/tool"""
     command = workspace.write_file(".pyenv/bin/tool", shim, 0o755)
     workspace.write_file(".pyenv/version", "old")
@@ -326,7 +326,7 @@ def test_binary_behind_a_replaced_link_still_finds_its_library(workspace):
     )
     link = workspace.write_file("bin/hold", "").with_name("tool")
     link.symlink_to(directory / "release/tool")
-    script = f"while [ {{x}} -ge 1 -a -e {directory}/bin/hold ]; do sleep 0.02; done; tool"
+    script = f"while [ {{x}} -ge 1 ] && [ -e {directory}/bin/hold ]; do sleep 0.02; done; tool"
     environment = {"PATH": f"{link.parent}:{workspace.environment['PATH']}"}
     job = start_table(workspace, format_numbered_table(4), "sh", "-c", script, environment=environment)
     job.wait_for_saved_count(1)

@@ -129,7 +129,7 @@ def test_origin_rejoins_with_the_appended_rows_and_their_files(workspace):
         workspace.write_file(f"rain/{index}.txt", f"rain {index}\n" * 2000)
     rows = [f"{x},{x // 10}\n" for x in range(20)]
     table = workspace.write_file("table.csv", "x,storm\n" + "".join(rows[:10]))
-    script = f"while test {{x}} = 0 -a -e {hold_path}; do sleep 0.1; done; uniq rain.txt"
+    script = f"while test {{x}} = 0 && test -e {hold_path}; do sleep 0.1; done; uniq rain.txt"
     options = ["--table", table, "--input", "rain/{storm}.txt:rain.txt", "--append"]
     hosts = SimulatedHosts(workspace, "ssh", ["sh", "-c", script], options=options)
     hosts.start()

@@ -204,7 +204,7 @@ def test_large_input_is_stored_once_and_copied_for_the_member_that_writes_it(wor
 @pytest.mark.parametrize("kind", ["script", "module", "installed"])
 def test_edit_in_place_does_not_reach_a_running_job(workspace, kind):
     gate = workspace.directory / "gate"
-    wait = f"while [ $METACOMM_UNIT_ID != 0 -a ! -e {gate} ]; do sleep 0.02; done"
+    wait = f"while [ $METACOMM_UNIT_ID != 0 ] && [ ! -e {gate} ]; do sleep 0.02; done"
     path = workspace.write_file(
         "bin/tool" if kind == "installed" else "tool", f"#!/bin/sh\n{wait}\necho old\n", 0o755
     )

@@ -40,7 +40,7 @@ open(11, file=trim(directory) // '/log', position='append')
 read(10, *) rain
 write(11, *) rain
 flush(11)
-call execute_command_line('while [ $METACOMM_UNIT_ID -ge 2 -a ! -e ' // &
+call execute_command_line('while [ $METACOMM_UNIT_ID -ge 2 ] && [ ! -e ' // &
   trim(directory) // '/gate ]; do sleep 0.02; done')
 print '(i0)', rain
 end

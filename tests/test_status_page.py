@@ -158,7 +158,7 @@ def test_open_group_of_failures_keeps_its_scroll_position(workspace, browser):
     workspace.write_file("members.csv", "row\n" + "".join(f"{index}\n" for index in range(182)))
     configuration = workspace.write_configuration([{"name": "a", "workers": 4}], max_attempts=1)
     # The lowest unit, which is the group's example, fails last.
-    command = 'while [ {row} = 0 -a ! -e "$0" ]; do sleep 0.1; done; exit $((1 - {row} % 2))'
+    command = 'while [ {row} = 0 ] && [ ! -e "$0" ]; do sleep 0.1; done; exit $((1 - {row} % 2))'
     options = ["--table", "members.csv"]
     marker = workspace.directory / "marker"
     job = workspace.start_job("sh", "-c", command, marker, configuration=configuration, options=options)

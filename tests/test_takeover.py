@@ -183,7 +183,11 @@ def test_pause_outlives_the_master_and_any_holder_steers(workspace, program, lau
 def test_table_run_goes_on_and_its_command_reattaches_on_another_host(workspace):
     hold_path = hold_unit(workspace)
     table = workspace.write_file("table.csv", format_numbered_table(50))
-    command = ["sh", "-c", f"while test {{x}} = 0 -a -e {hold_path}; do sleep 0.1; done; echo $(({{x}} * 2))"]
+    command = [
+        "sh",
+        "-c",
+        f"while test {{x}} = 0 && test -e {hold_path}; do sleep 0.1; done; echo $(({{x}} * 2))",
+    ]
     hosts = SimulatedHosts(workspace, "ssh", command, options=["--table", table])
     hosts.start()
     hosts.wait_for_takeover_availability(ORIGIN)

@@ -149,7 +149,7 @@ def test_status_says_that_the_holders_cannot_read_an_input_file(workspace):
     hold_path = hold_unit(workspace)
     paths = [workspace.write_file(f"rain/{x}.txt", f"rain {x}\n") for x in range(8)]
     table = workspace.write_file("table.csv", "x\n" + "".join(f"{x}\n" for x in range(8)))
-    command = ["sh", "-c", f"while test {{x}} = 0 -a -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
+    command = ["sh", "-c", f"while test {{x}} = 0 && test -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
     hosts = start_job(workspace, command, options=["--table", table, "--input", "rain/{x}.txt:rain.txt"])
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 7)
     moved_path = paths[5].rename(workspace.directory / "moved.txt")
@@ -173,7 +173,7 @@ def test_input_files_that_are_edited_as_the_origin_dies_do_not_prevent_the_takeo
     row_count, hold_path = 200, hold_unit(workspace)
     paths = [workspace.write_file(f"rain/{x}.txt", f"rain {x}\n") for x in range(row_count)]
     table = workspace.write_file("table.csv", format_numbered_table(row_count))
-    command = ["sh", "-c", f"while test {{x}} != 0 -a -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
+    command = ["sh", "-c", f"while test {{x}} != 0 && test -e {hold_path}; do sleep 0.1; done; cat rain.txt"]
     hosts = start_job(workspace, command, options=["--table", table, "--input", "rain/{x}.txt:rain.txt"])
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == 1)
     for path in (paths[0], paths[-1]):

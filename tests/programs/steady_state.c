@@ -32,7 +32,8 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   *(uint64_t*)result = *(const uint64_t*)input + 1;
   usleep(unit_id * 7919 % 5000);
   /* The observer ignores paths below /proc. */
-  for (struct stat hold; stat("/proc/self/cwd/hold", &hold) == 0 && unit_id >= (uint64_t)hold.st_size;) usleep(10000);
+  for (struct stat hold; stat("/proc/self/cwd/hold", &hold) == 0 && unit_id >= (uint64_t)hold.st_size;)
+    usleep(10000);
   return unit_id == read_number("/proc/self/cwd/fail");
 }
 

@@ -27,6 +27,8 @@ constexpr uint64_t kMaxLockFileSize = 256;
 constexpr int kMaxOpenFileListingCount = 32;
 // Most of the further ones belong to single units, so they count only once a second attempt tests them.
 constexpr size_t kMaxStatusCount = 5000;
+// An attempt that tests a path this often polls it.
+constexpr int kMinPollCount = 3;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
@@ -44,6 +46,10 @@ std::string DescribeForeignRead(const std::string& path) {
       "its "
       "own path. If the file is a cache, restore what it is made from, and remove it",
       path);
+}
+
+uint64_t ComputeStatusDigest(const FileState& file) {
+  return file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
 }
 
 bool MayBeLockFile(const FileState& file) {
@@ -90,7 +96,7 @@ bool FileRules::IsExempt(const std::string& path) const {
          (path.starts_with("/dev/") && !path.starts_with("/dev/shm/")) ||
          path.starts_with("/tmp/hsperfdata_") || path.find(kBytecodeDirectory) != std::string::npos ||
          (path.find(".cpython-") != std::string::npos && path.find(".pyc") != std::string::npos) ||
-         directories_.ignored_paths.Match(path);
+         directories_.ignored_paths.Match(path) || thread_id_ == exempt_thread_id_;
 }
 
 bool FileRules::IsInSharedMemory(const std::string& path) const {
@@ -247,25 +253,25 @@ void FileRules::RecordExemptRead(const std::string& path) {
 }
 
 void FileRules::ReadStatus(const std::string& path) {
+  if (path == kExemptThreadPath) exempt_thread_id_ = thread_id_;
   if (IsExempt(path) || IsBelowAny(path, directories_.privates) || outputs_.contains(path)) return;
   const std::string name = GetStatusPath(path);
   if (!reported_listings_.contains(name) && !listings_.contains(name) && ++status_count_ > kMaxStatusCount &&
       first_tester_ids_.try_emplace(ComputePathKey(path), attempt_id_).first->second == attempt_id_)
     return;
-  const auto compute_digest = [](const FileState& file) {
-    return file.type == Type::kMissing ? 0 : 1 + (file.type == Type::kRegular ? file.size : 0);
-  };
   FileState file = environment_.ReadState(path);
   // Most paths are as an earlier attempt has reported them.
   if (const auto reported = reported_listings_.find(name);
       reported == reported_listings_.end() || file.type == Type::kOther || !held_locks_.empty() ||
-      reported->second.digest != compute_digest(file)) {
+      reported->second.digest != ComputeStatusDigest(file)) {
     file = environment_.ReadState(environment_.ResolvePath(path, true));
     if (IsInSharedMemory(path) || (file.path != path && HasOwnLink(path))) return;
   }
+  const int test_count = listings_[name].test_count + 1;
   listings_[name] = {
-      path, file, compute_digest(file),
-      file.type != Type::kRegular || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path)};
+      path, file, ComputeStatusDigest(file),
+      file.type != Type::kRegular || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path),
+      test_count};
 }
 
 Duration FileRules::ReadChangeTime(const FileState& file) {
@@ -295,7 +301,12 @@ bool FileRules::IsOwnPath(const FileState& file) {
 }
 
 // A log that only grows keeps the size that was reported first.
-void FileRules::FinishStatus(const std::string& name, const Listing& status) {
+void FileRules::FinishStatus(const std::string& name, Listing status) {
+  // The last poll may have seen a change that came between its stop and the kernel's lookup.
+  if (status.test_count >= kMinPollCount) {
+    status.state = environment_.ReadState(status.state.path);
+    status.digest = ComputeStatusDigest(status.state);
+  }
   const auto [entry, is_new] = reported_listings_.try_emplace(name);
   ObservedFile& reported = entry->second;
   if (is_new || (!reported.IsOwnPath() && reported.digest != status.digest &&

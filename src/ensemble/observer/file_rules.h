@@ -15,6 +15,9 @@ namespace metacomm {
 // A larger file is identified by its size and modification time, so that no unit waits minutes for a digest.
 constexpr uint64_t kMaxDigestedInputSize = uint64_t{1} << 30;
 
+// A thread of the runtime tests this path. Its later file operations are then not the program's.
+constexpr const char* kExemptThreadPath = "/proc/metacomm-exempt-thread";
+
 struct FileState {
   enum class Type : uint8_t { kMissing, kRegular, kDirectory, kOther };
   std::string path;
@@ -207,6 +210,7 @@ class FileRules {
     FileState state;
     uint64_t digest = 0;
     std::optional<WriterMark> writer;  // Of a file that was tested under a lock.
+    int test_count = 0;
   };
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
@@ -261,7 +265,7 @@ class FileRules {
   // It precedes the job's first change of the path.
   void RecordOwnPath(const std::string& resolved_path);
   bool IsOwnPath(const FileState& file);
-  void FinishStatus(const std::string& name, const Listing& status);
+  void FinishStatus(const std::string& name, Listing status);
   void FinishListing(const std::string& name, const Listing& listing);
   void RecordExemptRead(const std::string& path);
   std::optional<WriterMark> FindCoveringMark(const FileState& file);
@@ -309,6 +313,7 @@ class FileRules {
   uint16_t function_id_ = 0;
   Duration start_time_ = Duration::max();
   int thread_id_ = 0;
+  std::optional<int> exempt_thread_id_;  // See kExemptThreadPath.
   uint64_t operation_count_ = 0;
 
   // Of the current attempt.

@@ -18,7 +18,7 @@ std::optional<MasterFile> MasterFileReader::FindFile(const SiteFileComparator::Q
       (!options_.allows_changes_between_rounds || query.first_unit < known->second->unit_count))
     return known->second->file;
   if (pending_count_++ == 0 && entries_.size() >= kMaxComparedPathCount) entries_.clear();
-  if (!thread_) thread_.emplace();
+  if (!thread_) thread_.emplace().Submit([] { ReadFileState(kExemptThreadPath, true); });
   thread_->Submit(
       [this, query, revision, entry = entries_[key] = std::make_shared<Entry>(Entry{unit_count})] {
         if (is_stopping_) return;

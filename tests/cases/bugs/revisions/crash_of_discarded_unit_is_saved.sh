@@ -23,7 +23,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
     if (crashes) abort();
     return 1;
   }
-  *(int*)result = access("is_repaired", F_OK) == 0 ? 1 : -1;
+  *(int*)result = access("/proc/self/cwd/is_repaired", F_OK) == 0 ? 1 : -1;
   return 0;
 }
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {

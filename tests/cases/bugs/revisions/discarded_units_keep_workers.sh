@@ -19,7 +19,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* result, voi
   fprintf(file, "unit %d input %d\n", (int)unit_id, *(const int*)input);
   fclose(file);
   sleep(*(const int*)input < 0 ? divergence_seconds : 1);
-  *(int*)result = access("is_repaired", F_OK) == 0 ? 1 : -1;
+  *(int*)result = access("/proc/self/cwd/is_repaired", F_OK) == 0 ? 1 : -1;
   return 0;
 }
 static int handle_result(uint64_t unit_id, int status, const void* result, void* context) {

@@ -9,7 +9,7 @@ write_settings
 add_ssh_site a 9000 127.0.0.2 127.0.0.3
 { echo x; seq 20; } > table.csv
 touch hold
-program=(sh -c "while test {x} != 1 -a -e $work_directory/hold; do sleep 0.1; done; printf {x}")
+program=(sh -c "while test {x} != 1 && test -e $work_directory/hold; do sleep 0.1; done; printf {x}")
 start_run 127.0.0.1 --table "$work_directory/table.csv"
 wait_for_takeover_availability 127.0.0.1
 change_partition add 127.0.0.1 127.0.0.2 127.0.0.3

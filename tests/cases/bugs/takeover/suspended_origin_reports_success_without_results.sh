@@ -13,7 +13,7 @@ write_ssh_site
 touch hold
 run_on_origin timeout -k 5 60 metacomm run --quiet --config "$work_directory/sites.toml" --output out \
   --table "$work_directory/table.csv" -- \
-  sh -c "while test {x} != 1 -a -e $work_directory/hold; do sleep 0.1; done; printf {x}" 2> run.log &
+  sh -c "while test {x} != 1 && test -e $work_directory/hold; do sleep 0.1; done; printf {x}" 2> run.log &
 run_pid=$!
 wait_for_origin_status out "status['saved_count'] > 0 and status['takeover']['is_available']"
 supervisor_pid=$(query_origin_status out "status['supervisor']['pid']")
