@@ -220,6 +220,7 @@ class ReplayTracer {
       accesses = {access};
     }
     std::vector<std::string> paths;
+    paths.reserve(accesses.size());
     for (size_t index = 0; index < accesses.size(); ++index)
       paths.push_back(ReadPathArgument(thread_id, stop, *call, index));
     if (paths.empty() || RequestEnd(thread_id, paths[0]) ||
