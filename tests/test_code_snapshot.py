@@ -106,6 +106,38 @@ def test_code_outside_the_scanned_directories_is_never_of_two_builds(workspace, 
     assert list_column(job, "stdout", "--status", "saved") == expected_outputs
 
 
+CHILD_SOURCE = r"""
+#include <metacomm.h>
+#include <stdio.h>
+#include <stdlib.h>
+static int make_input(uint64_t unit_id, void* input, void* context) {
+  *(int*)input = (int)unit_id;
+  return 0;
+}
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  FILE* output = popen(unit_id == 0 ? "echo 1" : "sh wrapper.sh", "r");
+  return fscanf(output, "%d", (int*)result) != 1 || pclose(output) != 0;
+}
+int main(void) {
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = 2, .input_type = MPI_INT, .result_type = MPI_INT,
+                                        .make_input = make_input, .compute_result = compute_result});
+}
+"""
+
+
+def test_wrapper_of_a_c_unit_does_not_skip_a_renamed_script(workspace):
+    workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", CHILD_SOURCE), "-o", "model")
+    wait = "until [ -e /proc/self/cwd/barrier ]; do sleep 0.02; done"
+    workspace.write_file("wrapper.sh", f"{wait}; if [ -x post.sh ]; then ./post.sh; else echo 0; fi")
+    script = workspace.write_file("post.sh", "#!/bin/sh\necho 1\n", 0o755)
+    job = workspace.start_job("./model", configuration=workspace.write_configuration(ONE_WORKER, order="id"))
+    job.wait_for_saved_count(1)
+    script.rename(script.with_name("finish.sh"))
+    workspace.write_file("barrier", "")
+    job.wait_for_exit()
+    assert list_column(job, "value") == ["1", "1"]
+
+
 def test_only_a_bounded_part_of_a_large_directory_is_copied(workspace):
     script_count = 3000
     for index in range(script_count):

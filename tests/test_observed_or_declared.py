@@ -4,6 +4,7 @@ import random
 import sys
 
 import pytest
+from checkpoint_support import wait_for_checkpoint
 from harness import declare_unobserved, disable_observer
 from table_support import format_numbered_table, list_column, run_table, start_table
 
@@ -193,3 +194,22 @@ def test_added_check_passes_only_if_it_needs_no_unsaved_file(workspace, check, r
         expected_status=2 if rejection else 0,
     )
     assert rejection is None or rejection in job.read_output()
+
+
+@pytest.mark.parametrize(("rain", "expected_output"), [("old", "continued old\n"), ("new", "new\n")])
+def test_checkpoint_is_continued_only_with_its_declared_inputs(workspace, rain, expected_output):
+    path, barrier = workspace.write_file("rain", "old"), workspace.directory / "barrier"
+    script = f"""[ ! -e state ] || exec echo continued $(cat state)
+        cp {path} new; mv new state; until [ -e {barrier} ]; do sleep 0.02; done; echo $(cat state)"""
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], checkpoint_interval="100ms", **disable_observer("rain")
+    )
+    settings = {"configuration": configuration, "options": ["--checkpoint", "state"]}
+    job = start_table(workspace, "x\n1\n", "sh", "-c", script, **settings)
+    wait_for_checkpoint(workspace, b"old")
+    workspace.run_metacomm("cancel", "output")
+    job.wait_for_exit(3)
+    path.write_text(rain)
+    barrier.touch()
+    job = run_table(workspace, "x\n1\n", "sh", "-c", script, **settings)
+    assert list_column(job, "stdout") == [expected_output]

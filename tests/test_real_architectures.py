@@ -99,7 +99,10 @@ def test_rounds_and_variable_length_fields_with_a_big_endian_master(workspace, b
 def test_declared_precision_is_exact_on_every_abi(workspace, build_commands, abi):
     commands = build_commands("declared_precision.c")
     setting = {"program": commands[abi]} if abi in ABIS else {"abi": "ppc32"}
-    sites = [{"name": "home", "workers": 0}, {"name": "remote", "workers": 1} | setting]
+    sites = [
+        {"name": "home", "workers": 0},
+        {"name": "remote", "workers": 1} | setting | declare_unobserved(),
+    ]
     job = workspace.run_job(*commands["x86_64"], configuration=workspace.write_configuration(sites))
     dataset = job.export_dataset()
     for name, step in {"level": 0.001, "depth": 0.01}.items():

@@ -112,7 +112,8 @@ void TestCommandTracer() {
 int TestObserver(const fs::path& directory) {
   fs::create_directories(directory / "job");
   fs::current_path(directory);
-  const JobDescription job{.sites = {{.name = "home", .worker_count = 1, .gateways = {GatewayDescription()}}}};
+  const JobDescription job{
+      .sites = {{.name = "home", .worker_count = 1, .gateways = {GatewayDescription()}}}};
   std::ofstream(directory / "job" / kJobFile) << FormatJobDescription(job);
   for (const char* name : {"rain", "state", "log", "step.sh"}) std::ofstream(name) << "1";
   fs::copy_file("/probe", "model");

@@ -15,19 +15,7 @@ No probe falls into that time.
 
 ## Fix
 
-Open: only the result of each write shows the failure, and a seccomp filter sees no results. The observer was changed to
-stop at `write`, `writev` and `pwrite64`, and to read the result for a private file. This case then passed 3 of 3 runs.
-
-The change was undone, because the filter cannot tell files from pipes. Ordinary members took 9 to 13 times as long, so
-they would exceed an existing `--unit-timeout` or time limit. These are single runs on a loaded host:
-
-| Member | Without | With |
-|---|---|---|
-| Fortran prints 500,000 lines to a pipe | 1.29 s | 16.5 s |
-| `dd` writes 205 MB in blocks of 4 KiB | 0.26 s | 2.36 s |
-| A shell writes 200,000 lines to a file | 0.67 s | 8.36 s |
-
-To avoid it: give array outputs a `shape`, or add a `--check` for complete output.
+[Observed or declared](../../observed_or_declared.md): with under 1 GiB left, the observer sees the result of each write.
 
 ## Cost
 

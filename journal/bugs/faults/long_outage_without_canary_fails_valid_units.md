@@ -15,19 +15,7 @@ most 10 minutes, every failure counted, and was final even if the outage then en
 
 ## Fix
 
-Two parts are fixed:
-
-- These failures are provisional until no unit has an attempt left. A success gives each unit its attempts again
-  (`FailureTest.OutageThatEndsBeforeTheLastAttemptFailsNoUnitWithSideEffects`).
-- If more than one wave remains, the wait may grow to `stall_timeout`, where a job with a canary stops too
-  (`FailureTest.OutageWithinTheStallTimeoutFailsNoUnitOfALongJobWithSideEffects`).
-
-Open: an outage that outlasts the wait and all attempts. Until it ends, this script and
-unobserved_saved_unit_runs_as_canary.sh give the same observations: six units succeed, and all others fail. That job must end
-with failures, and without repeating a saved unit. Only a unit that is known to succeed could tell them apart. Keeping one
-unsaved throughout the job would withhold a result that a Python script or `handle_result` may be waiting for, so it was not tried.
-
-To avoid it: `metacomm retry` runs the failed units again.
+[Observed or declared](../../observed_or_declared.md): units that are declared to have no side effects get a canary. With side effects, the job still ends with status 1.
 
 ## Cost
 

@@ -16,8 +16,7 @@ A blocked signal that a thread reads runs no handler, and only the observer sees
 
 ## Fix
 
-Open; no code was tried. The process has no other record of such a signal. To avoid it: keep the observer on, or return
-an error from a unit that stops early.
+The rank library defines `sigwait`, `sigwaitinfo` and `sigtimedwait`, and tells the worker of their signal.
 
 ## Cost
 

@@ -23,19 +23,7 @@ This case was run with a filter that forbids each of the two calls, and ended wi
 
 ## Fix
 
-Open. Remove the `cat` from this model, and it is a correct one that overwrites a progress file. Both leave the same
-files with the same modification times. Only the process that reads differs, which takes tracing.
-
-inotify was tried (a13ab319) and undone: its events name no process, and the second execution that had to confirm a
-conflict repeated side effects (files/unobserved_members_with_database_run_twice). Refusing unobserved sites would
-refuse the job of `tests/test_lab_job.py`.
-
-A second observer was tried as a prototype: a preloaded library that marks the writer at each `open`, `fopen` and
-`rename`. It stopped 26 of this case's 27 wrong reads, and found the conflict by rename. It was dropped because it broke
-programs that are unobserved today, and that run: one with AddressSanitizer refused to start, and `qemu-ppc model 2>&1`
-got the loader's error message in its output. It would also miss static and setuid programs.
-
-To avoid it: write such files in the scratch directory.
+[Observed or declared](../../observed_or_declared.md): the run is refused until the user declares the files of its units.
 
 ## Cost
 

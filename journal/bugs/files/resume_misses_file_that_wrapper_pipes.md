@@ -17,8 +17,7 @@ program sees only a pipe.
 
 ## Fix
 
-Open; no code was tried. It would take observing the wrapper from its start, which no launcher does. To avoid it:
-redirect the file with `<`, or name it in the command.
+[Observed or declared](../../observed_or_declared.md): the wrapper is traced from its start.
 
 ## Cost
 

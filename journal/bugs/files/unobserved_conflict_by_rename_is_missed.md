@@ -18,9 +18,7 @@ Only the observer finds conflicts between units.
 
 ## Fix
 
-Open: see files/conflict_without_observer_is_missed for the two attempts that were undone.
-
-To avoid it: write such files in the scratch directory.
+[Observed or declared](../../observed_or_declared.md): the run is refused until the user declares the files of its units.
 
 ## Cost
 

@@ -14,13 +14,7 @@ string. The run ends with status 2. Release 0.3.0 completes it, but also mixes t
 
 ## Fix
 
-Open. The worker sees a named file that stays the same for some attempts and then changes. It sees the same in
-files/unobserved_run_accepts_edit_of_named_input, which must be refused. Only the writer differs.
-
-inotify names no writer; it was tried (a13ab319) and undone. Access times miss reads through a container's read-only
-mount. Repeating the attempt would take a file that the user saves twice for an output.
-
-To avoid it: put the path, or a variable with it, after `>`, or write in the scratch directory.
+[Observed or declared](../../observed_or_declared.md): only declared files are inputs.
 
 ## Cost
 

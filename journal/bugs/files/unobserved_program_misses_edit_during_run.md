@@ -15,16 +15,7 @@ named files are inputs.
 
 ## Fix
 
-Open. In files/unobserved_program_with_locked_file_is_refused, a named file that every unit reads also first
-changes after ten units, and that run is correct. Only the writer differs, which takes tracing. inotify was tried
-(a13ab319), and undone because it refused that run. files/conflict_without_observer_is_missed lists where default
-settings have no observer.
-
-A prototype that interposes `open`, `fopen` and `rename` refused this case, and accepted the one with the locked file.
-It was dropped because it refused a correct program whose units update `best.txt` through `system`. Seeing those writes
-takes a preloaded library in every descendant, which breaks other programs (files/conflict_without_observer_is_missed).
-
-To avoid it: keep the observer on, or do not edit inputs during a run.
+[Observed or declared](../../observed_or_declared.md): the file is a declared input, which is compared after every attempt.
 
 ## Cost
 

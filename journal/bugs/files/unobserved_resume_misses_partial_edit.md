@@ -20,16 +20,7 @@ that appears during a launch also passes for an output
 
 ## Fix
 
-Open. Comparing every file of the working directory would refuse a resume after an edit of unread notes. Only repeating
-all saved units would show every edit, and repeating one overwrites its files
-(agreement/unobserved_resume_overwrites_file_of_saved_unit). A new named file is also what a program's own summary looks
-like. inotify was tried (a13ab319), and undone because another job's reads made a file an input
-(files/unobserved_program_takes_input_of_other_job).
-
-The prototype of files/unobserved_program_misses_edit_during_run saved no result of the edited file, and was dropped for
-the reason given there. It was not tried to compare interposed reads only for changes between two launches.
-
-To avoid it: name the file as an argument of the command, or add `--recompute` after an edit.
+[Observed or declared](../../observed_or_declared.md): the file is a declared input, which is compared after every attempt.
 
 ## Cost
 

@@ -14,11 +14,7 @@ The copies of revisions/rebuild_ends_python_job are not used in a `Pool`.
 
 ## Fix
 
-Open. A script may rebuild its model between two calls, and must then get the new build
-(`test_pool_runs_the_build_that_precedes_each_call`). A worker does not know when its unit was submitted, so with copies
-it would give that script the old build's numbers. A fix needs one set of copies for each call.
-
-To avoid it: build elsewhere, or use `metacomm.map`.
+Each call of a `Pool` has [a snapshot](../../code_snapshot.md) of its code.
 
 ## Cost
 

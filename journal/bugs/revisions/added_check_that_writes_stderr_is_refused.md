@@ -18,11 +18,7 @@ unit's saved files.
 
 ## Fix
 
-Open: two checks look alike and need opposite verdicts. `echo deprecated >&2; grep -q done` and
-`grep -q done && ! grep -q ERROR model.log`, where `model.log` was not saved, both write a line to standard error and
-exit with 0. Both fail on an empty result. Accepting the second would pass results that it has not checked.
-
-To avoid it: add `2>/dev/null` to the check.
+[Observed or declared](../../observed_or_declared.md): the check is traced. Its exit status decides, unless it lists its directory or misses a file there.
 
 ## Cost
 

@@ -14,9 +14,7 @@ release 0.3.0.
 
 ## Fix
 
-Open. No fix has been tried. It would have to tell this from a link that units switch themselves. No result is wrong.
-
-To avoid it: build elsewhere.
+[The snapshot](../../code_snapshot.md) has the code, its links and its names from before the change.
 
 ## Cost
 

@@ -13,9 +13,7 @@ An executable that is only opened counts as data, which is not pinned. So does a
 
 ## Fix
 
-Open. No fix has been tried. No result is wrong.
-
-To avoid it: build elsewhere.
+[The snapshot](../../code_snapshot.md) has the code, its links and its names from before the change.
 
 ## Cost
 

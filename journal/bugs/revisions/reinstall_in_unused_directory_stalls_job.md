@@ -13,9 +13,7 @@ No digest of the program's earlier contents was recorded.
 
 ## Fix
 
-Open. It looks like revisions/rebuild_mixes_old_and_new_member_programs, which gives wrong numbers.
-
-To avoid it: build elsewhere.
+[The snapshot](../../code_snapshot.md) has the code, its links and its names from before the change.
 
 ## Cost
 

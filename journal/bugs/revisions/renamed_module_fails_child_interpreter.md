@@ -14,9 +14,7 @@ The child gets the old `model.py`, but Python looks for the module in the listin
 
 ## Fix
 
-Open. No fix has been tried: the observer substitutes files, and not listings.
-
-To avoid it: keep the old module until the run ends.
+[The snapshot](../../code_snapshot.md) has the code, its links and its names from before the change.
 
 ## Cost
 

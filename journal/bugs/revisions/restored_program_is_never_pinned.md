@@ -14,10 +14,7 @@ The rejected copy stays, so the restored program gets none (revisions/restored_b
 
 ## Fix
 
-Open. No fix has been tried. Every worker and tracer keeps its own record of a copy, and would have to learn of its
-replacement.
-
-To avoid it: build elsewhere.
+[The snapshot](../../code_snapshot.md) has the code, its links and its names from before the change.
 
 ## Cost
 

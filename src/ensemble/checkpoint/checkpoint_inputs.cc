@@ -103,7 +103,13 @@ bool CheckpointInputs::AdoptInputs(const SharedBytes& input_list) {
       origin.paths.insert(path);
     }
   }
-  if (!observer.is_active()) return true;
+  // Only the declared inputs can be compared.
+  if (!observer.is_active()) {
+    return std::ranges::all_of(observer.TakeSnapshot().input_digests, [&](const auto& file) {
+      const auto stored = inputs.digests.find(file.first);
+      return stored == inputs.digests.end() || stored->second == file.second;
+    });
+  }
   const auto paths = std::views::keys(inputs.digests);
   const AttemptSnapshot snapshot = observer.TakeSnapshot({paths.begin(), paths.end()}, inputs.program_paths);
   if (!std::ranges::includes(snapshot.input_digests, inputs.digests)) return false;

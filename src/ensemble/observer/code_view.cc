@@ -106,8 +106,8 @@ bool CodeView::RedirectCall(pid_t thread_id, const SystemCallStop& stop, const F
   return true;
 }
 
-void CodeView::SetRound(uint64_t round, bool scans_directories) {
-  scans_directories_ = scans_directories;
+void CodeView::SetRound(uint64_t round, CodeScope scope) {
+  scope_ = scope;
   if (std::exchange(round_, round) == round) return;
   has_opened_snapshot_ = false;
   snapshot_.reset();
@@ -136,18 +136,16 @@ const CodeSnapshot* CodeView::OpenSnapshot() {
                      });
             });
           }};
-  if (scans_directories_) {
-    sources.directories = {options_.working_directory};
-    if (const fs::path script = GetEnvironmentVariable(kLaunchScriptVariable); script.is_absolute())
-      sources.directories.push_back(script.parent_path());
-    std::vector<std::string> own_directories;
-    std::ranges::copy_if(search_directories_, std::back_inserter(own_directories), IsOwnDirectory);
-    std::ranges::copy(own_directories, std::back_inserter(sources.directories));
-    // A program finds its libraries and helpers in its prefix.
-    for (const fs::path directory : own_directories) {
-      for (const char* name : {"lib", "lib64", "libexec"}) {
-        if (directory.filename() == "bin") sources.directories.push_back(directory.parent_path() / name);
-      }
+  sources.directories = {options_.working_directory};
+  if (const fs::path script = GetEnvironmentVariable(kLaunchScriptVariable); script.is_absolute())
+    sources.directories.push_back(script.parent_path());
+  std::vector<std::string> own_directories;
+  std::ranges::copy_if(search_directories_, std::back_inserter(own_directories), IsOwnDirectory);
+  std::ranges::copy(own_directories, std::back_inserter(sources.directories));
+  // A program finds its libraries and helpers in its prefix.
+  for (const fs::path directory : own_directories) {
+    for (const char* name : {"lib", "lib64", "libexec"}) {
+      if (directory.filename() == "bin") sources.directories.push_back(directory.parent_path() / name);
     }
   }
   RunWithProgress([&] { snapshot_ = CodeSnapshot::OpenRound(options_.snapshot_directory, round_, sources); });
@@ -208,6 +206,10 @@ bool CodeView::IsChanged(const Copy& copy) {
          });
 }
 
+std::string CodeView::GetUseMarkerPath(const Copy& copy) const {
+  return fmt::format("{}used-{:016x}", base_, ComputePathKey(copy.state.path));
+}
+
 bool CodeView::IsDisplacing(const CodeSnapshot& snapshot, const std::string& path) {
   const size_t name_offset = path.rfind('/');
   return std::ranges::count(search_directories_, std::string_view(path).substr(0, name_offset)) > 0 &&
@@ -241,7 +243,9 @@ std::optional<std::string> CodeView::SelectPath(const Request& request) {
     }
     if (copy->state.type == Type::kDirectory)
       return request.is_rank ? std::nullopt : SelectDirectory(request, *copy);
-    if (!IsChanged(*copy)) return std::nullopt;
+    if (!IsChanged(*copy) ||
+        (scope_ == CodeScope::kUsed && IsRegularFile(path) && !IsRegularFile(GetUseMarkerPath(*copy))))
+      return std::nullopt;
     selected_copy_ = copy;
     if (request.access == Access::kExecute) return PrepareExecutable(*copy);
     return path == request.path ? copy->state.path : copy->state.path + 'c';
@@ -261,7 +265,7 @@ fs::path CodeView::CreateAttemptDirectory() {
 std::optional<std::string> CodeView::SelectLink(const std::string& path) {
   const std::string target = IsPrivate(path) ? "" : snapshot_.value().ReadOriginalLink(path);
   if (target.empty() || target == files_.ReadLink(path) || IsLinkOfJob(path)) return std::nullopt;
-  const fs::path link = CreateAttemptDirectory() / "link";
+  std::string link = CreateAttemptDirectory() / "link";
   fs::create_symlink(target, link);
   return link;
 }
@@ -309,7 +313,7 @@ std::optional<std::string> CodeView::PrepareListing(const Copy& copy) {
       const std::ofstream file(listing / name);
     }
   }
-  return listing;
+  return listing.string();
 }
 
 std::string CodeView::PrepareExecutable(const Copy& copy) const {
@@ -351,6 +355,8 @@ void CodeView::AddInput(const ObservedFile& file, bool is_rank) {
   if (!copy) copy = FindCopy(file.path);
   if (copy && !IsChanged(*copy)) {
     used_copies_.try_emplace(file.path, *copy);
+    if (scope_ == CodeScope::kUsed && !IsRegularFile(GetUseMarkerPath(*copy)))
+      std::ofstream(GetUseMarkerPath(*copy)).flush();
   } else if (copy || snapshot->IsLater(file.path)) {
     later_path_ = file.path;
   }

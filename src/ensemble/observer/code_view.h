@@ -23,8 +23,7 @@ class CodeView {
   CodeView(Options options, FileEnvironment& files, FileRules& rules);
   ~CodeView();
 
-  // Without `scans_directories`, code enters a new snapshot only when a unit first uses it.
-  void SetRound(uint64_t round, bool scans_directories);
+  void SetRound(uint64_t round, CodeScope scope);
   void SetPrivateDirectories(std::vector<std::string> directories) {
     private_directories_ = std::move(directories);
   }
@@ -69,6 +68,8 @@ class CodeView {
   std::optional<Copy> FindCopy(const std::string& path);
   // Whether something outside the job has changed or removed the original, or a link to it.
   bool IsChanged(const Copy& copy);
+  // With CodeScope::kUsed, this file exists once a unit has used the original of `copy`.
+  std::string GetUseMarkerPath(const Copy& copy) const;
   // Whether `path` is new code that a search path may select in place of the snapshot's.
   bool IsDisplacing(const CodeSnapshot& snapshot, const std::string& path);
   std::optional<std::string> SelectLink(const std::string& path);
@@ -85,7 +86,7 @@ class CodeView {
   std::string base_;  // The snapshot directory without links, and with a final slash.
   std::vector<std::string> search_directories_, private_directories_;
   uint64_t round_ = 0;
-  bool scans_directories_ = true;
+  CodeScope scope_ = CodeScope::kAll;
   bool has_opened_snapshot_ = false;
   std::optional<CodeSnapshot> snapshot_;
   size_t added_file_count_ = 0;

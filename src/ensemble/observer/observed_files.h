@@ -73,7 +73,7 @@ inline uint64_t ComputePathKey(const std::string& path) { return ComputeChecksum
 // Which code the units of a round get from its snapshot.
 enum class CodeScope : uint8_t {
   kAll,
-  kUsed,  // Each file from its first use on, since the master may still write scripts for later units.
+  kUsed,  // Removed code, and other code from its first use on: the master may write scripts for later units.
   kNone,
 };
 

@@ -352,20 +352,21 @@ class Tracer {
     const uint64_t unit_id = uint64_t{page_.unit_id_high} << 32 | page_.unit_id_low;
     rules_.SetRunningUnit(page_.is_in_attempt ? std::optional(unit_id) : std::nullopt);
     fence_.SetUnit(unit_id);
-    if (page_.is_in_attempt && !attempt_start_time_) {
+    if (page_.is_in_attempt && !attempt_start_time_)
       attempt_start_time_ = std::chrono::system_clock::now().time_since_epoch();
-      checks_writes_ = private_files_.HasLittleSpace();
-    }
+    if (page_.is_in_attempt && !checks_writes_) checks_writes_ = private_files_.HasLittleSpace();
     rules_.SetRevision(page_.revision, page_.allows_changes);
-    code_view_.SetRound(uint64_t{page_.code_round_high} << 32 | page_.code_round_low,
-                        page_.code_scope == CodeScope::kAll);
+    code_view_.SetRound(uint64_t{page_.code_round_high} << 32 | page_.code_round_low, page_.code_scope);
     rules_.SetFunctionId(page_.function_id);
     rules_.SetStartTime(attempt_start_time_.value_or(Duration::max()));
   }
 
   AttemptReport TakeReport() {
     UpdateRunningUnit();
-    for (auto& [thread_id, tracee] : tracees_) LoseDescriptors(tracee);
+    for (auto& [thread_id, tracee] : tracees_) {
+      LoseDescriptors(tracee);
+      tracee.checked_call.reset();
+    }
     AttemptReport report = rules_.TakeReport();
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
@@ -373,7 +374,10 @@ class Tracer {
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
     step_count_ = 0;
+    checks_writes_ = false;
     code_view_.FinishReport(report);
+    // Without a filter, the rank stops again before it has ended the attempt itself.
+    page_.is_in_attempt = false;
     attempt_start_time_.reset();
     abandoned_versions_.clear();
     termination_time_ = {};
@@ -785,7 +789,6 @@ class Tracer {
     if (path.empty() ? errno == EACCES
                      : IsPrivilegedProgram(own_mounts_ ? fmt::format("/proc/{}/exe", thread_id) : path))
       return StopObserving(thread_id, "is a setuid program");
-    // A copy has been reported under the path of its original.
     if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty())
       rules_.ExecuteFile(host_path);
     // A daemon starts the processes of these.

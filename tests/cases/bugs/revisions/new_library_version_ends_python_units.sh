@@ -1,6 +1,6 @@
 #!/bin/bash
 # Python units start a model that loads libmodel.so.1, a link to libmodel.so.1.0. The user builds the next version, so the
-# link leads to libmodel.so.1.1. ChildCode::FindCopy uses its record of a link only if the link is missing, so the run ends.
+# link leads to libmodel.so.1.1.
 # Expected: all 6 results are from the old model ("You may edit and rebuild your program, scripts, libraries and modules").
 # CONTROL=1 rebuilds the library under its old name.
 source "$(dirname "$0")/../../lib/python.sh"
