@@ -43,5 +43,8 @@ Once in each interval, a model with several files may wait up to 100 ms, plus th
 the commit file commits, so a model that writes it in two steps needs a wrapper's marker. A removal of old restart files
 after the commit ends it, so that state is stored only if a checkpoint was already due.
 
+A Fortran model that does nothing but rewrite two overlapping files of 8 MB 400 times took 2.0 to 2.3 s without
+checkpoints, and 3.1 to 4.0 s with one in each second (three runs each, alternately, on a heavily loaded machine).
+
 `commit_gate_test.cc` checks on 300 seeds that the stored states are exactly those at the ends of the cycles, and
 `tests/test_checkpoint_commits.py` continues 24 seeded shell models after a kill.

@@ -19,6 +19,8 @@ comparison. The resumed context becomes `kUnchecked`.
 
 ## Fix
 
+Closed by the recorded environment ([recorded-environment.md](../../recorded-environment.md)). Until then:
+
 Open: an attempt kept short values in the log, and ran an unsaved unit with the earlier values and then with the new ones.
 It passed this script, and was undone because it harmed correct resumes (see ../agreement/):
 

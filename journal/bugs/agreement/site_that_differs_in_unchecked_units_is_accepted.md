@@ -14,6 +14,8 @@ The check repeats one saved unit, and the first reader of each data file that di
 
 ## Fix
 
+Closed by the recorded environment ([recorded-environment.md](../../recorded-environment.md)). Until then:
+
 Open, and inherent in a sample. For any units that are compared, a site may agree in those and differ in another one, and until
 that one is compared it gives the same observations as a correct site. Only computing every unit at two sites would tell them apart.
 

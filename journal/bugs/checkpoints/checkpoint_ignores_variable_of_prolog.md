@@ -14,6 +14,8 @@ With `launcher = "slurm"`, a checkpoint has the context of the submit host (`che
 
 ## Fix
 
+Closed by the recorded environment ([recorded-environment.md](../../recorded-environment.md)). Until then:
+
 Open. `getenv` is no system call, so a changed setting looks like a token that a prolog gives each allocation. The first must
 discard the checkpoint, and the second must not.
 

@@ -18,6 +18,8 @@ A checkpoint is continued only with the same variables, apart from those that en
 
 ## Fix
 
+Closed by the recorded environment ([recorded-environment.md](../../recorded-environment.md)). Until then:
+
 Open: `getenv` is no system call, and a shell or Python copies all variables when it starts. So a script that ignores
 `ALLOCATION_START` and one that scales its rain by it look alike. The first needs its checkpoint, and the second would
 get a wrong result from it.

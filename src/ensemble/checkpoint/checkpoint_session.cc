@@ -142,7 +142,8 @@ CheckpointKey CheckpointSession::GetKey() {
   return *key_;
 }
 
-bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept) {
+bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept,
+                                       bool (*is_usable)(const SharedBytes&)) {
   const std::lock_guard call_lock(call_mutex_);
   std::unique_lock lock(loop_.mutex());
   if (!is_running_) return false;
@@ -151,6 +152,10 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
   // A continued result cannot be reproduced, so no check would find that it mixes two contexts.
   const bool has_same_context = checkpoint->header.context_id == context_id_;
   lock.unlock();
+  if (is_usable != nullptr && !is_usable(checkpoint->parts.contents)) {
+    RestartAttempt();
+    return false;
+  }
   if (!has_same_context || !inputs_.AdoptInputs(checkpoint->parts.inputs)) {
     RestartAttempt();
     ReportWarning(

@@ -70,8 +70,9 @@ class CheckpointSession {
     compute_state_checksum_ = compute_checksum;
   }
   // Passes the unit's latest checkpoint to `accept`, and returns false if it has none. Unless `accept`
-  // throws, the attempt counts as continued.
-  bool LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept);
+  // throws, the attempt counts as continued. One for which `is_usable` is false is discarded.
+  bool LoadCheckpoint(const std::function<void(const SharedBytes&)>& accept,
+                      bool (*is_usable)(const SharedBytes&) = nullptr);
   bool IsCheckpointDue();
   // Asks the gateways whether they would take a checkpoint now, so that no state is copied in vain. Before
   // the end of the host, the answer is always true.

@@ -41,6 +41,27 @@ struct ArchiveTrailer {
 // and chose such a set by the files' times, so it may mix two states.
 constexpr uint8_t kCommitMark = 1;
 
+struct ParsedArchive {
+  std::vector<ArchiveEntry> entries;
+  std::vector<ByteView> contents;
+  ArchiveTrailer trailer;
+  bool is_committed = false;
+};
+
+bool NeedsCommitMark(const std::vector<ArchiveEntry>& entries, const ArchiveTrailer& trailer) {
+  return entries.size() > 1 || !trailer.directories.empty();
+}
+
+ParsedArchive ParseArchive(const SharedBytes& archive) {
+  ByteReader reader(archive);
+  ParsedArchive parsed;
+  ReadValue(reader, archive, parsed.entries);
+  for (const ArchiveEntry& entry : parsed.entries) parsed.contents.push_back(reader.ReadRaw(entry.size));
+  if (!reader.remaining().empty()) ReadValue(reader, archive, parsed.trailer);
+  parsed.is_committed = !NeedsCommitMark(parsed.entries, parsed.trailer) || !reader.remaining().empty();
+  return parsed;
+}
+
 ArchiveLink ReadLink(const std::filesystem::path& directory, const std::string& path) {
   const std::filesystem::path target = std::filesystem::read_symlink(directory / path);
   const auto inner_path = target.is_absolute() ? FindPathBelow(target, directory) : std::nullopt;
@@ -96,7 +117,7 @@ std::optional<SharedBytes> PackCheckpointFiles(
   }
   const Bytes header = Serialize(entries);
   Bytes trailer_bytes = Serialize(trailer);
-  if (entries.size() > 1 || !trailer.directories.empty()) trailer_bytes.push_back(kCommitMark);
+  if (NeedsCommitMark(entries, trailer)) trailer_bytes.push_back(kCommitMark);
   const std::shared_ptr<uint8_t[]> buffer =
       AllocateBuffer(header.size() + content_size + trailer_bytes.size());
   uint8_t* end = std::ranges::copy(header, buffer.get()).out;
@@ -116,16 +137,10 @@ std::optional<SharedBytes> PackCheckpointFiles(
   return SharedBytes(buffer, {buffer.get(), std::ranges::copy(trailer_bytes, end).out});
 }
 
-bool UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
-  ByteReader reader(archive);
-  std::vector<ArchiveEntry> entries;
-  ReadValue(reader, archive, entries);
-  std::vector<ByteView> contents;
-  contents.reserve(entries.size());
-  for (const ArchiveEntry& entry : entries) contents.push_back(reader.ReadRaw(entry.size));
-  ArchiveTrailer trailer;
-  if (!reader.remaining().empty()) ReadValue(reader, archive, trailer);
-  if ((entries.size() > 1 || !trailer.directories.empty()) && reader.remaining().empty()) return false;
+bool IsArchiveCommitted(const SharedBytes& archive) { return ParseArchive(archive).is_committed; }
+
+void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory) {
+  const auto [entries, contents, trailer, is_committed] = ParseArchive(archive);
   for (const std::string& path : trailer.removed_paths) std::filesystem::remove_all(directory / path);
   for (const std::string& path : trailer.directories) std::filesystem::create_directories(directory / path);
   const auto clear_path = [&](const std::string& relative_path) {
@@ -142,7 +157,6 @@ bool UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::pa
   for (const ArchiveLink& link : trailer.links)
     std::filesystem::create_symlink(link.is_below_scratch ? (directory / link.target).native() : link.target,
                                     clear_path(link.path));
-  return true;
 }
 
 uint64_t ComputeArchiveChecksum(const SharedBytes& archive) {

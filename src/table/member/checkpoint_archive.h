@@ -23,9 +23,10 @@ struct ArchivePaths {
 std::optional<SharedBytes> PackCheckpointFiles(
     const std::filesystem::path& directory, const ArchivePaths& paths,
     const std::function<bool(const std::vector<FileVersion>&)>& is_complete);
-// Replaces any files of the same names, without writing through their links. Throws kSystem. Returns false,
-// and changes nothing, for several files that were stored without a commit.
-bool UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory);
+// False for several files that an earlier release has stored without a commit.
+bool IsArchiveCommitted(const SharedBytes& archive);
+// Replaces any files of the same names, without writing through their links. Throws kSystem.
+void UnpackCheckpointFiles(const SharedBytes& archive, const std::filesystem::path& directory);
 // Equal for two archives that differ only in the files' times.
 uint64_t ComputeArchiveChecksum(const SharedBytes& archive);
 

@@ -82,7 +82,8 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
   Observer::GetInstance().RecordAbandonedFiles();
   const std::string& commit_pattern = options_.commit_pattern;
   session_.SetFormat(fmt::format("{} {}{}", model_identity, options_.patterns, commit_pattern));
-  RestoreCheckpoint();
+  is_restored_ = session_.LoadCheckpoint(
+      [&](const SharedBytes& archive) { UnpackCheckpointFiles(archive, scratch_path_); }, IsArchiveCommitted);
   saved_files_ = ListEntries().files;
   if (commit_pattern.empty()) return;
   is_holding_enabled_ = session_.IsCheckpointDue();
@@ -92,12 +93,6 @@ CheckpointWatcher::CheckpointWatcher(CheckpointSession& session, const Checkpoin
                   commit_pattern,
                   options_.signal_number != 0},
        is_holding_enabled_});
-}
-
-void CheckpointWatcher::RestoreCheckpoint() {
-  const bool was_found = session_.LoadCheckpoint(
-      [&](const SharedBytes& archive) { is_restored_ = UnpackCheckpointFiles(archive, scratch_path_); });
-  if (was_found && !is_restored_) session_.RestartAttempt();
 }
 
 // The next attempt is staged as this one was.

@@ -39,7 +39,6 @@ class CheckpointWatcher {
 
  private:
   CheckpointEntries ListEntries() const { return ListCheckpointEntries(scratch_path_, options_.patterns); }
-  void RestoreCheckpoint();
   ArchivePaths SelectArchivePaths(const CheckpointEntries& entries) const;
   void SendSignal();
   bool NamesDirectory() const;

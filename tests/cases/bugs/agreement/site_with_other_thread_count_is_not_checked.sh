@@ -3,7 +3,6 @@
 # Trigger: the sites differ only in cores_per_worker. The model orders its reaches by its domain decomposition, as
 # mizuRoute does.
 # Expected: the means of a serial run, or status 2 with a message that names the site.
-# Likely cause: src/ensemble/context/environment.cc leaves *_NUM_THREADS out of the context, so no check is made.
 # CONTROL=1 also sets another variable at that site, which starts the check.
 source "$(dirname "$0")/../../lib/real_files.sh"
 require_commands ncdump

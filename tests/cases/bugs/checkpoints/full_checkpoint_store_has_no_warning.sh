@@ -2,8 +2,6 @@
 # Promise: `metacomm status` warns about members that get no checkpoint.
 # Trigger: 24 units with checkpoints of 20 MB, of which the store holds 11, while the stored ones keep the gateway busy.
 # Expected: at least half of the status reports say that some units have no checkpoint.
-# Likely cause: CheckpointServer::GrantUpload answers kNoSpace while any upload is under way, and
-# CheckpointSession::RequestUploadSlot reports nothing for that answer. A site also keeps only its latest warning.
 # CONTROL=1 has a store that is too small for any checkpoint.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
