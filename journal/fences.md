@@ -31,6 +31,8 @@ Wrong guesses along the way:
   its system call instead.
 - Granting an epoch only when every other site waits too. Two sites that block at different times would never get one. The token names its
   site, and only that site counts.
+- Rejecting the held result once a check's repetition gets an epoch, and fencing that repetition's appends. A member that appends to a log and then
+  refuses to replace its report was run again, and failed: 56 of 60 were saved.
 - Deleting the rule that kills a second appender. An append is not repeatable, so the first execution must keep the file, whereas a token
   would let the copy displace it. The rule stays.
 
@@ -38,11 +40,12 @@ Wrong guesses along the way:
 
 `ensemble_simulator --side-effects` runs the production fence, arbiter, dispatcher, relay and log under the simulator's faults. Units write at their
 start, middle or end, to one or two file systems, and through open descriptors between polls. It fails at a write to a saved unit's file,
-and if a saved execution is not the last writer. `tests/simulation/check_seeded_bugs.py` has three bugs for it.
+and if a saved execution is not the last writer. `tests/simulation/check_seeded_bugs.py` has three bugs for it, which 1, 30 and 1
+of 80 seeds detect.
 
 ## Cost
 
-A writing unit creates two links and renames one, and each mutation reads one or two. The links are removed at the end of the job; one per file
-system stays. The observer no longer stops at `ftruncate`: a Fortran model with 5,000 rewinds has 17 context switches instead of over 5,000.
+A writing unit creates two links and renames one, and each mutation reads one or two. One observer removes the links at the end of the job. It was ended
+before it had finished in 23 of 178 test runs on a loaded machine, so a large job will leave some. The observer no longer stops at `ftruncate`: a Fortran model with 5,000 rewinds has 17 context switches instead of over 5,000.
 
 Nothing was run on NFS or Lustre. The reads open the directory first, which makes an NFS client revalidate it unless it is mounted with `nocto`.

@@ -54,11 +54,6 @@ class ProcessRecord {
     page_[kRunningOffset] = 1;
   }
   void ClearRunningUnit() { page_[kRunningOffset] = 0; }
-  // While this is set, the end of the job waits for the worker. Its agent then calls SetFinished.
-  void SetRunningSideEffects(bool is_running) {
-    if (is_running) page_[kHasSideEffectsOffset] = 1;
-    page_[kRunningSideEffectsOffset] = is_running ? 1 : 0;
-  }
   // The ensemble has ended or MPI_Finalize has returned, so the rank is not restarted. A worker that only
   // drains on SIGTERM does not call this. A gateway calls it too, which ends a manual start.
   void SetFinished() { page_[kFinishedOffset] = 1; }
@@ -108,8 +103,6 @@ class ProcessRecord {
 
   ProcessMode GetMode() const;
   std::optional<uint64_t> GetRunningUnit() const;
-  bool IsRunningSideEffects() const { return page_[kRunningSideEffectsOffset] != 0; }
-  bool HasRunSideEffects() const { return page_[kHasSideEffectsOffset] != 0; }
   uint8_t GetSuccessorCount() const { return page_[kSuccessorCountOffset]; }
   bool IsFinished() const { return page_[kFinishedOffset] != 0; }
   bool IsAborted() const { return page_[kAbortedOffset] != 0; }
@@ -128,8 +121,6 @@ class ProcessRecord {
     kAbortedOffset,
     kRunningOffset,
     kExitReasonOffset,
-    kHasSideEffectsOffset,
-    kRunningSideEffectsOffset,
     kSuccessorCountOffset,
     kUnitOffset = 8,
     kHeartbeatOffset = 16,

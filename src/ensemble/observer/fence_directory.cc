@@ -14,7 +14,7 @@ std::string FindFenceDirectory(const std::string& resolved_path, uint64_t run_id
   for (std::string prefix = resolved_path; prefix.starts_with('/');) {
     prefix.resize(prefix.rfind('/'));
     const std::string directory = prefix + '/';
-    struct stat status {};
+    struct stat status{};
     if (stat(directory.c_str(), &status) != 0) continue;
     if (status.st_dev != device.value_or(status.st_dev)) break;
     device = status.st_dev;

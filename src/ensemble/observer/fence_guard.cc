@@ -32,7 +32,7 @@ FenceGuard::FenceGuard(FencePage& page, FileEnvironment& files, const FileRules&
       rules_(rules),
       run_id_(run_id),
       temporary_directory_(std::move(temporary_directory)) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = [](int) { has_fence_tick = 1; };
   sigaction(SIGALRM, &action, nullptr);
 }

@@ -48,7 +48,6 @@ struct NodeAgent::Process {
   uint8_t successor_count = 0;      // See ProcessRecord::BeginSuccessor.
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
-  bool is_completing_unit = false;  // One with side effects, after the end of the job.
   bool is_idle_spare = false;       // A spare gateway that has not been needed yet.
   std::unique_ptr<ProcessRecord> record;
   std::optional<HolderSlot> holder_slot;
@@ -114,7 +113,6 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
   loop_.StartPeriodicTimer(100ms, [this] {
     for (const auto& [pid, process] : running_processes_) {
       ReadRecord(*process);
-      FollowSideEffects(*process);
       KillFrozenRank(*process);
     }
     FinishExitedProcesses();
@@ -536,17 +534,6 @@ void NodeAgent::ReadRecord(Process& process) {
   }
 }
 
-void NodeAgent::FollowSideEffects(Process& process) {
-  if (!process.record) return;
-  process.is_completing_unit = process.is_completing_unit && process.record->IsRunningSideEffects();
-  const bool has_side_effects = directive_.stop_stage == StopStage::kRunning
-                                    ? process.record->HasRunSideEffects()
-                                    : process.is_completing_unit;
-  if (std::exchange(process.state.has_side_effects, has_side_effects) != has_side_effects ||
-      process.is_completing_unit)
-    callbacks_.on_state(process.state);
-}
-
 void NodeAgent::SetJobMode(ProcessMode mode) {
   if (mode <= directive_.mode) return;
   directive_.mode = mode;
@@ -568,14 +555,7 @@ void NodeAgent::ApplyDirective(const Directive& directive) {
     if (state.pid == 0) {
       if (!state.has_ended) ScheduleRestart(*process);
     } else if (const int signal = GetStopSignal(directive.stop_stage, state.role)) {
-      process->is_completing_unit = directive.stop_stage == StopStage::kDraining && directive.outcome &&
-                                    directive.outcome->exit_status <= kExitFailure && process->record &&
-                                    process->record->IsRunningSideEffects();
-      if (process->is_completing_unit) {
-        process->record->SetFinished();
-      } else {
-        kill(state.pid, signal);
-      }
+      kill(state.pid, signal);
       kill(state.pid, SIGCONT);
     }
   }

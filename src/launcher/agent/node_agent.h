@@ -100,7 +100,6 @@ class NodeAgent {
   void ReportExitToGateways(const Process& process);
   void ScheduleRestart(Process& process);
   void ReadRecord(Process& process);
-  void FollowSideEffects(Process& process);
   void SetJobMode(ProcessMode mode);
   bool RouteOutput(Process& process, int stream, std::string_view text, bool is_forced);
   void WriteLog(const ProcessState& state, std::string_view text);

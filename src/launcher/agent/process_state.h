@@ -25,9 +25,6 @@ struct ProcessState {
   uint32_t failure_count = 0;                // Consecutive incarnations that did not.
   bool is_reissued = false;    // A worker of a job with [mpi_reissue]. Any agent may take it over.
   std::string pending_reason;  // Of an allocation: why Slurm has not granted it.
-  // A worker that the end of the job may find in a unit with side effects. While it completes that unit, its
-  // agent repeats this state.
-  bool has_side_effects = false;
 
   // About the last exit.
   ExitCode exit;
@@ -45,7 +42,7 @@ struct ProcessState {
 
   METACOMM_FIELDS(role, index, pid, incarnation, host, data_directory, mode, has_ended, has_run, is_reissued,
                   failure_count, exit, is_aborted, is_finished, failure, final_state, final_message,
-                  holder_index, is_idle_spare, pending_reason, is_released, lost_sites, has_side_effects)
+                  holder_index, is_idle_spare, pending_reason, is_released, lost_sites)
 };
 
 struct AgentCallbacks {

@@ -1,0 +1,37 @@
+"""Two executions of one unit within a site (docs/internals/fences.md). The cuts are in tests/cases."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+from harness import wait_until
+from table_support import format_numbered_table, start_table
+
+# The first execution keeps writing through its open descriptor. The observer ignores paths below /proc.
+MEMBER = """
+import os, sys, time
+markers = "/proc/self/root" + sys.argv[1]
+with open(sys.argv[1] + "/peak.txt", "w", buffering=1) as peak:
+    if not os.path.exists(markers + "/first"):
+        open(markers + "/first", "w").close()
+        while True:
+            peak.write("first\\n")
+            time.sleep(0.01)
+    peak.write("second\\n")
+    time.sleep(0.5)
+"""
+
+
+def test_member_of_a_silent_worker_is_killed_before_its_successor_writes(workspace):
+    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], reissue_timeout="3s")
+    command = [sys.executable, "-S", "-c", MEMBER, workspace.directory, "{x}"]
+    job = start_table(workspace, format_numbered_table(1), *command, configuration=configuration)
+    wait_until((workspace.directory / "first").exists)
+    job.wait_for_status(lambda status: status["running_units"])
+    for worker in job.find_processes("worker"):
+        children = Path(f"/proc/{worker['pid']}/task/{worker['pid']}/children").read_text().split()
+        if any(Path(f"/proc/{pid}/task/{pid}/children").read_text() for pid in children):
+            os.kill(worker["pid"], signal.SIGSTOP)
+    job.wait_for_exit()
+    assert (workspace.directory / "peak.txt").read_text() == "second\n"
