@@ -23,4 +23,5 @@ A declaration has a digest, since a resumed run would otherwise keep the stored 
 ## Cost
 
 Each result with a method of the user's hashes the variables which that reads. A script that never calls the method needs a
-declaration. Attributes of a class are not compared, nor are the variables of a module that only the unit has imported.
+declaration. A Pool's worker hashes the used attributes of the user's classes when a function arrives. Those are not compared
+for a lambda, nor are the variables of a module that only the unit has imported.

@@ -13,11 +13,12 @@ import operator
 import pickle
 import sys
 import types
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from pathlib import PurePath
 from typing import Any
 
 from ._function import loading
+from ._function.class_attributes import list_changed_attributes
 from ._function.definitions import WorkerObject
 from ._function.digests import (
     DEFINITION_TYPES,
@@ -145,8 +146,12 @@ def pickle_arguments(values: Any) -> tuple[bytes, tuple[Any, ...]]:
     return data, tuple(pickler.definitions.values())
 
 
-def refuse_changed_variables(variables: list[UnitVariable], reader: str, may_send: bool = False) -> None:
-    if names := sorted(variable.declared_name for variable in variables if variable.has_changed()):
+def refuse_changed_variables(
+    variables: list[UnitVariable], reader: str, may_send: bool = False, changed_attributes: Iterable[str] = ()
+) -> None:
+    if names := sorted(
+        [*(variable.declared_name for variable in variables if variable.has_changed()), *changed_attributes]
+    ):
         raise RefusedError(
             f"{reader} reads {', '.join(names)}, which a unit has changed, and the script would use its own "
             f"value. Keep the value in the result; or add per_process={json.dumps(names)} for a cache or flag"
@@ -157,7 +162,9 @@ def refuse_changed_variables(variables: list[UnitVariable], reader: str, may_sen
 def check_result_code(pickler: ValuePickler, variables: list[UnitVariable]) -> None:
     """`variables` are those of the result's functions. Only these can take copies along."""
     if methods := list(list_methods(pickler.classes)):
-        refuse_changed_variables(list_unit_variables((), methods), "a method of the result")
+        method_variables = list_unit_variables((), methods, used_names := set[str]())
+        attributes = list_changed_attributes(pickler.classes, used_names)
+        refuse_changed_variables(method_variables, "a method of the result", changed_attributes=attributes)
     refuse_changed_variables([item for item in variables if item.is_attribute], "a function in the result")
     undeclared_variables = [
         item

@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 from ._checkpoints import loaded_digests
 from ._fields import choose_stored_schema, prepare_result
 from ._function import command_line, loading
+from ._function.class_attributes import record_class_attributes
 from ._function.modules import source_finder
 from ._function.process_version import ProcessVersion
 from ._function.unpacking import unpack_function
@@ -129,6 +130,8 @@ class Worker:
                 if not self.version.add_package(package := loading.load_pickle(packed_function)):
                     return check_status(library.mc_python_replace_process())
                 function = unpack_function(package)
+                if not header["is_table"]:  # Only a Pool returns objects.
+                    record_class_attributes(package.used_names)
                 call = self.call = Call(header, function, shared_inputs, register_result_type)
                 call.observe_command_line()
             loaded_digests.clear()

@@ -253,3 +253,46 @@ def test_assigned_value_travels_beside_the_state_of_a_trial_call(workspace, run_
     assert not (workspace.directory / "out/log").exists()
     for _ in range(2):
         run_script(script, "declare")
+
+
+def test_unchanged_handles_and_descriptors_need_no_declaration(workspace, run_script):
+    source = """
+import abc, functools, inspect, logging, threading, weakref
+
+def check_arguments(function):
+    logger, signature = logging.getLogger("basin"), inspect.signature(function)
+    lock, owners, names = threading.RLock(), weakref.WeakKeyDictionary(), {"rain", "snow", "hail"}
+
+    @functools.wraps(function)
+    def call(*arguments):
+        with lock:
+            logger.debug("%s %s %s", signature.bind(*arguments), owners, names)
+        return function(*arguments)
+
+    return call
+
+class Field:
+    def __set_name__(self, owner, name):
+        self.name = "_" + name
+
+    def __get__(self, instance, owner):
+        return getattr(instance, self.name)
+
+class Reach(abc.ABC):
+    length, _length = Field(), 2
+
+    @property
+    @check_arguments
+    def area(self):
+        return 3 * self.length
+
+@check_arguments
+def simulate(x):
+    return x * Reach().area
+"""
+    workspace.write_file("basin.py", source)
+    run_script("""
+        from basin import simulate
+
+        assert [simulate(1)] == metacomm.Pool(workers=1).map(simulate, [1])
+    """)

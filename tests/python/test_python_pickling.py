@@ -109,12 +109,14 @@ def get_rain():
     return RATES["rain"]
 
 class Curve:
+    offset = 0
+
     def __init__(self):
         self.rate = rate
 
     @functools.cached_property
     def rain(self):
-        return get_rain() + SERIES["2020-01-01"]
+        return get_rain() + SERIES["2020-01-01"] + self.offset
 """
 
 
@@ -124,6 +126,8 @@ class Curve:
         ("basin.RATES['rain'] = 3", "basin.Curve()", "basin.RATES"),
         ("basin.RATES['rain'] = 3", "[Reach()]", "basin.RATES"),
         ("basin.RATES['rain'] = 3", "lambda: basin.RATES", "basin.RATES"),
+        ("basin.Curve.offset = 3", "Reach()", "Curve.offset"),
+        ("Reach.width = 3", "Reach()", "Reach.width"),
         ("length = 3", "Reach()", "length"),
         ("basin.rate = 3; Reach().rain", "Reach()", None),
     ],
@@ -138,8 +142,10 @@ def test_result_whose_code_reads_a_changed_variable_is_refused(
         length = 1
 
         class Reach(basin.Curve):
+            width = 1
+
             def get_length(self):
-                return super().__sizeof__() * length
+                return super().__sizeof__() * length * self.width
 
         def simulate(item):
             global length

@@ -41,7 +41,7 @@ class Variable(NamedTuple):
 
 
 def is_special_name(name: str) -> bool:
-    return name.startswith("__") and name.endswith("__")
+    return (name.startswith("__") and name.endswith("__")) or name == "_abc_impl"
 
 
 def is_attribute_named(owner: Any, name: str, references: References) -> bool:

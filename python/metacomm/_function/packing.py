@@ -189,7 +189,10 @@ class FunctionPacker:
         variable_names = {name for _, name in self.references.variables}
         for option, names in job.declarations._asdict().items():
             for name in names:
-                if name in variable_names or name.rpartition(".")[0] in self.modules.sources:
+                if (
+                    name.partition(".")[0] in variable_names - self.modules.sources.keys()
+                    or name.rpartition(".")[0] in self.modules.sources
+                ):
                     self.digests[f"declaration of {name}"] = option
 
     def collect_modules(self, names: Iterable[str]) -> ModuleSet:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from . import loading
+from .class_attributes import is_own_class
 from .digests import DEFINITION_TYPES, References, compute_value_digest, find_names
 from .lazy_attributes import compute_state_digest
 from .modules import source_finder
@@ -71,7 +72,7 @@ def is_module_function(value: Any) -> bool:
 def list_methods(classes: Iterable[type]) -> Iterator[Any]:
     """Those that the user has defined, without the constructors."""
     for base in {base for kind in classes for base in kind.__mro__}:
-        if base.__module__ == "__main__" or base.__module__ in source_finder.sources:
+        if is_own_class(base):
             yield from (
                 getattr(value, "func", value)  # That of a cached_property.
                 for name, value in vars(base).items()
@@ -92,18 +93,21 @@ def add_function_variables(definition: Any, references: References) -> None:
 
 
 def list_unit_variables(
-    functions: Iterable[types.FunctionType], methods: Iterable[Any] = ()
+    functions: Iterable[types.FunctionType], methods: Iterable[Any] = (), used_names: set[str] | None = None
 ) -> list[UnitVariable]:
     """Returns those that they use, also through the user's other functions, except those in per_process.
 
-    `functions` go by value, and `methods` by reference.
+    `functions` go by value, and `methods` by reference. `used_names` gets the names that they use.
     """
     module_names = {
         id(loading.get_namespace(name)): name
         for name in ("__main__", *source_finder.sources)
         if name in sys.modules
     }
-    references, visited_keys = References(), set[tuple[int, str]]()
+    references, visited_keys = (
+        References(used_names=set() if used_names is None else used_names),
+        set[tuple[int, str]](),
+    )
     variables, attribute_keys = list[UnitVariable](), set[tuple[int, str]]()
     helpers = list(methods)
 
