@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(metacomm VERSION 0.4.0 LANGUAGES C CXX)
+project(metacomm VERSION 0.5.0 LANGUAGES C CXX)
 
 option(METACOMM_BUILD_TESTS "Build the tests and benchmarks" OFF)
 option(METACOMM_RANK_LIBRARY_ONLY "Build only what links into user programs" ${CMAKE_CROSSCOMPILING})

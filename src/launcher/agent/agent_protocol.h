@@ -9,7 +9,7 @@
 namespace metacomm {
 
 constexpr std::string_view kGreetingPrefix = "metacomm agent protocol ";
-constexpr std::string_view kGreeting = "metacomm agent protocol 3\n";
+constexpr std::string_view kGreeting = "metacomm agent protocol 4\n";
 
 enum class AgentMessageType : uint8_t {
   kHello,       // From the agent, first: AgentHello.

@@ -14,7 +14,7 @@
 namespace metacomm {
 namespace {
 
-constexpr std::string_view kPlanHeader = "metacomm launch plan 3\n";
+constexpr std::string_view kPlanHeader = "metacomm launch plan 4\n";
 // An agent holds three descriptors per worker, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
 
