@@ -83,7 +83,7 @@ struct EnsembleDefinition {
   std::function<Fingerprint()> describe_code;
   // Optional; for the master. Returns the digest that an ObservedFile of the kind kStaged must have at a
   // site.
-  std::function<std::optional<uint64_t>(const std::string& name, bool is_master_site)> find_staged_digest;
+  std::function<std::optional<uint64_t>(const std::string& name, bool is_origin_site)> find_staged_digest;
   std::set<std::string>
       staged_code;  // For the master: the names of those files that may be programs or libraries.
   // Optional; for the master. Passes the code of units to the scan, in place of that of this process.

@@ -36,7 +36,7 @@ constexpr int kJobFileVersion = 1;
 }
 
 void CheckSiteIndexes(const JobDescription& job) {
-  if (job.master_site >= job.sites.size()) ThrowInvalidJob("master_site is not a site index");
+  if (job.origin_site >= job.sites.size()) ThrowInvalidJob("master_site is not a site index");
   for (const SiteDescription& site : job.sites) {
     if (site.spare_gateway_count >= std::max<size_t>(site.gateways.size(), 1))
       ThrowInvalidJob("spare_gateway_count of site " + site.name + " leaves no regular gateway");
@@ -102,7 +102,7 @@ std::string FormatJobDescription(const JobDescription& job) {
   for (const std::string& text : job.variables) variables.emplace_back(text.begin(), text.end());
   const nlohmann::json document = {{"version", kJobFileVersion},
                                    {"job_id", job.job_id},
-                                   {"master_site", job.master_site},
+                                   {"master_site", job.origin_site},
                                    {"reissue_timeout_ns", job.reissue_timeout.count()},
                                    {"site_autonomy_ns", job.site_autonomy.count()},
                                    {"stall_timeout_ns", job.stall_timeout.count()},
@@ -146,7 +146,8 @@ JobDescription ParseJobDescription(std::string_view text) {
                       std::to_string(kJobFileVersion));
     }
     document.at("job_id").get_to(job.job_id);
-    document.at("master_site").get_to(job.master_site);
+    document.at("master_site").get_to(job.origin_site);
+    job.master_site = job.origin_site;
     job.reissue_timeout = Duration(document.at("reissue_timeout_ns").get<int64_t>());
     job.site_autonomy = Duration(document.at("site_autonomy_ns").get<int64_t>());
     job.stall_timeout = Duration(document.value("stall_timeout_ns", job.stall_timeout.count()));

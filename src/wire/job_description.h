@@ -96,6 +96,10 @@ struct MpiReissueRules {
 
 struct JobDescription {
   uint64_t job_id = 0;  // Random; constant for the life of a job directory.
+  // The site of the output directory, which never changes. Its environment and files are the reference, and
+  // its ABI is that of the input hashes. The configuration and job.json call it master_site.
+  SiteIndex origin_site = 0;
+  // Where the master runs, for routes and leases. It is not stored, and begins as origin_site.
   SiteIndex master_site = 0;
   Duration reissue_timeout = 30s;
   Duration site_autonomy = 12h;

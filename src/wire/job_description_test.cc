@@ -8,6 +8,7 @@ namespace {
 JobDescription MakeJob() {
   const GatewayDescription gateway{{"a", 1}, {"b", 2}};
   return {.job_id = UINT64_MAX,
+          .origin_site = 1,
           .master_site = 1,
           .reissue_timeout = 1500ms,
           .sites = {{.name = "arm", .first_rank = 1, .worker_count = 3, .gateways = {gateway}},

@@ -40,7 +40,7 @@ void CallFiles::ReadNewRecords(const LogState& state) {
   const size_t known_count = std::exchange(record_count_, 0);
   inputs_.ForEachRecord(
       [&](const LoggedObservation& record) {
-        if (!record.is_master_site) return;
+        if (!record.is_origin_site) return;
         for (const ObservedFile& file : record.files) {
           if (file.is_input()) version_units_[file.path].insert(record.first_unit);
         }

@@ -44,7 +44,7 @@ void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& typ
 std::optional<SiteDescription> FindSite(RunResults& results, const RerunOptions& options) {
   if (results.site_names().empty()) return std::nullopt;
   const JobDescription job = ReadJobDescription(Path(options.output_directory) / kJobDirectory);
-  SiteIndex site = job.master_site;
+  SiteIndex site = job.origin_site;
   if (!options.site_name.empty()) {
     site = job.GetSiteIndex(options.site_name);
   } else if (results.state().saved_units.Contains(options.unit_id)) {

@@ -207,7 +207,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   node_ = &node;
   environment_ = &environment;
   if (!files_.removed_path().empty() && !AssessCompleteness(log_.state()).missing_units.empty())
-    contexts_->checker().HandleChangedPath(context_.job.master_site,
+    contexts_->checker().HandleChangedPath(context_.job.origin_site,
                                            {"the removed file " + files_.removed_path(), true});
   if (ensemble_.handle_job_commit) RunWhenDurable(ensemble_.handle_job_commit);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;

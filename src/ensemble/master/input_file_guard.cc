@@ -86,7 +86,7 @@ bool InputFileGuard::IsLegacyLog() const {
 std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObservation& record,
                                                              const ObservedFile& file) const {
   if (file.kind != ObservedFile::Kind::kStaged || !ensemble_.find_staged_digest) return std::nullopt;
-  if (const std::optional<uint64_t> digest = ensemble_.find_staged_digest(file.path, record.is_master_site)) {
+  if (const std::optional<uint64_t> digest = ensemble_.find_staged_digest(file.path, record.is_origin_site)) {
     if (digest == file.digest) return std::nullopt;
     return DescribeChangedFile({file.kind, file.path, *digest}, "", "");
   }
@@ -135,7 +135,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       }
       // Whichever host has had the file, the master's program might go on with its defaults.
       if (record.site.empty() && file.kind == ObservedFile::Kind::kData &&
-          inputs.IsRemoved({.host = context_.host, .is_master_site = true}, file))
+          inputs.IsRemoved({.host = context_.host, .is_origin_site = true}, file))
         differences.insert(
             fmt::format("{}, which a master has read, is missing on host {}", file.path, context_.host));
       if (!inputs.IsChanged(record, file)) continue;
@@ -165,7 +165,7 @@ LoggedObservation InputFileGuard::MakeRecord(const ResultBatch& batch) const {
   });
   return {.site = context_.job.sites.at(batch.site).name,
           .host = batch.host,
-          .is_master_site = batch.site == context_.job.master_site,
+          .is_origin_site = batch.site == context_.job.origin_site,
           .revision = log_.state().generations.GetRevision(),
           .first_unit = batch.units.front(),
           .files = std::move(files)};
@@ -220,7 +220,7 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
 
 InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
   std::erase_if(files, std::bind_front(&InputFileGuard::IsIgnored, this));
-  return AddRecord({.host = context_.host, .is_master_site = true, .files = std::move(files)},
+  return AddRecord({.host = context_.host, .is_origin_site = true, .files = std::move(files)},
                    {.working_directory = Observer::GetInstance().working_directory()});
 }
 

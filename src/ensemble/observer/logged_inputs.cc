@@ -75,7 +75,7 @@ void LoggedInputs::ForEachRecord(const std::function<void(const LoggedObservatio
 
 std::optional<FileState> LoggedInputs::ReadInputState(const LoggedObservation& record,
                                                       const ObservedFile& file) {
-  if (!record.is_master_site || !file.is_input() || file.kind == Kind::kStaged ||
+  if (!record.is_origin_site || !file.is_input() || file.kind == Kind::kStaged ||
       output_keys_.contains(ComputePathKey(file.path)))
     return std::nullopt;
   HostFiles& files = files_.value();
@@ -89,7 +89,7 @@ bool LoggedInputs::IsRemoved(const LoggedObservation& record, const ObservedFile
 }
 
 bool LoggedInputs::HasAppeared(const LoggedObservation& record, const ObservedFile& file) {
-  if (record.site.empty() || !record.is_master_site || file.kind != Kind::kTestedPath || file.digest != 0)
+  if (record.site.empty() || !record.is_origin_site || file.kind != Kind::kTestedPath || file.digest != 0)
     return false;
   HostFiles& files = files_.value();
   const FileState state = files.ReadState(

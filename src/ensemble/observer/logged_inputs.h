@@ -13,7 +13,7 @@ namespace metacomm {
 struct LoggedObservation {
   std::string site;  // The site's name, or empty for the master's own files.
   std::string host;
-  bool is_master_site = false;
+  bool is_origin_site = false;
   uint32_t revision = 0;
   uint64_t acceptance_id = 0;  // As in FingerprintRecord.
   uint64_t first_unit = 0;     // Of the batch that had the files.
@@ -21,7 +21,7 @@ struct LoggedObservation {
   Duration time{};             // Since the Unix epoch.
   bool forgets_site = false;   // The site's earlier records no longer apply.
   std::vector<ObservedFile> files;
-  METACOMM_FIELDS(site, host, is_master_site, revision, acceptance_id, first_unit, unit_count, time,
+  METACOMM_FIELDS(site, host, is_origin_site, revision, acceptance_id, first_unit, unit_count, time,
                   forgets_site, files)
 };
 

@@ -115,7 +115,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   PreparedJob prepared{.job = config.settings};
   JobDescription& job = prepared.job;
   job.job_id = job_id;
-  job.master_site = config.master_site;
+  job.master_site = job.origin_site = config.master_site;
   job.metacomm_path = config.sites[config.master_site].metacomm_path;
   job.replica_hosts = config.replica_hosts;
   job.origin_host = GetHostName();

@@ -47,7 +47,7 @@ std::string GetHostOfAddress(const SocketAddress& address, const std::string& si
 HostList ListReplicaHosts(const JobDescription& stored, const Config& config) {
   HostList hosts = stored.replica_hosts;
   for (size_t index = hosts.size(); index < stored.replicas.size(); ++index) {
-    hosts.push_back(GetHostOfAddress(stored.replicas[index], stored.sites[stored.master_site].address,
+    hosts.push_back(GetHostOfAddress(stored.replicas[index], stored.sites[stored.origin_site].address,
                                      config.replica_hosts, index));
   }
   return hosts;

@@ -178,7 +178,7 @@ class SitePlanner {
     if (agent.working_directory.empty()) agent.working_directory = std::filesystem::current_path();
     if (site_.launcher == LauncherKind::kManual && !host.empty()) return agent;
     // The master's agent always uses the output directory.
-    if (host.empty() && index_ == job_.master_site) agent.is_remote = false;
+    if (host.empty() && index_ == job_.origin_site) agent.is_remote = false;
     agent.relay_command = MakeRelayCommand(request_, site_, host, agent);
     return agent;
   }

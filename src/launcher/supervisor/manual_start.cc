@@ -278,14 +278,14 @@ const SiteDescription& SelectSite(const JobDescription& job, const std::string& 
   if (name.empty() && job.CountActiveSites() > 1) {
     throw Error(ErrorCode::kInvalidArgument, "--site is required, because the job has several sites");
   }
-  return job.sites[name.empty() ? job.master_site : job.GetSiteIndex(name)];
+  return job.sites[name.empty() ? job.origin_site : job.GetSiteIndex(name)];
 }
 
 }  // namespace
 
 int StartMaster(const ManualStartOptions& options) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
-  return StartRange(options, job.sites[job.master_site],
+  return StartRange(options, job.sites[job.origin_site],
                     {ProcessRole::kMaster, kMasterRank, 1, options.program});
 }
 
@@ -316,7 +316,7 @@ int StartWorkers(const ManualStartOptions& options, std::optional<Rank> first_ra
 int StartService(const ManualStartOptions& options, ProcessRole role, uint32_t index) {
   const JobDescription job = ReadJobDescription(FindJobDirectory(options.job));
   const bool is_gateway = role == ProcessRole::kGateway;
-  const SiteDescription& site = is_gateway ? SelectSite(job, options.site) : job.sites[job.master_site];
+  const SiteDescription& site = is_gateway ? SelectSite(job, options.site) : job.sites[job.origin_site];
   const size_t count = is_gateway ? site.gateways.size() : job.replicas.size();
   if (index >= count) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--index is {}, but site {} has {} {}s", index,

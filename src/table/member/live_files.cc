@@ -13,13 +13,13 @@ namespace metacomm {
 namespace {
 
 bool HasReadStagedFile(const std::string& output_directory,
-                       const std::function<bool(const ObservedFile&, bool is_master_site)>& is_match) {
+                       const std::function<bool(const ObservedFile&, bool is_origin_site)>& is_match) {
   LoggedInputs inputs(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory), {});
   if (const std::optional<LogState> state = ReadLogState(output_directory)) inputs.Refresh(*state);
   bool has_read = false;
   inputs.ForEachRecord([&](const LoggedObservation& record) {
     has_read |= std::ranges::any_of(record.files, [&](const ObservedFile& file) {
-      return file.kind == ObservedFile::Kind::kStaged && is_match(file, record.is_master_site);
+      return file.kind == ObservedFile::Kind::kStaged && is_match(file, record.is_origin_site);
     });
   });
   return has_read;
@@ -106,8 +106,8 @@ std::optional<std::string> FindChangedStagedFile(const TableJob& job, const Tabl
 
 bool HasReadOtherVersion(const TableJob& job, const std::string& output_directory) {
   const auto find_digest = MakeStagedDigestFinder(job);
-  return HasReadStagedFile(output_directory, [&](const ObservedFile& file, bool is_master_site) {
-    return find_digest(file.path, is_master_site).value_or(file.digest) != file.digest;
+  return HasReadStagedFile(output_directory, [&](const ObservedFile& file, bool is_origin_site) {
+    return find_digest(file.path, is_origin_site).value_or(file.digest) != file.digest;
   });
 }
 
@@ -117,10 +117,10 @@ bool HasOtherSiteReadTable(const TableJob& job, const TableJob& previous,
              find_previous_digest = MakeStagedDigestFinder(previous);
   // The master compares these before it logs the rows.
   const auto find_common_digest = MakeStagedDigestFinder(job, false);
-  return HasReadStagedFile(output_directory, [&](const ObservedFile& file, bool is_master_site) {
-    return !find_common_digest(file.path, is_master_site) &&
-           find_previous_digest(file.path, is_master_site) == file.digest &&
-           find_digest(file.path, is_master_site).value_or(file.digest) != file.digest;
+  return HasReadStagedFile(output_directory, [&](const ObservedFile& file, bool is_origin_site) {
+    return !find_common_digest(file.path, is_origin_site) &&
+           find_previous_digest(file.path, is_origin_site) == file.digest &&
+           find_digest(file.path, is_origin_site).value_or(file.digest) != file.digest;
   });
 }
 

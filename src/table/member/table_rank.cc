@@ -93,9 +93,9 @@ int RunTableMaster(const ProcessContext& context) {
   // refused.
   std::mutex finder_mutex;
   auto find_digest = MakeStagedDigestFinder(*job, false);
-  ensemble.find_staged_digest = [&](const std::string& name, bool is_master_site) {
+  ensemble.find_staged_digest = [&](const std::string& name, bool is_origin_site) {
     const std::scoped_lock lock(finder_mutex);
-    return find_digest(name, is_master_site);
+    return find_digest(name, is_origin_site);
   };
   ensemble.list_first_unit_paths = [&](uint64_t unit_id, const std::string& path) {
     const std::scoped_lock lock(finder_mutex);

@@ -289,7 +289,7 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
   }
   return [digests = std::move(digests), table_names, has_one_program = definition.site_programs.empty(),
           links = definition.shared_links](const std::string& name,
-                                           bool is_master_site) -> std::optional<uint64_t> {
+                                           bool is_origin_site) -> std::optional<uint64_t> {
     auto digest = digests.find(name);
     if (name.starts_with(kSharedInputPrefix)) {
       if (digest == digests.end())
@@ -299,7 +299,7 @@ std::function<std::optional<uint64_t>(const std::string&, bool)> MakeStagedDiges
     }
     // Another site has its own data, but the same scripts.
     const bool is_common =
-        is_master_site || table_names.contains(name) || (has_one_program && HasScriptExtension(name));
+        is_origin_site || table_names.contains(name) || (has_one_program && HasScriptExtension(name));
     return is_common && digest != digests.end() ? std::optional(digest->second) : std::nullopt;
   };
 }

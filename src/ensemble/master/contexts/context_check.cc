@@ -51,7 +51,7 @@ bool ContextCheck::IsRelevant() const {
   const ContextRecord& record = context().record;
   const std::optional<SiteIndex> site = registry_.FindSite(record);
   return site && (HasResults() || (record.master_environment_id == registry_.master_environment_id() &&
-                                   (record.is_resume || site == registry_.job().master_site ||
+                                   (record.is_resume || site == registry_.job().origin_site ||
                                     registry_.IsPreflightResume())));
 }
 

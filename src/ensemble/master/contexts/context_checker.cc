@@ -145,9 +145,9 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const
     return (!record.is_resume || registry_.FindPeer(record) != nullptr) &&
            !CompareWithTrusted(registry_, record).empty();
   // The reference has yet to be selected.
-  const SiteDescription& master_site = registry_.job().sites[registry_.job().master_site];
+  const SiteDescription& origin_site = registry_.job().sites[registry_.job().origin_site];
   const auto is_candidate = [&](const ContextRecord& other) {
-    return other.verdict == kPending && (other.site == master_site.name || master_site.worker_count == 0);
+    return other.verdict == kPending && (other.site == origin_site.name || origin_site.worker_count == 0);
   };
   bool has_earlier_candidate = false;
   for (const auto& [id, other] : registry_.contexts()) {
@@ -215,11 +215,11 @@ void ContextChecker::HandleResult(const ContextResult& result) {
 
 void ContextChecker::SelectReferenceContext(bool has_round_ended) {
   if (!SelectReferenceUnits(state()).empty()) return;
-  const SiteDescription& master_site = registry_.job().sites[registry_.job().master_site];
-  for (const bool is_any_site : {false, has_round_ended || master_site.worker_count == 0}) {
+  const SiteDescription& origin_site = registry_.job().sites[registry_.job().origin_site];
+  for (const bool is_any_site : {false, has_round_ended || origin_site.worker_count == 0}) {
     for (const auto& [id, context] : registry_.contexts()) {
       if (context.record.verdict != kPending || context.units.empty() ||
-          (!is_any_site && context.record.site != master_site.name)) {
+          (!is_any_site && context.record.site != origin_site.name)) {
         continue;
       }
       held_units_.ReleaseUnit(id);
@@ -256,7 +256,7 @@ bool ContextChecker::IsAwaitingWorker() {
   if (!services_.was_job_finished || !IsNewEnvironment()) return false;
   if (SelectReferenceUnits(state()).Intersect(registry_.progress().open_units).empty()) return false;
   if (!worker_deadline_) worker_deadline_ = registry_.progress().now + kContextResponseTimeout;
-  return registry_.progress().now < *worker_deadline_ && CanRepeatUnit(registry_.job().master_site);
+  return registry_.progress().now < *worker_deadline_ && CanRepeatUnit(registry_.job().origin_site);
 }
 
 std::string ContextChecker::GetResumeWarning() const {
@@ -265,7 +265,7 @@ std::string ContextChecker::GetResumeWarning() const {
 }
 
 void ContextChecker::RecordUnitTime(ContextRecord record) {
-  const SiteIndex site = registry_.FindSite(record).value_or(registry_.job().master_site);
+  const SiteIndex site = registry_.FindSite(record).value_or(registry_.job().origin_site);
   record.unit_time = registry_.environment().GetSiteView(site).unit_time;
   if (record.unit_time > 0s) registry_.AppendRecord(record);
 }

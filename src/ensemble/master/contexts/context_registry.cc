@@ -60,7 +60,7 @@ void ContextRegistry::SetRunning(uint32_t context_id, bool is_running) {
 
 const ContextRecord* ContextRegistry::FindPeer(const ContextRecord& record) const {
   const auto get_priority = [&](const ContextRecord& other) {
-    return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.master_site);
+    return std::tuple(other.IsTrusted(), other.verdict == kReference, FindSite(other) == job_.origin_site);
   };
   const ContextRecord* peer = nullptr;
   for (const auto& [id, context] : contexts()) {
@@ -99,7 +99,7 @@ bool ContextRegistry::NeedsUnsavedUnit(const ContextRecord& record) const {
   const bool needs_open_call = environment_.AllowsFileChangesBetweenRounds() && !record.is_resume &&
                                !record.has_changed_files && !progress_.has_round_ended;
   return needs_open_call ||
-         environment_.GetSiteView(FindSite(record).value_or(job_.master_site)).has_side_effects;
+         environment_.GetSiteView(FindSite(record).value_or(job_.origin_site)).has_side_effects;
 }
 
 // The worker finishes its running unit first, and the site may be slower than its mean.

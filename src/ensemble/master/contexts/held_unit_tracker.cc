@@ -121,8 +121,8 @@ bool HeldUnitTracker::RemoveFinishedUnits() {
 void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& has_task) {
   if (held_units_.empty() || registry_.progress().open_units.empty() || HasInheritedTasks()) return;
   const bool has_reference = !SelectReferenceUnits(registry_.state()).empty();
-  const SiteIndex master_site = registry_.job().master_site;
-  const CheckEnvironment::SiteView master_view = registry_.environment().GetSiteView(master_site);
+  const SiteIndex origin_site = registry_.job().origin_site;
+  const CheckEnvironment::SiteView master_view = registry_.environment().GetSiteView(origin_site);
   const TimePoint now = registry_.progress().now;
   for (auto& [id, held] : held_units_) {
     const ContextHistory::Context& context = *registry_.FindContext(id);
@@ -133,7 +133,7 @@ void HeldUnitTracker::ReleaseUnusedUnits(bool is_idle, const ContextPredicate& h
     // The reference will be the first result of the master's site, however slow that is.
     if (!held.start_time || (!has_reference && master_view.session && master_view.worker_count > 0))
       held.start_time = now;
-    const bool is_overdue = now > *held.start_time + 2 * registry_.GetStageTimeout(master_site);
+    const bool is_overdue = now > *held.start_time + 2 * registry_.GetStageTimeout(origin_site);
     const bool is_repeating = registry_.repeated_units().contains(id) && has_task(context);
     if (context.record.verdict != ContextVerdict::kPending || (!is_repeating && (lacks_peer || is_overdue)))
       ReleaseUnit(id);

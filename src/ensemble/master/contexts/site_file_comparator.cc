@@ -97,7 +97,7 @@ bool SiteFileComparator::MustBeEqual(const ObservedFile& file) const {
 
 std::shared_ptr<const std::set<std::string>> SiteFileComparator::ExtendMasterDirectories(
     const LoggedObservation& record) const {
-  if (!record.is_master_site || state_.master_directories->size() >= kMaxMasterDirectoryCount)
+  if (!record.is_origin_site || state_.master_directories->size() >= kMaxMasterDirectoryCount)
     return state_.master_directories;
   std::set<std::string> directories = *state_.master_directories;
   for (const ObservedFile& file : record.files) {
@@ -138,7 +138,7 @@ void SiteFileComparator::ApplyRecord(const LoggedObservation& record) {
     site.versions[ComputeVersionKey(file)] = {GetVersionDigest(file), record.unit_count};
     if (file.kind != Kind::kData || options_.allows_changes_between_rounds) continue;
     const std::string name = GetName(file);
-    if (record.is_master_site) {
+    if (record.is_origin_site) {
       state_.remote_files.erase(name);
     } else if (state_.remote_files.size() < kMaxRemoteFileCount) {
       state_.remote_files[name] = {record.site, {file.kind, name, file.digest, file.stamp}};
@@ -166,7 +166,7 @@ std::optional<SiteFileComparator::Difference> SiteFileComparator::CompareFile(
   }
   const bool is_tested = file.kind == Kind::kTestedPath;
   // Every site has directories of its own.
-  if (other_site == nullptr && (record.is_master_site || (is_tested && file.digest != 0)))
+  if (other_site == nullptr && (record.is_origin_site || (is_tested && file.digest != 0)))
     return std::nullopt;
   const std::string name = GetName(file);
   const std::optional<MasterFile> master_file = find_master_file(
@@ -220,7 +220,7 @@ SiteFileComparator::Comparison SiteFileComparator::CompareRecord(const LoggedObs
   }
   if (comparison.is_pending || differences.empty()) return comparison;
   comparison.refusal = FormatDifferences(differences);
-  if (record.is_master_site)
+  if (record.is_origin_site)
     comparison.refusal +=
         ". The other site has saved results with its version, so add --recompute after a correction";
   return comparison;

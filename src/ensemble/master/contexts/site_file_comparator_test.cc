@@ -32,7 +32,7 @@ class SiteFileComparatorTest : public testing::Test {
   }
   std::string AddFiles(const std::string& site, std::vector<ObservedFile> files, uint64_t unit_id = 0) {
     return AddRecord({.site = site,
-                      .is_master_site = site == "home",
+                      .is_origin_site = site == "home",
                       .revision = 1,
                       .first_unit = unit_id,
                       .unit_count = unit_id + 1,
@@ -109,7 +109,7 @@ TEST_F(SiteFileComparatorTest, AcceptedRecordsOfRandomHistoriesHaveOneVersionOfE
       LoggedObservation record{
           .site = site,
           .host = site,
-          .is_master_site = site == "home",
+          .is_origin_site = site == "home",
           .revision = 1,
           .unit_count = 100,
           .files = {is_tested ? ObservedFile{Kind::kTestedPath, GetStatusPath(path), version}

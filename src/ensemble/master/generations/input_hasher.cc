@@ -36,7 +36,7 @@ Abi FindHashAbi(const LogState& state, const JobDescription& job, const Type& in
   // Up to release 0.3.0, only the stored type shows it. Python packs inputs natively at any site.
   const TypePtr stored_type = state.job ? ParseType(state.job->input_type) : nullptr;
   const Type& type = stored_type ? *stored_type : input_type;
-  std::vector<Abi> candidates = {ParseAbi(job.sites.at(job.master_site).abi), GetNativeAbi()};
+  std::vector<Abi> candidates = {ParseAbi(job.sites.at(job.origin_site).abi), GetNativeAbi()};
   for (const SiteDescription& site : job.sites) candidates.push_back(ParseAbi(site.abi));
   for (const Abi& abi : candidates) {
     if (ConvertType(type, abi)->id() == type.id()) return abi;
