@@ -37,7 +37,14 @@ def find_survivor(*lost_hosts):
 def wait_for_end(hosts, host):
     hosts.wait_for_status(host, lambda status: (status["state"], status["exit_status"]) == ("complete", 0))
     wait_until(lambda: not hosts.workspace.find_live_processes(), description="the exit of all processes")
-    hosts.get_job(host).verify_results()
+    job = hosts.get_job(host)
+    if hosts.launcher == "manual" and host != ORIGIN:
+        # The replica has no ssh, and so can ask only an origin whose directory it sees.
+        if not hosts.get_job(ORIGIN).output_directory.exists():
+            assert "--allow-outdated" in job.verify_results(expected_status=1).stderr
+        hosts.workspace.run_metacomm("verify", job.output_directory, "--allow-outdated")
+    else:
+        job.verify_results()
 
 
 @pytest.mark.parametrize("launcher", LAUNCHERS)
@@ -57,7 +64,8 @@ def test_job_survives_the_loss_of_two_masters_with_their_disks(workspace, progra
     hosts.wait_for_status(survivor, lambda status: status["master_host"] not in (ORIGIN, second_host))
     hold_path.unlink()
     wait_for_end(hosts, survivor)
-    assert len(hosts.get_job(survivor).export_rows()) == UNIT_COUNT
+    options = ["--allow-outdated"] if launcher == "manual" else []
+    assert len(hosts.get_job(survivor).export_rows(*options)) == UNIT_COUNT
     assert [count_starts(workspace)[unit] for unit in saved_units] == [
         start_counts[unit] for unit in saved_units
     ]
@@ -149,7 +157,11 @@ def test_stopped_replica_is_read_rather_than_a_running_spare(workspace, program)
     hosts.wait_for_status(ORIGIN, lambda status: status["saved_count"] == UNIT_COUNT - 1)
     for host in (ORIGIN, *HOSTS[-2:]):
         hosts.kill_host(host, loses_disk=host == ORIGIN)
-    assert "saved" in {row["status"] for row in hosts.get_job(HOSTS[-1]).export_rows()}
+    job = hosts.get_job(HOSTS[-1])
+    assert (
+        "no other holder" in workspace.run_metacomm("export", job.output_directory, expected_status=1).stderr
+    )
+    assert "saved" in {row["status"] for row in job.export_rows("--allow-outdated")}
 
 
 def test_results_are_written_back_without_a_command(workspace, program):

@@ -47,8 +47,13 @@ void AcceptHolderDirectories(CLI::App& command) {
     if (option == nullptr || !option->get_positional() || command.get_group().empty()) continue;
     const bool reads_log = name == "DIR";
     const bool is_status = command.get_name() == "status";
+    const CLI::Option* allows_outdated =
+        !reads_log ? nullptr
+                   : command.add_flag("--allow-outdated")
+                         ->description("Read a replica's copy although its results may have been discarded");
     option->transform([=](const std::string& path) {
-      return reads_log ? FindResultDirectory(path) : ResolveOutputDirectory(path, is_status).string();
+      return reads_log ? FindResultDirectory(path, {GetExecutablePath(), allows_outdated->count() > 0})
+                       : ResolveOutputDirectory(path, is_status).string();
     });
   }
 }

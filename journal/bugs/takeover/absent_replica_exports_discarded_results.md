@@ -14,9 +14,8 @@ No launch could mark the replica as retired. No launch reaches a dropped host of
 
 ## Fix
 
-Open, and none is possible. Take two histories in which the host is down from the end of the first run: in one the job is retried
-elsewhere, and in the other every other holder is lost. The host has the same files in both, and a stopped job has no process that
-it could ask. The export must fail in the first history, and succeed in the second.
+A stopped replica asks the other holders for their outlines, and refuses if one outdates it or none answers
+(../../outdated-copies.md). An earlier analysis had called this impossible, because it overlooked ssh.
 
 ## Cost
 

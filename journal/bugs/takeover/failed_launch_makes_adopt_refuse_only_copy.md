@@ -18,9 +18,7 @@ Dropped replicas are retired before the launch, and `--adopt` takes no retired r
 
 ## Fix
 
-Open. Retiring them only after the master has accepted the launch was tried, and left discarded results readable
-(../takeover/closed_terminal_leaves_dropped_replica_readable.md). No result is lost: the message names the file to
-remove.
+Only a logged discard retires a dropped replica (../../outdated-copies.md).
 
 ## Cost
 

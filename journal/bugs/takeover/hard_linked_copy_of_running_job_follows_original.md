@@ -15,15 +15,8 @@ The master has `log/commit` and the last segment open. It separates linked files
 
 ## Fix
 
-Open. Two attempts were undone, because each made some copies unreadable, which is worse:
-
-1. The writer began a new segment, or replaced `commit`, as soon as that file had another link. cp links one file after the other,
-   so half of the copies on a slow file system had a commit point in a segment that they lacked
-   (slow_hard_linked_backup_is_unreadable).
-2. It separated both files together, once both were linked. A single copy was then correct, but 1 of 60 consecutive copies was not:
-   the separation from one copy fell between the listing and the links of the next.
-
-The writer cannot see when a copy begins or ends. To avoid it: copy a running job with `cp -a`.
+The writer leaves the linked segment and `commit` before a record that may discard results (../../outdated-copies.md). Two earlier
+attempts had left them as soon as they were linked, which made half of the copies on a slow file system unreadable, and 1 of 60.
 
 ## Cost
 

@@ -14,10 +14,8 @@ Only a wait that nothing else can end counts as a need for input.
 
 ## Fix
 
-Open: a master that polls for an optional command makes the same calls, and must not be refused. The same holds for a
-second thread that reads, and for a wait for several descriptors.
-
-To avoid it: redirect standard input from a file. Otherwise cancel the job, and repeat its command.
+A sentinel byte follows the stored input, and a master that reads it is refused before it logs anything. A master that only polls for
+an optional command is now refused too, since it makes the same calls.
 
 ## Cost
 

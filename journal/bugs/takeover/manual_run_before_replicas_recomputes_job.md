@@ -14,11 +14,8 @@ The run id is chosen before any replica answers, and gateways and replicas serve
 
 ## Fix
 
-Open. With the attempt of manual_run_on_wiped_origin_recomputes_job, a launcher that waits for a replica without a timeout passes this case, and was undone. It broke a first run whose other hosts
-still wait in a batch queue: `status` did not name the missing replicas, and neither `cancel` nor SIGTERM ended the command. With
-`run --job`, no other site would start meanwhile.
-
-To avoid it: add `--adopt`.
+A new run is provisional until the replicas have answered, and the launcher starts again with the run that awaits it
+(../../outdated-copies.md). A launcher that waited for them instead had been undone: it had no status, and ignored `cancel`.
 
 ## Cost
 

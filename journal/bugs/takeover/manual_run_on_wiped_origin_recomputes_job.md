@@ -14,12 +14,8 @@ Only replicas that are reached with ssh were asked for a run that awaits its ori
 
 ## Fix
 
-Open. An attempt was undone: idle replicas reported whether a run had gone on after a takeover without its origin, and the launcher
-restored such a run if its path and command digest were equal. That passed this case, but also restored a run that its user had
-cancelled and removed (cancelled_manual_run_is_restored). No command reaches a stopped manual replica, so the replicas have the same
-files in both histories, and the origin has none. See also manual_run_before_replicas_recomputes_job.
-
-To avoid it: add `--adopt`.
+Idle replicas report the runs that await their origin, and the launcher restores one with its path and arguments. `cancel` has status 1
+if it cannot tell them, which an earlier attempt had lacked (../../outdated-copies.md).
 
 ## Cost
 

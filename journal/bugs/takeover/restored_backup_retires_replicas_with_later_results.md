@@ -19,8 +19,7 @@ Any backup with a committed end counts as the latest log, so its launch retires 
 
 ## Fix
 
-Open; no code was tried. No result is lost: the refusal of `--adopt` names the file to remove. See
-failed_launch_makes_adopt_refuse_only_copy.md.
+Only a discard in a log that continues the replica's retires it (../../outdated-copies.md).
 
 ## Cost
 

@@ -5,6 +5,9 @@
 #include "cli/command.h"
 #include "ensemble/observer/command_tracer.h"
 #include "launcher/agent/allocation_task.h"
+#include "launcher/ownership/copy_confirmation.h"
+#include "launcher/ownership/replica_retirement.h"
+#include "launcher/process/output_pipe.h"
 #include "launcher/process/replay_tracer.h"
 #include "launcher/slurm/allocation_release.h"
 #include "launcher/supervisor/supervisor.h"
@@ -36,6 +39,27 @@ CommandAction DefineQueryHolders(CLI::App& command) {
   command.add_option("site_directory", *site_directory)->required();
   return [site_directory] {
     AnswerHolderQuery(*site_directory);
+    return 0;
+  };
+}
+
+CommandAction DefineRetireReplicas(CLI::App& command) {
+  const auto directory = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("directory", *directory)->required();
+  return [directory] {
+    RunReplicaRetirement(*directory);
+    return 0;
+  };
+}
+
+CommandAction DefineConfirmCopy(CLI::App& command) {
+  const auto directory = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("directory", *directory)->required();
+  return [directory] {
+    const char answer = static_cast<char>(ConfirmCopy(*directory));
+    WriteAll(STDOUT_FILENO, {&answer, 1});
     return 0;
   };
 }
@@ -116,6 +140,11 @@ const CommandRegistration kForwardInput("forward-input", "Copy standard input to
                                         DefineForwardInput);
 const CommandRegistration kQueryHolders("query-holders", "Answer a query about the replicas on this host",
                                         DefineQueryHolders);
+const CommandRegistration kRetireReplicas("retire-replicas",
+                                          "Mark dropped replicas whose results are discarded",
+                                          DefineRetireReplicas);
+const CommandRegistration kConfirmCopy("confirm-copy", "Ask the other holders whether a log is outdated",
+                                       DefineConfirmCopy);
 const CommandRegistration kSupervisor("supervisor", "Supervise the agents of a run", DefineSupervisor);
 
 }  // namespace

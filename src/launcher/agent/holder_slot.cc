@@ -23,7 +23,8 @@ HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const J
           !(HasRole(options.plan, ProcessRole::kMaster) && HasRole(options.plan, ProcessRole::kReplica))),
       log_directory_(std::move(log_directory)),
       callbacks_(std::move(callbacks)),
-      run_(options.run) {
+      run_(options.run),
+      has_started_master_(options.has_started_master) {
   if (index_ != kOriginHolder) return;
   StoreMasterVariables(options.directory, {options.plan.host, job.master_host});
   if (has_takeover_) StartHolder();

@@ -65,7 +65,7 @@ class HolderSlot {
   std::optional<LogHolder> holder_;
   std::optional<EndCommitter> end_committer_;
   Incarnation ended_incarnation_ = 0;
-  bool has_started_master_ = false;
+  bool has_started_master_;
   std::optional<ReplayedInput> replayed_input_;  // Of the running master.
   Timer end_timer_{loop_};
 };

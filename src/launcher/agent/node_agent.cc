@@ -103,7 +103,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .site = job_.GetSiteIndex(plan.site),
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
-                                 .run = options_.run,
+                                 .run = options_.hides_run ? RunIdentity() : options_.run,
                                  .launch_id = options_.session};
     site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime());
     master_site_probe_.emplace(loop_, job_, context.site, plan.host);

@@ -31,6 +31,8 @@ struct NodeAgentOptions {
   bool allows_takeover = true;
   uint64_t session = 0;                    // Of the launch plan; 0 for a manual start.
   std::optional<TimePoint> host_deadline;  // From --time-limit.
+  bool has_started_master = false;         // An earlier agent's master may have read from master_input.
+  bool hides_run = false;                  // From the gateways, which must not take it from this agent.
 };
 
 class NodeAgent {

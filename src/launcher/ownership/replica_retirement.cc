@@ -1,12 +1,14 @@
 #include "launcher/ownership/replica_retirement.h"
 
 #include <algorithm>
-#include <utility>
+#include <thread>
 
+#include "base/files/pinned_directory.h"
 #include "ensemble/master/requested_steering.h"
 #include "launcher/config/placement.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/plan/launch_plan.h"
+#include "launcher/process/child_process.h"
 #include "result_log/reader/log_view.h"
 #include "wire/directory_layout.h"
 
@@ -18,8 +20,8 @@ namespace fs = std::filesystem;
 // Has a subdirectory for each record, with kJobFile and kConfigFile. Its name is at least the session of
 // every launch that has used that job.
 constexpr const char* kDroppedReplicasDirectory = "run/dropped_replicas";
-// In a record: the result of FindDiscardingGeneration at the latest attempt.
-constexpr const char* kGenerationFile = "generation";
+// In a record: the position of the latest discard at the latest attempt.
+constexpr const char* kDiscardFile = "discard";
 constexpr Duration kTimeout = 5s;  // A host is often dropped because it is down.
 
 std::map<HolderIndex, std::string> ListDroppedHosts(const Config& stored, const Config& config) {
@@ -32,22 +34,9 @@ std::map<HolderIndex, std::string> ListDroppedHosts(const Config& stored, const 
   return hosts;
 }
 
-// Returns the latest generation of a retry or a new revision, or 0. Each launch begins one too.
-uint64_t FindDiscardingGeneration(const Path& output_directory) {
-  const LogView view(GetLogDirectory(output_directory));
-  uint64_t id = 0;
-  uint32_t revision = 1;
-  for (const Generation& generation : view.state().generations.generations()) {
-    const GenerationRecord& record = generation.record;
-    if (std::exchange(revision, record.revision) != record.revision || record.request_id != 0 ||
-        !record.site_counts.empty())
-      id = record.id;
-  }
-  return id;
-}
-
 // Returns whether `record` is no longer needed.
-bool RetireRecordedReplicas(const Path& output_directory, const Path& record, const Config& config) {
+bool RetireRecordedReplicas(const Path& output_directory, const Path& record, const Config& config,
+                            const LogState& state) {
   const std::optional<RunFile> run_file = ReadRunFile(output_directory);
   // The record may be incomplete, or that of the original of a copy.
   if (!run_file || !fs::exists(record / kJobFile) || ReadJobDescription(record).job_id != run_file->job_id)
@@ -55,20 +44,23 @@ bool RetireRecordedReplicas(const Path& output_directory, const Path& record, co
   const Config stored = LoadStoredConfig(record);
   HolderQuery query{.job_id = run_file->job_id,
                     .run_id = run_file->run.id,
-                    .origin_locations = stored.settings.earlier_origins,
-                    .max_retired_session = std::stoull(record.filename())};
+                    .max_retired_session = std::stoull(record.filename()),
+                    .outline = GetLogOutline(state)};
   std::vector<std::string> hosts;
   for (const auto& [index, host] : ListDroppedHosts(stored, config)) {
     query.retired_holders.insert(index);
     if (std::ranges::count(hosts, host) == 0) hosts.push_back(host);
   }
   if (hosts.empty()) return true;
-  const std::string generation = std::to_string(FindDiscardingGeneration(output_directory));
-  if (ReadFileIfExists(record / kGenerationFile) == generation) return false;
+  const std::string position = std::to_string(state.discard_position);
+  if (ReadFileIfExists(record / kDiscardFile).value_or("0") == position) return false;
   const HolderAnswer answer = QueryHolderHosts(stored.sites[stored.master_site], hosts, query, kTimeout);
-  ReplaceFile(record / kGenerationFile, generation);
+  ReplaceFile(record / kDiscardFile, position);
+  const bool are_all_retired = std::ranges::all_of(answer.runs, [&](const HeldRun& run) {
+    return run.stored.run.id != query.run_id || run.is_retired || run.is_empty;
+  });
   // Repeated authentication failures lock accounts.
-  return answer.host_count == hosts.size() || answer.is_rejected;
+  return (answer.host_count == hosts.size() && are_all_retired) || answer.is_rejected;
 }
 
 }  // namespace
@@ -91,15 +83,29 @@ bool HasDroppedReplicas(const Path& output_directory) {
   return !GetPosixFileSystem().ListDirectory(output_directory / kDroppedReplicasDirectory).empty();
 }
 
-void RetireDroppedReplicas(const Path& output_directory, const Config& config) {
+void RetireDroppedReplicas(const Path& output_directory) {
   const Path directory = output_directory / kDroppedReplicasDirectory;
   try {
+    if (!HasDroppedReplicas(output_directory) || !HasLog(output_directory)) return;
+    const Config config = LoadStoredConfig(output_directory / kJobDirectory);
+    const LogView view(GetLogDirectory(output_directory), false);
     for (const std::string& name : GetPosixFileSystem().ListDirectory(directory)) {
-      if (RetireRecordedReplicas(output_directory, directory / name, config))
+      if (RetireRecordedReplicas(output_directory, directory / name, config, view.state()))
         fs::remove_all(directory / name);
     }
   } catch (const std::exception& error) {
     LogMessage(std::string("cannot retire the replicas on removed hosts: ") + error.what());
+  }
+}
+
+void RunReplicaRetirement(const Path& output_directory) {
+  CloseInheritedDescriptors();
+  PinDirectory(output_directory);
+  while (HasDroppedReplicas(output_directory)) {
+    const TimePoint start_time = GetMonotonicTime();
+    RetireDroppedReplicas(output_directory);
+    // Reading the state of a large log takes up to a second.
+    std::this_thread::sleep_for(std::clamp<Duration>(50 * (GetMonotonicTime() - start_time), 1s, 30s));
   }
 }
 

@@ -1,5 +1,5 @@
-// Marks the replicas that a launch has dropped, so that no reader on their hosts takes their logs for the
-// current one (docs/internals/ownership.md).
+// Marks the replicas that a launch has dropped once their results are discarded, so that nothing takes their
+// logs for the current one (docs/internals/ownership.md).
 #pragma once
 
 #include "launcher/takeover/holder_query.h"
@@ -11,9 +11,10 @@ namespace metacomm {
 void RecordDroppedReplicas(const Path& output_directory, const Config& config);
 bool HasDroppedReplicas(const Path& output_directory);
 
-// Marks the recorded replicas. They may have the only copy of some results, so call it only if the log is
-// known to be the latest, or a master has served the launch with `config`. A host that does not answer is
-// asked again only after results were discarded. Errors are logged.
-void RetireDroppedReplicas(const Path& output_directory, const Config& config);
+// Sends the outline of the directory's log to the recorded replicas, once for each latest discard. Those that
+// it outdates mark themselves. Errors are logged.
+void RetireDroppedReplicas(const Path& output_directory);
+// Repeats that while any are recorded.
+void RunReplicaRetirement(const Path& output_directory);
 
 }  // namespace metacomm

@@ -2,12 +2,13 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <list>
 
 #include "base/files/file_system.h"
 #include "base/files/pinned_directory.h"
 #include "base/system/termination_signal.h"
-#include "result_log/reader/stored_runs.h"
+#include "launcher/ownership/service_probe.h"
 #include "transport/listener.h"
 
 namespace metacomm {
@@ -25,14 +26,25 @@ RunIdentity WaitForRun(const ProcessContext& context, bool is_gateway, const Run
     if (run.id == 0) run = found_run;
     loop.Stop();
   };
-  // Clients that have no run either stay connected, since they would otherwise dial again at once.
+  // Another run may be a provisional one, which the launcher replaces by one of these (RunOffer).
+  const std::vector<ReplicaRun> stored_runs =
+      is_gateway ? std::vector<ReplicaRun>() : ListReplicaRuns(context.data_directory, context.job.job_id);
+  const auto is_stored = [&](const RunIdentity& other) {
+    return std::ranges::any_of(stored_runs,
+                               [&](const ReplicaRun& entry) { return entry.stored.run.id == other.id; });
+  };
+  const auto may_replace = [&](const RunIdentity& other) {
+    return std::ranges::any_of(stored_runs, [&](const ReplicaRun& entry) {
+      return entry.awaits_origin && entry.stored.run.command_digest == other.command_digest;
+    });
+  };
+  // Other clients stay connected, since they would otherwise dial again at once.
   std::list<std::unique_ptr<Connection>> connections;
   const auto accept_connection = [&](std::unique_ptr<Connection> connection) {
-    if (connection->GetPeer().run.id != 0) return accept_run(connection->GetPeer().run);
-    if (!is_gateway) {
-      const auto runs = ListStoredRuns(GetParentDirectory(context.data_directory), context.job.job_id);
-      connection->Send(FrameType::kStoredRuns, {}, Serialize(runs));
-    }
+    const ClientIdentity& peer = connection->GetPeer();
+    if (peer.run.id != 0 && (stored_runs.empty() || is_stored(peer.run) || peer.role == ClientRole::kAgent))
+      return accept_run(peer.run);
+    if (!is_gateway && peer.run.id == 0) connection->Send(FrameType::kStoredRuns, {}, Serialize(stored_runs));
     const auto entry = connections.insert(connections.end(), std::move(connection));
     (*entry)->SetHandlers({.on_closed = [&connections, entry](const Error&) { connections.erase(entry); }});
   };
@@ -50,8 +62,8 @@ RunIdentity WaitForRun(const ProcessContext& context, bool is_gateway, const Run
     credentials.identity.site = job.master_site;
     for (const GatewayDescription& gateway : job.sites[job.master_site].gateways) {
       const auto check_peer = [&, index = probes.size()] {
-        if (const RunIdentity& peer_run = probes[index]->GetPeer().run; peer_run.id != 0)
-          accept_run(peer_run);
+        const RunIdentity& peer_run = probes[index]->GetPeer().run;
+        if (peer_run.id != 0 && (is_stored(peer_run) || !may_replace(peer_run))) accept_run(peer_run);
       };
       probes.push_back(Dial(loop, gateway.site_address, credentials, {.on_connected = check_peer}));
     }

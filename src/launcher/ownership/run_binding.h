@@ -15,7 +15,8 @@ using RunSource = std::function<std::shared_ptr<void>(EventLoop& loop, const Pro
 
 // Returns `context` with a run, and with the pinned data directory of that run, or nullopt after SIGTERM. If
 // `context` has no run, listens at the address of the gateway or replica until a process of a run connects. A
-// replica also takes the run of a gateway of the master's site.
+// replica also takes the run of a gateway of the master's site. One that has the logs of other runs waits for
+// a RunOffer.
 std::optional<ProcessContext> BindToRun(ProcessContext context, bool is_gateway, const RunSource& source);
 
 }  // namespace metacomm

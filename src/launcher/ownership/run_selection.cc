@@ -8,11 +8,10 @@
 #include "base/checksum.h"
 #include "base/system/executable.h"
 #include "launcher/config/job_files.h"
+#include "launcher/ownership/manual_restoration.h"
 #include "launcher/plan/launch_plan.h"
 #include "result_log/reader/result_reader.h"
-#include "result_log/reader/stored_runs.h"
 #include "result_log/storage/log_directory.h"
-#include "transport/connection.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -35,51 +34,6 @@ std::optional<RunIdentity> FindStoredRun(const Path& output_directory, uint64_t 
   if (std::filesystem::exists(output_directory / kRunDirectory / "supervisor.lock"))
     return RunIdentity{job_id};
   return std::nullopt;
-}
-
-struct ServiceAnswer {
-  ClientIdentity peer;
-  std::vector<StoredRun> stored_runs;  // Only from a replica that serves no run yet.
-};
-
-// Connects once to each replica and each gateway of the master's site, and returns the answers that arrive
-// within a few seconds. It changes nothing there. `context` needs only the job, the secret and the host.
-std::vector<ServiceAnswer> ProbeServices(const ProcessContext& context) {
-  constexpr Duration kTimeout = 3s;
-  EventLoop loop;
-  Credentials credentials = MakeCredentials(context, ClientRole::kAgent);
-  credentials.identity.site = context.job.master_site;
-  std::vector<SocketAddress> addresses = context.job.replicas;
-  std::erase_if(addresses, [](const SocketAddress& address) { return address.host.empty(); });
-  for (const GatewayDescription& gateway : context.job.sites[context.job.master_site].gateways) {
-    addresses.push_back(gateway.site_address);
-  }
-  std::vector<std::unique_ptr<Connection>> connections(addresses.size());
-  std::vector<ServiceAnswer> answers;
-  size_t pending_count = addresses.size();
-  const auto finish = [&](size_t index) {
-    connections[index].reset();
-    if (--pending_count == 0) loop.Stop();
-  };
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    Connection::Handlers handlers;
-    handlers.on_connected = [&, index] {
-      const ClientIdentity& peer = connections[index]->GetPeer();
-      if (peer.role == ClientRole::kReplica && peer.run.id == 0) return;
-      answers.push_back({peer});
-      finish(index);
-    };
-    handlers.on_frame = [&, index](FrameType type, const SharedBytes& frame) {
-      if (type != FrameType::kStoredRuns) return;
-      answers.push_back({connections[index]->GetPeer(), Deserialize<std::vector<StoredRun>>(frame)});
-      finish(index);
-    };
-    handlers.on_closed = [&, index](const Error&) { finish(index); };
-    connections[index] = Dial(loop, addresses[index], credentials, std::move(handlers));
-  }
-  loop.StartTimer(kTimeout, [&] { loop.Stop(); });
-  loop.Run();
-  return answers;
 }
 
 class RunSelector {
@@ -109,10 +63,14 @@ class RunSelector {
     if (stored_run_ && stored_run_->id != 0 && HasStartedRun(output_directory_)) return stored_run_->id;
     const std::optional<RunIdentity> live_run = FindRunToJoin();
     if (live_run && stored_run_ && live_run->id == stored_run_->id) return live_run->id;
-    if (live_run || request_.adopts_run) {
-      const uint64_t run_id = live_run ? live_run->id : FindRunToAdopt();
+    const std::optional<uint64_t> run_id = live_run              ? live_run->id
+                                           : request_.adopts_run ? FindRunToAdopt()
+                                                                 : FindRunToRestore();
+    if (run_id) {
+      // A master of the provisional run may have made a promise.
+      if (!HasLog(output_directory_)) log.RemovePromise();
       log.RemoveLatestMarker();
-      return run_id;
+      return *run_id;
     }
     // The log was never written, but the gateways and replicas of a manual site may serve that run already.
     if (stored_run_ && stored_run_->id != 0 && HasSameCommand(*stored_run_)) return stored_run_->id;
@@ -141,17 +99,27 @@ class RunSelector {
     }
   }
 
+  // RestoreRun has asked the replicas that are reached with ssh, and RunOffer asks those that start later.
+  std::optional<uint64_t> FindRunToRestore() const {
+    if (!request_.may_share_job || !HasManualReplicas(output_directory_)) return std::nullopt;
+    const std::vector<ServiceAnswer> answers = ProbeServices(context_);
+    const std::optional<RunIdentity> run =
+        FindAwaitingRun(answers, output_directory_, request_.master_command);
+    if (!run || !HaveVotersAnswered(answers, context_.job)) return std::nullopt;
+    if (request_.accepts_changes) ThrowChangedRestoration(output_directory_);
+    AnnounceRestoration(output_directory_);
+    return run->id;
+  }
+
   std::vector<StoredRun> AskManualReplicas() const {
     for (const TimePoint deadline = GetMonotonicTime() + kReplicaTimeout; GetMonotonicTime() < deadline;
          std::this_thread::sleep_for(100ms)) {
+      const std::vector<ServiceAnswer> answers = ProbeServices(context_);
+      if (!HaveVotersAnswered(answers, context_.job)) continue;
       std::vector<StoredRun> runs;
-      size_t replica_count = 0;
-      for (const ServiceAnswer& answer : ProbeServices(context_)) {
-        replica_count += answer.peer.role == ClientRole::kReplica;
-        std::ranges::copy(answer.stored_runs, std::back_inserter(runs));
-      }
-      if (replica_count >= std::min<size_t>(2, context_.job.CountActiveReplicas()))
-        return runs;  // Others are spares.
+      for (const ServiceAnswer& answer : answers)
+        std::ranges::transform(answer.runs, std::back_inserter(runs), &ReplicaRun::stored);
+      return runs;
     }
     throw Error(ErrorCode::kInvalidArgument,
                 "--adopt needs both replicas; start them, and repeat the command");

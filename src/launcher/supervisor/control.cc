@@ -10,8 +10,10 @@
 #include "launcher/agent/agent_daemon.h"
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/job_continuity.h"
+#include "launcher/ownership/manual_restoration.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
+#include "launcher/ownership/run_selection.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
@@ -115,6 +117,20 @@ void CheckJobHasStopped(const Path& directory) {
               "cancel it on a replica's host");
 }
 
+// A removed output directory is restored from the replicas, unless they know that it has seen the run end.
+void ReleaseRun(const Path& output_directory) {
+  const LogDirectory log = GetLogDirectory(output_directory);
+  if (!HasTakeover(output_directory) || !HasManualReplicas(output_directory))
+    return ReleaseRunOverSsh(output_directory);
+  if (!HasStartedRun(output_directory) || log.IsKnownLatest() || log.ReadCommittedSteering().is_cancelled)
+    return;
+  throw Error(
+      ErrorCode::kSystem,
+      "the job is not running, but no command reaches the stopped replicas of a manual site, which would "
+      "restore this directory after its removal; to abandon the run, also remove `replicas` and `holders` "
+      "from their hosts' directories");
+}
+
 }  // namespace
 
 void CheckOutputDirectory(const Path& path) {
@@ -216,7 +232,7 @@ bool CancelJob(const Path& output_directory) {
       CheckJobHasStopped(output_directory);
       if (!ReadHolderState(output_directory).IsReplica() && !FindOriginalDirectory(output_directory) &&
           !MayBeCopy(output_directory))
-        ReleaseRunOverSsh(output_directory);
+        ReleaseRun(output_directory);
       return false;
     }
     if (const std::optional<LockHolder> owner = FindOwnerOnOtherHost(output_directory)) {

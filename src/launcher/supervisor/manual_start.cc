@@ -12,6 +12,7 @@
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
 #include "launcher/ownership/job_continuity.h"
+#include "launcher/ownership/manual_restoration.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/run_selection.h"
 #include "launcher/plan/automatic_workers.h"
@@ -36,11 +37,15 @@ bool HaveRole(const std::vector<AgentPlan>& agents, ProcessRole role) {
   return std::ranges::any_of(agents, [&](const AgentPlan& agent) { return HasRole(agent, role); });
 }
 
+bool IsInputForwarder(pid_t pid) { return ReadMetacommCommand(pid) == "forward-input"; }
+
 // The last plan has the master, if any has.
 class ForegroundRun {
  public:
-  ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans)
-      : job_directory_(FindJobDirectory(options.job)),
+  // `master_input` is invalid at first, and outlives this object for its successor.
+  ForegroundRun(const ManualStartOptions& options, std::vector<AgentPlan> plans, FileDescriptor& master_input)
+      : master_input_(master_input),
+        job_directory_(FindJobDirectory(options.job)),
         program_(options.program),
         host_deadline_(options.host_deadline),
         plans_(std::move(plans)),
@@ -65,14 +70,22 @@ class ForegroundRun {
     }
   }
 
-  int Run() {
+  // Returns nullopt if the replicas have a run to restore, which needs another ForegroundRun.
+  std::optional<int> Run() {
     AdoptOrphans();
+    // A process that has taken a provisional run could not serve the one that replaces it.
+    const bool is_provisional = launcher_lock_ && IsRunProvisional(directory_);
+    if (launcher_lock_) offer_.emplace(directory_, plans_.back().ranges.front().command);
     for (size_t index = 0; index < plans_.size(); ++index) {
       plans_[index].master_command = GetMasterCommand();
+      NodeAgentOptions options{
+          plans_[index], run_, job_directory_, directory_, master_input_.get(), true, code_directory_.path(),
+          true,          0,    host_deadline_};
+      options.has_started_master = has_started_master_;
+      options.hides_run = is_provisional;
+      if (is_provisional && !HasRole(plans_[index], ProcessRole::kMaster)) options.run = {};
       agents_.emplace_back(
-          loop_,
-          NodeAgentOptions{plans_[index], run_, job_directory_, directory_, master_input_.get(), true,
-                           code_directory_.path(), true, 0, host_deadline_},
+          loop_, std::move(options),
           NodeAgent::Callbacks{[this, index](const ProcessState& state) {
                                  has_released_worker_ |= state.is_released;
                                  monitor_.UpdateProcess(index, state);
@@ -82,8 +95,12 @@ class ForegroundRun {
     loop_.StartPeriodicTimer(20ms, [this] { SuperviseJob(); });
     loop_.Run();
     if (status_writer_) status_writer_->WaitForNotifications();
-    KillChildren();
+    const bool is_replaced = GetOfferState() == RunOffer::State::kReplaced;
+    KillChildren(is_replaced ? IsInputForwarder : nullptr);
     agents_.clear();  // They may still be writing files.
+    if (is_replaced) return std::nullopt;
+    if (GetOfferState() == RunOffer::State::kBlocked)
+      throw Error(ErrorCode::kInvalidArgument, offer_->DescribeRefusal());
     if (status_writer_ && !DescribeDirectoryLoss(status_directory_, *supervisor_lock_)) {
       status_writer_->WriteFinalStatus(monitor_);
       if (monitor_.mode() == ProcessMode::kEnsemble)
@@ -99,6 +116,8 @@ class ForegroundRun {
   }
 
  private:
+  RunOffer::State GetOfferState() const { return offer_ ? offer_->state() : RunOffer::State::kOffered; }
+
   void TakeOutputDirectory(const ManualStartOptions& options) {
     directory_ = launcher_lock_.emplace(directory_).path();
     supervisor_lock_ = ProcessLock::TryAcquire(directory_ / kSupervisorLock);
@@ -118,11 +137,14 @@ class ForegroundRun {
     QueueLaunch(directory_, options.accepts_changes, options.recomputes, options.adopts_run);
     run_ = SelectRun(directory_, {.config = config,
                                   .master_command = plans_.back().ranges.front().command,
-                                  .adopts_run = options.adopts_run});
+                                  .adopts_run = options.adopts_run,
+                                  .accepts_changes = options.accepts_changes});
     std::filesystem::remove(directory_ / kHolderStateFile);
-    RemoveMasterInputs(directory_);
-    ForwardStandardInput(directory_);
-    master_input_ = TakeStandardInput(directory_);
+    if (!has_started_master_) {
+      RemoveMasterInputs(directory_);
+      ForwardStandardInput(directory_);
+      master_input_ = TakeStandardInput(directory_);
+    }
     status_writer_.emplace(status_directory_ = directory_);
   }
 
@@ -207,6 +229,7 @@ class ForegroundRun {
 
   void SuperviseJob() {
     CheckTimeLimit();
+    if (GetOfferState() != RunOffer::State::kOffered) monitor_.InterruptJob();
     const LogHolder* holder = FindHolder();
     if (holder != nullptr) FollowHolder(*holder);
     const auto loss = launcher_lock_ ? DescribeDirectoryLoss(directory_, *supervisor_lock_) : std::nullopt;
@@ -225,6 +248,8 @@ class ForegroundRun {
     if (std::ranges::all_of(agents_, &NodeAgent::IsStopped)) loop_.Stop();
   }
 
+  FileDescriptor& master_input_;
+  const bool has_started_master_ = static_cast<bool>(master_input_);
   Path job_directory_;
   CommandLine program_;
   std::optional<TimePoint> host_deadline_;
@@ -242,9 +267,16 @@ class ForegroundRun {
   std::optional<OutputDirectoryLock> launcher_lock_;
   std::unique_ptr<ProcessLock> supervisor_lock_;
   std::optional<StatusWriter> status_writer_;
-  FileDescriptor master_input_;
+  std::optional<RunOffer> offer_;
   std::list<NodeAgent> agents_;
 };
+
+int RunInForeground(const ManualStartOptions& options, const std::vector<AgentPlan>& plans) {
+  for (FileDescriptor master_input;;) {
+    if (const std::optional<int> exit_status = ForegroundRun(options, plans, master_input).Run())
+      return *exit_status;
+  }
+}
 
 std::string GetHost(const ManualStartOptions& options) {
   return options.host.empty() ? GetHostName() : options.host;
@@ -269,9 +301,8 @@ void ApplyCommandPrefix(const ManualStartOptions& options, const std::string& si
 
 int StartRange(const ManualStartOptions& options, const SiteDescription& site, const ProcessRange& range) {
   ApplyCommandPrefix(options, site.name);
-  return ForegroundRun(options,
-                       {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}})
-      .Run();
+  return RunInForeground(
+      options, {{.name = site.name, .site = site.name, .host = GetHost(options), .ranges = {range}}});
 }
 
 const SiteDescription& SelectSite(const JobDescription& job, const std::string& name) {
@@ -357,7 +388,7 @@ int StartNode(const ManualStartOptions& options) {
                     host));
   }
   ApplyCommandPrefix(options, plans.front().site);
-  return ForegroundRun(options, std::move(plans)).Run();
+  return RunInForeground(options, plans);
 }
 
 }  // namespace metacomm

@@ -64,10 +64,11 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
                   "another command is adding rows or workers to the job in " + directory.string());
     }
     store_rows(*plan);
-    SubmitCommand(directory,
-                  {.kind = SteeringCommand::Kind::kSetFiles,
-                   .value = row_count,
-                   .file_digests = {{file_name, ComputeChecksum(AsBytes(ReadFile(directory / file_name)))}}});
+    // After a takeover, the plan tells whether a command is that of the running job.
+    SteeringCommand command{.kind = SteeringCommand::Kind::kSetFiles, .value = row_count};
+    for (const std::string& name : {file_name, std::string(kLaunchPlanFile)})
+      command.file_digests[name] = ComputeChecksum(AsBytes(ReadFile(directory / name)));
+    SubmitCommand(directory, command);
   }
   while (FindLivePlan(directory) && !HasRows(directory, row_count))
     std::this_thread::sleep_for(kPollInterval);

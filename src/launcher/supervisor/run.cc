@@ -17,6 +17,7 @@
 #include "launcher/emulation/emulated_hosts.h"
 #include "launcher/faults/fault_schedule.h"
 #include "launcher/ownership/job_continuity.h"
+#include "launcher/ownership/manual_restoration.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/ownership/rejoin.h"
 #include "launcher/ownership/replica_retirement.h"
@@ -73,8 +74,7 @@ void CheckUnitTimeout(const RunOptions& options) {
                           directory.string()));
 }
 
-// Returns the configuration, with the indices and replicas of the job that it continues.
-Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
+void PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const Path& directory = options.output_directory;
   ContinueJob(directory, options.job_directory, options.adopts_run, options.config);
   RecordDroppedReplicas(directory, options.config);
@@ -102,10 +102,8 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
     WriteEmulatorConfiguration(directory, prepared.emulated_links);
   const SiteConfig& master_site = options.config.sites[options.config.master_site];
   const CommandLine master_command = GetRankCommand(master_site, options.program);
-  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run});
-
-  if (!options.config.settings.is_origin_unchecked && GetLogDirectory(directory).IsKnownLatest())
-    RetireDroppedReplicas(directory, options.config);
+  options.run = SelectRun(directory, {options.config, master_command, may_share_job, options.adopts_run,
+                                      options.accepts_changes});
 
   const uint64_t previous_session = ReadLaunchPlan(directory).value_or(LaunchPlan()).session;
   LaunchPlan plan{.session = std::max(previous_session + 1, GetUnixMicroseconds()),
@@ -121,7 +119,6 @@ Config PrepareLaunch(RunOptions options, PortReservation& reservation) {
                   .origin_relay_command = MakeOriginRelayCommand(options)};
   std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
   WriteLaunchPlan(directory, plan);
-  return options.config;
 }
 
 // Returns the working directory as the user's shell names it.
@@ -175,8 +172,9 @@ class Launcher {
         options_.prepare(directory_);
     }
     if (!live_plan) {
-      const Config config = PrepareLaunch(options_, reservation_);
-      if (HasDroppedReplicas(directory_)) retiring_config_ = config;
+      PrepareLaunch(options_, reservation_);
+      offer_.emplace(directory_,
+                     GetRankCommand(options_.config.sites[options_.config.master_site], options_.program));
       RemoveMasterInputs(directory_);
       if (!options_.should_stop) ForwardStandardInput(directory_);
     } else {
@@ -211,11 +209,6 @@ class Launcher {
           ++interruption_count_;
       });
     }
-    if (retiring_config_) {
-      loop_.StartPeriodicTimer(1s, [this] {
-        if (!is_accepted_) RetireReplicasIfAccepted();
-      });
-    }
     loop_.Run();
     console_->FinishOutput();
     if (run_status_.message == kMissingResultsMessage && interruption_count_ == 0) FetchMissingResults();
@@ -223,8 +216,7 @@ class Launcher {
       console_->PrintMessage(*loss);
       return kExitInterrupted;
     }
-    // Again, since a `retry` may have discarded results meanwhile.
-    if (retiring_config_) RetireReplicasIfAccepted();
+    if (IsRunReplaced()) throw Error(ErrorCode::kInvalidArgument, offer_->DescribeRefusal());
     unlink((directory_ / kStandardInputFifo).c_str());  // It remains if no agent was started.
     const int exit_status = ReportOutcome();
     return ReportOutputError() && exit_status == kExitSuccess ? kExitFailure : exit_status;
@@ -243,17 +235,7 @@ class Launcher {
     return true;
   }
 
-  void RetireReplicasIfAccepted() {
-    if (interruption_count_ > 0) return;
-    try {
-      const JobState state = ReadJobStatus(directory_).state;
-      is_accepted_ |= state == JobState::kRunning || state == JobState::kPaused ||
-                      run_status_.exit_status.value_or(kExitInterrupted) <= kExitFailure;
-    } catch (const Error&) {
-      return;  // PollJob reports the loss of the directory.
-    }
-    if (is_accepted_) RetireDroppedReplicas(directory_, *retiring_config_);
-  }
+  bool IsRunReplaced() const { return offer_ && offer_->state() != RunOffer::State::kOffered; }
 
   void OpenConsole() {
     console_.emplace(directory_, options_.should_stop ? ConsoleLevel::kSilent
@@ -296,7 +278,7 @@ class Launcher {
       return;
     }
     console_->UpdateOutput();
-    if (options_.is_mpiexec && console_->output_error() != 0)
+    if (IsRunReplaced() || (options_.is_mpiexec && console_->output_error() != 0))
       interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
@@ -384,8 +366,7 @@ class Launcher {
   int forwarded_count_ = 0;
   int restart_count_ = 0;
   bool has_ended_ = false;
-  std::optional<Config> retiring_config_;  // That of this launch, if replicas have been dropped.
-  bool is_accepted_ = false;               // By the master. Set only with retiring_config_.
+  std::optional<RunOffer> offer_;
   RunStatus run_status_;
 };
 

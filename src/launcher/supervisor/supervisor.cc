@@ -14,6 +14,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/config/port_reservation.h"
 #include "launcher/ownership/output_directory.h"
+#include "launcher/ownership/replica_retirement.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/slurm/allocation_release.h"
 #include "launcher/ssh/site_access.h"
@@ -464,6 +465,10 @@ int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
     throw Error(ErrorCode::kInvalidArgument,
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
+  // It ends with the other children, and ssh blocks it for seconds.
+  if (is_origin && HasDroppedReplicas(output_directory))
+    SpawnProcess(
+        {.command = {GetExecutablePath(), "retire-replicas", output_directory}, .error = STDERR_FILENO});
   while (true) {
     // The run may have been extended on another master's host. A standby replica gets these from a
     // supervisor.
@@ -473,6 +478,7 @@ int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
         WriteExtendedJobFiles(output_directory, *plan);
     }
     if (const auto exit_status = Supervisor(output_directory, *lock, *plan, agent_signals).Run()) {
+      if (is_origin && lock->IsHeld()) RetireDroppedReplicas(output_directory);
       if (is_origin || agent_signals->has_stopped) lock->KeepUntilExit();
       return *exit_status;
     }

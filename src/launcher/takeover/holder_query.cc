@@ -29,8 +29,8 @@ constexpr std::string_view kAnswerMarker = "metacomm-holder-answer ";
 // Collects the answers of several threads.
 class QueryRound {
  public:
-  QueryRound(const SiteConfig& site, const HolderQuery& query, Duration timeout)
-      : site_(site), query_(Serialize(query)), timeout_(timeout) {}
+  QueryRound(const SiteConfig& site, const HolderQuery& query, Duration timeout, size_t sufficient_count)
+      : site_(site), query_(Serialize(query)), timeout_(timeout), sufficient_count_(sufficient_count) {}
 
   void QueryHost(const std::string& host) {
     std::unique_lock lock(mutex_);
@@ -41,7 +41,7 @@ class QueryRound {
     const TimePoint start_time = GetMonotonicTime();
     const auto is_abandoned = [&] {
       const std::lock_guard answer_lock(mutex_);
-      return answer_.host_count >= 2 &&
+      return answer_.host_count >= sufficient_count_ &&
              GetMonotonicTime() > std::max(start_time, answer_time_) + SiteAccess::kHandshakeDuration;
     };
     const CommandResult result = RunCommand(command, AsText(query_), timeout_, is_abandoned);
@@ -68,6 +68,7 @@ class QueryRound {
     auto answer =
         Deserialize<HolderAnswer>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
     std::ranges::move(answer.runs, std::back_inserter(answer_.runs));
+    std::ranges::move(answer.outlines, std::back_inserter(answer_.outlines));
     answer_.has_queued_commands |= answer.has_queued_commands;
     answer_.replica_hosts.merge(answer.replica_hosts);
     answer_.origin_locations.merge(answer.origin_locations);
@@ -84,6 +85,7 @@ class QueryRound {
   const SiteConfig& site_;
   const Bytes query_;
   const Duration timeout_;
+  const size_t sufficient_count_;
   std::mutex mutex_;
   SshWrapper ssh_wrapper_;
   HolderAnswer answer_;
@@ -99,6 +101,33 @@ std::map<std::string, std::string> ReadCallFiles(const Path& holder) {
   return files;
 }
 
+// Returns nullopt unless the holder has committed records of the query's run, and they are readable.
+std::optional<LogState> ReadQueriedLog(const Path& holder, const HolderQuery& query) {
+  try {
+    const RunFile file = ReadRunFile(holder).value_or(RunFile());
+    if (file.job_id != query.job_id || file.run.id != query.run_id) return std::nullopt;
+    LogState state = LogView(GetLogDirectory(holder), false).state();
+    return state.end_position > 0 ? std::optional(std::move(state)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+void AddOutline(const Path& holder, HolderIndex index, const HolderQuery& query, HolderAnswer& answer) {
+  if (!query.reads_outlines || holder.empty()) return;
+  if (const std::optional<LogState> state = ReadQueriedLog(holder, query))
+    answer.outlines.push_back({index, GetLogOutline(*state)});
+}
+
+void RetireIfOutdated(const Path& holder, const HolderQuery& query) {
+  const HolderState holder_state = ReadHolderState(holder);
+  if (!query.retired_holders.contains(holder_state.index) || holder_state.session > query.max_retired_session)
+    return;
+  if (const std::optional<LogState> state = ReadQueriedLog(holder, query);
+      state && query.outline.Outdates(*state))
+    ReplaceFile(holder / kRetiredHolderFile, "");
+}
+
 // `directory` is that of an agent.
 void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderAnswer& answer) {
   const JobDescription job = ReadJobDescription(directory / kJobDirectory);
@@ -106,7 +135,9 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
   std::error_code is_missing;
   bool has_active_holder = false, has_log = false;
   for (const Path& holder : fs::directory_iterator(directory / kHoldersDirectory, is_missing)) {
-    has_active_holder |= !fs::exists(holder / kRetiredHolderFile);
+    RetireIfOutdated(holder, query);
+    const bool is_retired = fs::exists(holder / kRetiredHolderFile);
+    has_active_holder |= !is_retired;
     run.is_retired = !has_active_holder;
     has_log |= !GetLogDirectory(holder).OpenSegments().segments().empty();
     run.is_empty = !has_log;
@@ -118,6 +149,7 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
       run.lineage =
           std::ranges::max(run.lineage, ReadLogLineage(GetLogDirectory(holder)), {}, &LogLineage::last_epoch);
     const HolderState state = ReadHolderState(holder);
+    if (!is_retired && state.IsReplica()) AddOutline(holder, state.index, query, answer);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;
     run.awaits_origin |=
@@ -125,8 +157,6 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id ||
         is_live || !query.origin_locations.contains(job.GetOriginLocation()))
       continue;
-    if (query.retired_holders.contains(state.index) && state.session <= query.max_retired_session)
-      ReplaceFile(holder / kRetiredHolderFile, "");
     if (query.releases_run) fs::remove(holder / kAwaitsOriginFile);
     for (const SteeringCommand& command : query.commands) GetLogDirectory(holder).QueueCommand(command);
     answer.has_queued_commands = true;
@@ -148,10 +178,10 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
 }  // namespace
 
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
-                              const HolderQuery& query, Duration timeout) {
+                              const HolderQuery& query, Duration timeout, size_t sufficient_count) {
   std::set<std::string> seen_hosts = {""};
   std::erase_if(hosts, [&](const std::string& host) { return !seen_hosts.insert(host).second; });
-  QueryRound round(site, query, timeout);
+  QueryRound round(site, query, timeout, sufficient_count);
   std::deque<std::future<void>> completions;
   for (const std::string& host : hosts) {
     if (completions.size() == kMaximumParallelQueryCount) {
@@ -167,9 +197,22 @@ HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> h
   return round.GetAnswer();
 }
 
+HolderAnswer QueryLocalOutlines(const Path& agent_directory, const HolderQuery& query) {
+  HolderAnswer answer;
+  AddOutline(query.outlined_origin, kOriginHolder, query, answer);
+  std::error_code is_missing;
+  for (const Path& holder : fs::directory_iterator(agent_directory / kHoldersDirectory, is_missing)) {
+    if (const HolderState state = ReadHolderState(holder);
+        state.IsReplica() && !fs::exists(holder / kRetiredHolderFile))
+      AddOutline(holder, state.index, query, answer);
+  }
+  return answer;
+}
+
 void AnswerHolderQuery(const Path& site_directory) {
   const auto query = Deserialize<HolderQuery>(Bytes(std::istreambuf_iterator<char>(std::cin), {}));
   HolderAnswer answer;
+  AddOutline(query.outlined_origin, kOriginHolder, query, answer);
   std::error_code is_missing;
   for (const Path& directory : fs::directory_iterator(site_directory, is_missing)) {
     try {

@@ -4,8 +4,8 @@
 #include "launcher/config/config.h"
 #include "launcher/config/job_files.h"
 #include "result_log/reader/stored_runs.h"
-#include "result_log/state/log_lineage.h"
 #include "result_log/state/steering.h"
+#include "result_log/storage/log_outline.h"
 
 namespace metacomm {
 
@@ -18,11 +18,16 @@ struct HolderQuery {
   std::set<std::string> origin_locations;  // Only holders that serve one of these do so.
   bool releases_run = false;               // They also remove kAwaitsOriginFile.
   bool reads_call_files = false;
-  std::set<HolderIndex> retired_holders;  // These holders of `run_id` create kRetiredHolderFile.
+  // These holders of `run_id` create kRetiredHolderFile if `outline` outdates their logs.
+  std::set<HolderIndex> retired_holders;
   // Unless they have served a later launch, as the successors on a shared file system have.
   uint64_t max_retired_session = 0;
+  LogOutline outline;
+  bool reads_outlines = false;  // Of the replicas of `run_id`.
+  std::string outlined_origin;  // Also of this output directory, if it has that run.
   METACOMM_FIELDS(output_directory, job_id, run_id, commands, origin_locations, releases_run,
-                  reads_call_files, retired_holders, max_retired_session)
+                  reads_call_files, retired_holders, max_retired_session, outline, reads_outlines,
+                  outlined_origin)
 };
 
 // A run of which a host has a replica.
@@ -43,12 +48,19 @@ struct HeldRun {
                   awaits_origin, is_retired, is_empty, call_files)
 };
 
+struct HeldOutline {
+  HolderIndex index = kOriginHolder;
+  LogOutline outline;
+  METACOMM_FIELDS(index, outline)
+};
+
 struct HolderAnswer {
   std::vector<HeldRun> runs;
   bool has_queued_commands = false;
   std::set<std::string> replica_hosts;     // Of the matching jobs that had any process on these hosts.
   std::set<std::string> origin_locations;  // Those that the agents of HolderQuery::run_id have served last.
-  METACOMM_FIELDS(runs, has_queued_commands, replica_hosts, origin_locations)
+  std::vector<HeldOutline> outlines;       // Of the readable logs that are neither empty nor retired.
+  METACOMM_FIELDS(runs, has_queued_commands, replica_hosts, origin_locations, outlines)
 
   size_t host_count = 0;     // Of those that have answered.
   std::string error;         // Why a host has not answered.
@@ -57,9 +69,13 @@ struct HolderAnswer {
 
 constexpr Duration kHolderQueryTimeout = 60s;
 
-// Returns the joint answer of `hosts`. Once two have answered, the others get only a few seconds more.
+// Returns the joint answer of `hosts`. Once `sufficient_count` have answered, the others get only a few
+// seconds more.
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
-                              const HolderQuery& query, Duration timeout = kHolderQueryTimeout);
+                              const HolderQuery& query, Duration timeout = kHolderQueryTimeout,
+                              size_t sufficient_count = 2);
+// Returns the outlines that this host can read without ssh, for a replica in `agent_directory`.
+HolderAnswer QueryLocalOutlines(const Path& agent_directory, const HolderQuery& query);
 
 // The other end: reads the query from standard input, and writes the answer to standard output.
 void AnswerHolderQuery(const Path& site_directory);

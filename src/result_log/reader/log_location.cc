@@ -1,13 +1,16 @@
 #include "result_log/reader/log_location.h"
 
 #include <fmt/format.h>
+#include <spawn.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "base/checksum.h"
 #include "base/files/process_lock.h"
+#include "base/system/descriptor_pairs.h"
 #include "base/text.h"
 #include "result_log/reader/log_view.h"
 #include "status/takeover_status.h"
@@ -70,6 +73,12 @@ constexpr std::chrono::duration<double> kMaxStatusAge = 5s;
 
 enum class CopyState : uint8_t { kCurrent, kBehind, kUnknown, kStoppedReplica };
 
+bool IsReplicaDirectory(const Path& directory) {
+  std::error_code is_missing;
+  return fs::canonical(directory, is_missing).parent_path().filename() == kHoldersDirectory &&
+         fs::is_symlink(directory / kResultLogDirectory);
+}
+
 CopyState ReadCopyState(const std::string& directory) {
   const Json stored =
       Json::parse(ReadFileIfExists(directory + "/" + kTakeoverFile).value_or(""), nullptr, false);
@@ -85,16 +94,53 @@ CopyState ReadCopyState(const std::string& directory) {
   const LogDirectory log(GetPosixFileSystem(), directory + "/" + kResultLogDirectory);
   if (!log.IsKnownLatest()) return CopyState::kUnknown;
   // Every launch includes the origin, but none has to include this replica.
-  const bool is_replica = Path(directory).parent_path().filename() == kHoldersDirectory &&
-                          fs::is_symlink(Path(directory) / kResultLogDirectory);
-  return is_replica ? CopyState::kStoppedReplica : CopyState::kCurrent;
+  return IsReplicaDirectory(directory) ? CopyState::kStoppedReplica : CopyState::kCurrent;
+}
+
+// The code for ssh is not part of the library.
+CopyConfirmation RunCopyConfirmation(std::string metacomm_path, std::string holder_directory) {
+  Pipe output;
+  std::string subcommand = "confirm-copy", separator = "--";
+  const std::array<char*, 5> arguments = {metacomm_path.data(), subcommand.data(), separator.data(),
+                                          holder_directory.data()};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.write_end.get(), STDOUT_FILENO);
+  pid_t pid = 0;
+  const int error_number = posix_spawnp(&pid, arguments[0], &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  output.write_end = {};
+  auto answer = CopyConfirmation::kNoAnswer;
+  while (read(output.read_end.get(), &answer, 1) < 0 && errno == EINTR) continue;
+  while (error_number == 0 && waitpid(pid, nullptr, 0) < 0 && errno == EINTR) continue;
+  return answer;
+}
+
+// An output directory is refused only on evidence: it may be a copy on another machine.
+void CheckCopyIsNotOutdated(const std::string& holder_directory, const CopyCheck& check) {
+  const bool is_replica = IsReplicaDirectory(holder_directory);
+  if (check.allows_outdated || GetEnvironmentVariable("METACOMM_ALLOW_OUTDATED") == "1" ||
+      (!is_replica && FindLockHolder(holder_directory + "/" + kSupervisorLock)))
+    return;
+  const CopyConfirmation answer = fs::exists(Path(holder_directory) / kRetiredHolderFile)
+                                      ? CopyConfirmation::kOutdated
+                                      : RunCopyConfirmation(check.metacomm_path, holder_directory);
+  if (answer == CopyConfirmation::kConfirmed || (answer != CopyConfirmation::kOutdated && !is_replica))
+    return;
+  throw Error(ErrorCode::kSystem,
+              fmt::format("{} {}. To read it anyway, add --allow-outdated, or set METACOMM_ALLOW_OUTDATED=1",
+                          holder_directory,
+                          answer == CopyConfirmation::kOutdated
+                              ? "is outdated: the job went on elsewhere, and has discarded some of these "
+                                "results; read them on its hosts, or repeat its `run` command"
+                              : "is a replica's copy, and no other holder of the log has confirmed that its "
+                                "results were not discarded"));
 }
 
 // Makes sure that a reader does not take an outdated copy of the log, in a holder's directory, for the
 // current one. Waits a few seconds for a copy that is behind a serving master, and then throws kSystem.
-// Prints a warning if nothing shows whether the job has gone on elsewhere, since the copy may be the only one
-// left.
-void CheckCopyIsCurrent(const std::string& holder_directory) {
+// Any other copy that is not known to be current needs CheckCopyIsNotOutdated, and gets a warning.
+void CheckCopyIsCurrent(const std::string& holder_directory, const CopyCheck& check) {
   const TimePoint deadline = GetMonotonicTime() + kCatchUpTimeout;
   CopyState state = ReadCopyState(holder_directory);
   for (; state == CopyState::kBehind; state = ReadCopyState(holder_directory)) {
@@ -108,6 +154,7 @@ void CheckCopyIsCurrent(const std::string& holder_directory) {
     std::this_thread::sleep_for(100ms);
   }
   if (state == CopyState::kCurrent) return;
+  CheckCopyIsNotOutdated(holder_directory, check);
   if (state == CopyState::kStoppedReplica) {
     return fmt::print(stderr,
                       "metacomm: {} is a replica's copy from the job's last stop on this host; it is "
@@ -146,7 +193,7 @@ std::vector<Path> ListLocalHolders(const Path& path) {
   return directories;
 }
 
-std::string FindResultDirectory(const std::string& path) {
+std::string FindResultDirectory(const std::string& path, const CopyCheck& check) {
   std::optional<std::pair<CommitPoint, Path>> best;
   for (const Path& directory : ListLocalHolders(path)) {
     const std::pair candidate(ReadCommitPoint(directory), directory);
@@ -156,7 +203,7 @@ std::string FindResultDirectory(const std::string& path) {
   const std::string directory = best && (!IsOutputDirectory(path) || best->first > ReadCommitPoint(path))
                                     ? best->second.string()
                                     : path;
-  CheckCopyIsCurrent(directory);
+  CheckCopyIsCurrent(directory, check);
   return directory;
 }
 

@@ -10,10 +10,18 @@ namespace metacomm {
 // Below the directory of a replica's agent.
 constexpr const char* kHoldersDirectory = "holders";
 
+// What `metacomm confirm-copy` writes.
+enum class CopyConfirmation : char { kConfirmed = 'c', kOutdated = 'o', kNoAnswer = 'n' };
+
+struct CopyCheck {
+  std::string metacomm_path = "metacomm";  // It asks the other holders.
+  bool allows_outdated = false;            // METACOMM_ALLOW_OUTDATED=1 does too.
+};
+
 // Returns the directory from which every reader takes the results of `path`: the one on this host whose log
 // has committed most, among `path` and ListLocalHolders(path). Throws kSystem if that stays behind a serving
-// master, and warns if it may be outdated.
-std::string FindResultDirectory(const std::string& path);
+// master, if another holder has discarded one of its outcomes, or if it is a replica's and none answers.
+std::string FindResultDirectory(const std::string& path, const CopyCheck& check = {});
 
 // Returns the directories of the replicas on this host for which `path` stands: the path of their output
 // directory, which need not exist here, or the directory of their agent. If `path` has a run, only those of

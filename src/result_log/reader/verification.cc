@@ -129,6 +129,8 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
       // Version 1 did not count these.
       expected_state.gap_count = report.state.gap_count;
       expected_state.site_saved_counts = report.state.site_saved_counts;
+      if (expected_state.discard_position == 0)
+        expected_state.discard_position = report.state.discard_position;
       report.is_snapshot_consistent = Serialize(report.state) == Serialize(expected_state);
     }
   }

@@ -151,8 +151,13 @@ struct LogState {
   // The latest FenceEpochRecord of each unit that has had no outcome, discard or new revision since.
   std::map<uint64_t, uint32_t> fence_epochs;
 
+  // Of the latest generation that has removed an outcome, or 0, also if that precedes a snapshot of
+  // version 3.
+  uint64_t discard_position = 0;
+
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
+    visit(RecordType::kGeneration, state.discard_position);
     visit(RecordType::kEnvironment, state.environments);
     visit(RecordType::kFenceEpoch, state.fence_epochs);
   }

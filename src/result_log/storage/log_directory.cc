@@ -87,6 +87,8 @@ void LogDirectory::WritePromise(const Promise& promise) const {
   ReplaceFile(path_ + "/promise", EncodeFile({Serialize(promise)}), {}, file_system_);
 }
 
+void LogDirectory::RemovePromise() const { file_system_.RemoveFile(path_ + "/promise"); }
+
 std::unique_ptr<File> LogDirectory::OpenCommitFile(OpenMode mode) const {
   return file_system_.OpenFile(path_ + "/commit", mode);
 }

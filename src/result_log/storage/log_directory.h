@@ -47,6 +47,7 @@ class LogDirectory {
 
   std::optional<Promise> ReadPromise() const;
   void WritePromise(const Promise& promise) const;
+  void RemovePromise() const;
 
   std::unique_ptr<File> OpenCommitFile(OpenMode mode) const;
   CommitPoint ReadCommitPoint() const;

@@ -143,8 +143,11 @@ void ApplyGeneration(const Record& record, LogState& state) {
   state.generations.AddGeneration(generation, record.position, state.saved_units, state.failed_units);
   RemoveAppliedRetries(state);
   const uint64_t saved_count = state.saved_units.size();
+  const uint64_t outcome_count = saved_count + state.failed_units.size();
   state.saved_units.Erase(generation.discarded_units);
   state.failed_units.Erase(generation.discarded_units);
+  if (state.saved_units.size() + state.failed_units.size() < outcome_count)
+    state.discard_position = record.position;
   if (state.saved_units.size() < saved_count) {
     state.saved_size = state.saved_size / saved_count * state.saved_units.size();
     DeductSiteCounts(generation, saved_count, state);

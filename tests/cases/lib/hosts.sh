@@ -33,14 +33,14 @@ wait_for_exit() {
   wait "${2:-$command_pid}"
   exit_status=$?
 }
-# export_saved_rows HOST FILE writes the saved rows that HOST has to FILE.
-export_saved_rows() { run_on_host "$1" metacomm export "$output_directory" 2> /dev/null | awk -F, '$2 == "saved"' > "$2"; }
-# finish_job_without_origin kills 127.0.0.1, waits until the replicas have finished the job, and writes ./before.csv.
+# export_saved_rows HOST FILE [OPTION...] writes the saved rows that HOST has to FILE.
+export_saved_rows() { run_on_host "$1" metacomm export "$output_directory" "${@:3}" 2> /dev/null | awk -F, '$2 == "saved"' > "$2"; }
+# finish_job_without_origin [EXPORT_OPTION...] kills 127.0.0.1, waits until the replicas have finished the job, and writes ./before.csv.
 finish_job_without_origin() {
   wait_for_takeover_availability 127.0.0.1
   kill_host 127.0.0.1
   wait_until 60 has_host_status 127.0.0.3 "status['exit_status'] == 0" || report_setup_error "the replicas have not finished the job"
-  export_saved_rows 127.0.0.3 before.csv
+  export_saved_rows 127.0.0.3 before.csv "$@"
   [ -s before.csv ] || report_setup_error "127.0.0.3 exports no result"
   wait_until 20 has_no_host_processes 127.0.0.{2,3}
 }

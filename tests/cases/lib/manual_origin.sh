@@ -14,7 +14,10 @@ write_site manual 127.0.0.{2,3}
 program=("$work_directory/model" 100 1 200)
 start_replica_nodes
 start_node 127.0.0.1
-finish_job_without_origin
+finish_job_without_origin --allow-outdated
+# No other holder answers a stopped replica of a manual site.
+! run_on_host 127.0.0.3 metacomm export "$output_directory" > /dev/null 2> export.log && grep -q -e --allow-outdated export.log ||
+  report_failure "the export of an unconfirmed replica is not refused"
 rm -rf disks/127.0.0.1/home/out
 restore_host 127.0.0.1
 options=()

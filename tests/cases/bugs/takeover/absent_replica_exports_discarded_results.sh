@@ -3,7 +3,6 @@
 # Only then the replaced host returns, and the user exports the original output path there.
 # Expected: the current results, or an error as in release 0.3.0.
 # CONTROL=1 keeps the hosts.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/ssh_hosts.sh"
 
 run_table() {

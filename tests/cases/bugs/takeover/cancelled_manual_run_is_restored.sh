@@ -18,7 +18,7 @@ if is_control; then
   wait_for_exit 40
   wait_until 20 has_no_host_processes 127.0.0.{2,3}
 else
-  finish_job_without_origin
+  finish_job_without_origin --allow-outdated
   restore_host 127.0.0.1
 fi
 run_id=$(cat disks/127.0.0.1/home/out/run_id.json) || report_setup_error "the origin has no run_id.json"

@@ -4,7 +4,6 @@
 # the current results, but they were retired before the launch, so --adopt refuses them, and export fails on their hosts.
 # Expected: "A refused resume changes nothing" (CHANGELOG.md), so --adopt with the old hosts restores the results.
 # CONTROL=1 leaves out the failed launch.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/moved_replicas.sh"
 
 if [ -z "${CONTROL:-}" ]; then

@@ -3,7 +3,6 @@
 # repeats the original commands, first on the repaired host and then on the replicas' hosts.
 # Expected: the output directory gets the saved results.
 # CONTROL=1 adds --adopt.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/manual_origin.sh"
 
 start_node 127.0.0.1 "${options[@]}"

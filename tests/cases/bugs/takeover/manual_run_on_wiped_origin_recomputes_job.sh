@@ -3,7 +3,6 @@
 # repeats the original commands, first on the replicas' hosts and then on the repaired host.
 # Expected: the output directory gets the saved results.
 # CONTROL=1 adds --adopt.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/manual_origin.sh"
 
 start_replica_nodes

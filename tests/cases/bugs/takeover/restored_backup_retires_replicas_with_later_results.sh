@@ -4,7 +4,6 @@
 # the latest log. It retires them, and has status 0 with 4 of 8 results. --adopt then refuses the only copies of the other 4.
 # Expected: the resume is refused, as with the same hosts (CHANGELOG.md), or --adopt with the old hosts restores all 8 results.
 # CONTROL=1 keeps the hosts.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/moved_replicas.sh"
 
 cp -a disks/127.0.0.1/home/out backup

@@ -1,0 +1,65 @@
+#include "launcher/ownership/copy_confirmation.h"
+
+#include <algorithm>
+
+#include "ensemble/master/requested_steering.h"
+#include "launcher/config/placement.h"
+#include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/holder_query.h"
+#include "result_log/reader/log_view.h"
+#include "wire/directory_layout.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kConfirmationTimeout = 15s;
+
+// The origin is last, since ssh to it need not be set up, and a rejection ends the query.
+HolderAnswer AskOtherHolders(const Path& holder_directory, HolderIndex index, const HolderQuery& query) {
+  const Config config = LoadStoredConfig(holder_directory / kJobDirectory);
+  const SiteConfig& site = config.sites[config.master_site];
+  if (site.launcher == LauncherKind::kManual || site.launcher == LauncherKind::kLocal) return {};
+  std::vector<std::string> hosts = config.replica_hosts;
+  if (index != kOriginHolder) {
+    if (index <= hosts.size()) hosts.erase(hosts.begin() + index - 1);
+    hosts.push_back(ReadJobDescription(holder_directory / kJobDirectory).master_host);
+  }
+  return QueryHolderHosts(site, hosts, query, kConfirmationTimeout, 1);
+}
+
+}  // namespace
+
+CopyConfirmation ConfirmCopy(const Path& holder_directory) {
+  const std::optional<RunFile> run_file = ReadRunFile(holder_directory);
+  const HolderIndex index = ReadHolderState(holder_directory).index;
+  // The replicas of a copy are those of its original.
+  if (!run_file || (index == kOriginHolder && IsRelocated(holder_directory)))
+    return CopyConfirmation::kNoAnswer;
+  const LogDirectory log = GetLogDirectory(holder_directory);
+  const LogView view(log, false);
+  HolderQuery query;
+  query.job_id = run_file->job_id;
+  query.run_id = run_file->run.id;
+  query.reads_outlines = true;
+  query.outlined_origin = ReadOriginDirectory(holder_directory);
+  HolderAnswer answer = AskOtherHolders(holder_directory, index, query);
+  // A shared file system shows the other holders without ssh.
+  if (index != kOriginHolder) {
+    const Path agent_directory = std::filesystem::canonical(holder_directory).parent_path().parent_path();
+    std::ranges::move(QueryLocalOutlines(agent_directory, query).outlines,
+                      std::back_inserter(answer.outlines));
+  }
+  const auto outdates_copy = [&](const HeldOutline& held) { return held.outline.Outdates(view.state()); };
+  // This holder is no witness of itself, but its successor may have its index.
+  std::erase_if(answer.outlines,
+                [&](const HeldOutline& held) { return held.index == index && !outdates_copy(held); });
+  const bool is_backup = index == kOriginHolder && std::ranges::any_of(answer.runs, [&](const HeldRun& run) {
+                           return run.stored.run.id == query.run_id &&
+                                  GetLogLineage(view.state()).IsBackupOf(run.lineage, log.ListCommands());
+                         });
+  if (answer.outlines.empty() || is_backup) return CopyConfirmation::kNoAnswer;
+  return std::ranges::any_of(answer.outlines, outdates_copy) ? CopyConfirmation::kOutdated
+                                                             : CopyConfirmation::kConfirmed;
+}
+
+}  // namespace metacomm
