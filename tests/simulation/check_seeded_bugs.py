@@ -45,13 +45,13 @@ BUGS = [
     (
         "commit without a replica",
         "result_log/replication/log_replicator.cc",
-        "return has_token ? entry->second.acknowledged_position : 0;",
+        "return has_token ? streamer_.GetAcknowledgedPosition(index) : 0;",
         "return UINT64_MAX;",
     ),
     (
         "a holder with a new token acknowledges",
         "result_log/replication/log_replicator.cc",
-        "&& entry->second.summary->token == token;",
+        "&& summary->token == token;",
         ";",
     ),
     (
@@ -62,13 +62,13 @@ BUGS = [
     ),
     (
         "any two holders elect a master",
-        "result_log/replication/log_replicator_voters.cc",
+        "result_log/replication/voter_selector.cc",
         "return absent_voters.empty() ||",
-        "return GetPresentHolders().size() > 1 || absent_voters.empty() ||",
+        "return followers_.GetPresentHolders().size() > 1 || absent_voters.empty() ||",
     ),
     (
         "an elected master keeps its own log",
-        "result_log/replication/log_replicator_recovery.cc",
+        "result_log/replication/log_adopter.cc",
         "if (&latest == &local.history) return true;",
         "if (local.history.Contains(SelectLatestLog(summaries).commit)) return true;",
     ),
@@ -94,7 +94,7 @@ BUGS = [
     ),
     (
         "empty disks outvote the spares that replaced them",
-        "result_log/replication/log_replicator_voters.cc",
+        "result_log/replication/voter_selector.cc",
         "if (MayBeOutvotedByEmptyDisks(holder_set) &&",
         "if (false &&",
     ),
@@ -106,14 +106,14 @@ BUGS = [
     ),
     (
         "a command is confirmed before its commit",
-        "result_log/replication/log_replicator_commands.cc",
+        "result_log/replication/command_replicator.cc",
         "&& next_steering_position_ <= store_.synced_commit_point().position",
         "",
     ),
     (
         "a command on a follower stays there",
-        "result_log/replication/log_replicator_commands.cc",
-        "for (const SteeringCommand& command : follower.commands) commands[command.id] = &command;",
+        "result_log/replication/command_replicator.cc",
+        "for (const SteeringCommand& command : queue) commands[command.id] = &command;",
         "",
     ),
     (

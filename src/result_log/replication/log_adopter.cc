@@ -1,9 +1,8 @@
-// The start of a master: it collects promises, adopts the latest log and appends its epoch record.
+#include "result_log/replication/log_adopter.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
-
-#include "result_log/replication/log_replicator.h"
 
 namespace metacomm {
 namespace {
@@ -32,42 +31,38 @@ const LogSummary& SelectLatestLog(const std::vector<LogSummary>& summaries) {
 
 }  // namespace
 
-// The first element describes this disk.
-std::vector<LogSummary> LogReplicator::GetSummaries() const {
-  std::vector<LogSummary> summaries = {store_.GetSummary()};
-  for (const auto& [index, follower] : followers_) {
-    if (follower.summary) summaries.push_back(*follower.summary);
-  }
-  return summaries;
+HolderSet LogAdopter::GetLatestHolderSet() const {
+  return SelectLatestLog(followers_.GetSummaries()).holder_set;
 }
 
-HolderSet LogReplicator::GetLatestHolderSet() const { return SelectLatestLog(GetSummaries()).holder_set; }
-
-void LogReplicator::Recover() {
+bool LogAdopter::Recover() {
   const HolderSet holder_set = GetLatestHolderSet();
-  if (!holder_set.IsQuorum(GetPresentHolders()) && !MayRestartVoting(holder_set)) return;
+  if (!holder_set.IsQuorum(followers_.GetPresentHolders()) && !voters_.MayRestartVoting(holder_set))
+    return false;
   // The tail of a log that lacks saved records could overwrite those that follow damage on this disk.
-  if (const std::vector<LogSummary> summaries = GetSummaries();
-      !ContainsAllCommits(SelectLatestLog(summaries).history, summaries) && !HasHeardAllVoters(holder_set))
-    return;
-  if (!AdoptLatestLog()) return;
-  if (!ContainsAllCommits(store_.GetHistory(), GetSummaries())) {
-    if (!HasHeardAllVoters(holder_set)) return;
-    if (!options_.accept_loss) ThrowDamageError(store_.state().end_position);
+  if (const std::vector<LogSummary> summaries = followers_.GetSummaries();
+      !ContainsAllCommits(SelectLatestLog(summaries).history, summaries) &&
+      !voters_.HasHeardAllVoters(holder_set))
+    return false;
+  if (!AdoptLatestLog()) return false;
+  if (!ContainsAllCommits(store_.GetHistory(), followers_.GetSummaries())) {
+    if (!voters_.HasHeardAllVoters(holder_set)) return false;
+    if (!options_.accept_loss) fetcher_.ThrowDamageError(store_.state().end_position);
     LogMessage("dropping damaged or missing records from " +
                store_.directory().OpenSegments().DescribePosition(store_.state().end_position));
     // The records after the damage may continue on a follower.
     if (store_.state().end_position < store_.commit_point().position &&
         store_.DropDamage(store_.state().end_position)) {
-      return on_progress_();
+      on_progress_();
+      return false;
     }
   }
-  BeginEpoch();
+  return true;
 }
 
 // The output directory may be a restored backup, with the only copy of its results.
-void LogReplicator::CheckLineage(const LogLineage& latest) const {
-  if (own_index_ != kOriginHolder) return;
+void LogAdopter::CheckLineage(const LogLineage& latest) const {
+  if (followers_.own_index() != kOriginHolder) return;
   const std::vector<SteeringCommand> queue = store_.directory().ListCommands();
   const auto is_queued = [&](SteeringCommand::Kind kind) {
     return std::ranges::count(queue, kind, &SteeringCommand::kind) != 0;
@@ -78,8 +73,8 @@ void LogReplicator::CheckLineage(const LogLineage& latest) const {
 }
 
 // Takes one step towards the latest log. Returns true if this disk has it.
-bool LogReplicator::AdoptLatestLog() {
-  const std::vector<LogSummary> summaries = GetSummaries();
+bool LogAdopter::AdoptLatestLog() {
+  const std::vector<LogSummary> summaries = followers_.GetSummaries();
   const LogSummary& local = summaries.front();
   const LogHistory& latest = SelectLatestLog(summaries).history;
   if (&latest == &local.history) return true;
@@ -96,18 +91,19 @@ bool LogReplicator::AdoptLatestLog() {
   }
   const uint64_t position = store_.state().end_position;
   std::vector<HolderIndex> sources;
-  for (const auto& [index, follower] : followers_) {
+  for (const auto& [index, follower] : followers_.entries()) {
     if (follower.summary && follower.summary->history.FindDivergence(latest) > position)
       sources.push_back(index);
   }
   if (sources.empty()) return true;
-  if (FetchRecords(position, sources) || !HasHeardAllVoters(SelectLatestLog(summaries).holder_set))
+  if (fetcher_.FetchRecords(position, sources) ||
+      !voters_.HasHeardAllVoters(SelectLatestLog(summaries).holder_set))
     return false;
-  if (!options_.accept_loss) ThrowDamageError(position);
+  if (!options_.accept_loss) fetcher_.ThrowDamageError(position);
   // The records after the damage are kept, unless it hides the beginning of their epoch.
   uint64_t gap_end = UINT64_MAX;
   for (const HolderIndex index : sources) {
-    const uint64_t end = followers_.at(index).denied_end_position;
+    const uint64_t end = fetcher_.GetDamageEnd(index);
     if (end >= position + kRecordHeaderSize && end < latest.end_position) gap_end = std::min(gap_end, end);
   }
   if (gap_end != UINT64_MAX && latest.GetEpochAt(gap_end) == latest.GetEpochAt(position)) {
@@ -115,29 +111,20 @@ bool LogReplicator::AdoptLatestLog() {
     store_.Truncate(position);
     store_.WriteGap(position, gap_end);
   } else {
-    for (const HolderIndex index : sources) followers_.at(index).summary->history.Truncate(position);
+    for (const HolderIndex index : sources) followers_.TruncateHistory(index, position);
   }
   on_progress_();
   return false;
 }
 
 // The source may continue with a tail that the latest log lacks, which must not overwrite saved records.
-void LogReplicator::AdoptRecords(HolderIndex source, const SharedBytes& records) {
-  const std::vector<LogSummary> summaries = GetSummaries();
+void LogAdopter::AdoptRecords(HolderIndex source, const SharedBytes& records) {
+  const std::vector<LogSummary> summaries = followers_.GetSummaries();
   const uint64_t position = store_.state().end_position;
-  const uint64_t end_position =
-      followers_.at(source).summary.value().history.FindDivergence(SelectLatestLog(summaries).history);
+  const uint64_t end_position = followers_.entries().at(source).summary.value().history.FindDivergence(
+      SelectLatestLog(summaries).history);
   if (end_position > position)
     store_.Repair(position, records.Slice(0, std::min<uint64_t>(records.size(), end_position - position)));
-}
-
-void LogReplicator::BeginEpoch() {
-  store_.Truncate(store_.state().end_position);
-  store_.Append(RecordType::kEpoch, EncodeEpochRecord(store_.options().run_id, epoch_));
-  store_.Flush();
-  is_recovered_ = true;
-  for (auto& [index, follower] : followers_) follower.denied_position.reset();
-  scrubber_.CheckRange(0, store_.unchecked_end_position());
 }
 
 }  // namespace metacomm
