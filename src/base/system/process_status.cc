@@ -83,7 +83,8 @@ std::optional<uint64_t> ReadBlockedActivity(pid_t pid) {
   std::optional<uint64_t> activity;
   for (const pid_t process : processes) {
     const ProcessFile status(process, "status");
-    if (status.HasState('T') || status.HasState('D'))
+    // A traced process that is stopped has the state t.
+    if (status.HasState('T') || status.HasState('t') || status.HasState('D'))
       activity = activity.value_or(0) + process + status.GetNumber("voluntary_ctxt_switches", 10);
   }
   return activity;
