@@ -85,7 +85,8 @@ int WriteToSlowReader() {
 class Editor {
  public:
   explicit Editor(const std::function<void()>& edit) {
-    if (pipe(descriptors_.data()) != 0 || (pid_ = fork()) != 0) return;
+    pid_ = pipe(descriptors_.data()) == 0 ? fork() : -1;
+    if (pid_ != 0) return;
     if (char byte = 0; read(descriptors_[0], &byte, 1) == 1) edit();
     _exit(0);
   }
