@@ -219,5 +219,7 @@ def test_declared_directory_of_another_site_equals_the_masters(workspace):
     rain = workspace.write_file("data/rain", "1")
     away = {"name": "away", "workers": 1} | declare_unobserved("data")
     configuration = workspace.write_configuration([{"name": "home", "workers": 0}, away])
-    job = run_table(workspace, format_numbered_table(3), "sh", "-c", f"cat {rain}", configuration=configuration)
+    job = run_table(
+        workspace, format_numbered_table(3), "sh", "-c", f"cat {rain}", configuration=configuration
+    )
     assert list_column(job, "stdout") == ["1"] * 3
