@@ -6,7 +6,6 @@
 # with the bytes that it carries. So the window stays at kMinInputWindowSize, and a lease at a few hundred units.
 # CONTROL=1 gives both runs an input.
 # Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

@@ -5,7 +5,6 @@
 # Likely cause: ExperimentGuard::AuditsInputsFirst makes every earlier input again, on one thread, before the first lease.
 # CONTROL=1 resumes after 50 saved units.
 # Expected failure: open
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'
