@@ -80,16 +80,16 @@ def test_results_of_a_refused_context_are_computed_again(workspace, python, call
         print(values)
         """,
     )
-    directory = workspace.directory
-    environment = {"PATH": f"{directory}/first:{directory}/second:{workspace.environment['PATH']}"}
-    workspace.write_file("second/model", "#!/bin/sh\necho 1\n", 0o755)
+    # A program that is added to PATH would stay hidden from the units, so the model has an optional file.
+    environment = {"PATH": f"{workspace.directory}/bin:{workspace.environment['PATH']}"}
+    workspace.write_file("bin/model", "#!/bin/sh\ncat override 2> /dev/null || echo 1\n", 0o755)
     hold = workspace.write_file("hold", "")
     process = workspace.start_command(python, script, environment=environment)
     wait_until(lambda: "saved 2 " in workspace.run_metacomm("status", "output", expected_status=None).stdout)
-    shadow = workspace.write_file("first/model", "#!/bin/sh\necho 100\n", 0o755)
+    override = workspace.write_file("override", "100\n")
     hold.unlink()
     assert process.wait(DEFAULT_TIMEOUT) == 1 and "RefusedError" in process.log_path.read_text()
-    shadow.unlink()
+    override.unlink()
     assert workspace.run_command(python, script, environment=environment).stdout == "[1.0, 2.0, 3.0, 4.0]\n"
 
 

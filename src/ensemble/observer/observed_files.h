@@ -87,15 +87,12 @@ struct AttemptReport {
   // Whether the first write has appended, for those of Observer::WatchOldOutputs for which that is known.
   std::map<std::string, bool> output_appends;
   bool has_erased_file = false;  // It has removed a file of an earlier attempt, or has left it empty.
-  // By absolute path: the stamp of each data file that it has read after a unit of another Python function
-  // had written it, and 0 for each that it has read and then written.
-  std::map<std::string, uint64_t> output_reads;
   // If any of these is not empty, the attempt is discarded.
   std::string interruption;         // It is repeated.
   std::string conflict;             // The run ends with this message.
   std::string unobservable_reason;  // The worker starts again without the observer.
   METACOMM_FIELDS(files, private_reads, private_overwrites, has_side_effects, interruption, conflict,
-                  unobservable_reason, storage_fault, output_reads, output_appends, has_erased_file)
+                  unobservable_reason, storage_fault, output_appends, has_erased_file)
 };
 
 // The files to which the staged files of a member are links.
