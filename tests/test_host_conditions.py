@@ -40,7 +40,7 @@ def preload_conditions(workspace, compile_program):
 @pytest.mark.parametrize("stale_part", [".owner", "/output"])
 def test_job_outlasts_stale_file_handles(workspace, preload_conditions, stale_part):
     flag_path = workspace.directory / "is_stale"
-    workspace.environment |= {"STALE_FLAG": str(flag_path), "STALE_PART": stale_part}
+    workspace.environment |= {"STALE_FLAG": f"/proc/self/root{flag_path}", "STALE_PART": stale_part}
     job = start_table(workspace, format_numbered_table(40), "sh", "-c", "sleep 0.1; printf {x}")
     job.wait_for_saved_count(2)
     flag_path.touch()

@@ -40,6 +40,7 @@ MasterFile MasterFileReader::CompareFile(const ObservedFile& file, const std::st
                                                   : mark && mark->Covers(state, revision)};
   if (state.type != FileState::Type::kRegular) return master_file;
   master_file.path = path;
+  master_file.is_large = file.kind == ObservedFile::Kind::kData && state.size > kMaxDigestedInputSize;
   master_file.is_code = IsElfFile(state.path) || IsScript(state.path);
   if (file.kind == ObservedFile::Kind::kData) {
     master_file.has_same_contents = state.stamp == file.stamp || files_.ComputeDigest(state) == file.digest;
@@ -63,7 +64,9 @@ MasterFile MasterFileReader::ReadFile(const SiteFileComparator::Query& query, ui
       if (!candidate.path.empty() && (master_file.path.empty() || candidate.has_same_contents))
         master_file = std::move(candidate);
     }
-    if ((begin = path.find('/', begin) + 1) == 0) break;
+    const size_t end = path.find('/', begin);
+    if (end == std::string::npos) break;
+    begin = end + 1;
   }
   return master_file;
 }

@@ -40,9 +40,17 @@ uint64_t GetVersionDigest(const ObservedFile& file) {
 }
 
 std::string DescribeOtherContents(const std::string& site, const std::string& name,
-                                  const MasterFile& master_file) {
-  return fmt::format("{} has other contents at site {} than {}on the master's host", name, site,
-                     master_file.is_same_path ? "" : master_file.path + " ");
+                                  const MasterFile& master_file, const std::string* other_site = nullptr) {
+  const std::string other_version =
+      other_site != nullptr
+          ? "at site " + *other_site
+          : (master_file.is_same_path ? "" : master_file.path + " ") + "on the master's host";
+  if (master_file.is_large)
+    return fmt::format(
+        "{} has another size or modification time at site {} than {} (copy a file above 1 GiB with `rsync "
+        "-t`)",
+        name, site, other_version);
+  return fmt::format("{} has other contents at site {} than {}", name, site, other_version);
 }
 
 }  // namespace
@@ -183,11 +191,9 @@ std::optional<SiteFileComparator::Difference> SiteFileComparator::CompareFile(
                   ? fmt::format("{} exists at site {}, but not {}", name, record.site, other_location)
                   : fmt::format("{} exists {}, but not at site {}", name, other_location, record.site)};
   }
-  if (other_site != nullptr)
-    return Difference{name, fmt::format("{} has other contents at site {} than at site {}", name, record.site,
-                                        *other_site)};
-  if (master_file->path.empty() || master_file->has_same_contents) return std::nullopt;
-  return Difference{name, DescribeOtherContents(record.site, name, *master_file)};
+  if (other_site == nullptr && (master_file->path.empty() || master_file->has_same_contents))
+    return std::nullopt;
+  return Difference{name, DescribeOtherContents(record.site, name, *master_file, other_site)};
 }
 
 SiteFileComparator::Comparison SiteFileComparator::CompareRecord(const LoggedObservation& record,

@@ -16,6 +16,7 @@ struct MasterFile {
   std::string path;  // Empty if it has no such regular file.
   bool is_same_path = true;
   bool has_same_contents = false;
+  bool is_large = false;  // Its digest is that of its size and modification time.
   bool is_code = false;
   bool is_written_by_job = false;
 };
