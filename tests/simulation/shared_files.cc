@@ -1,5 +1,7 @@
 #include "shared_files.h"
 
+#include <utility>
+
 namespace metacomm::simulation {
 
 const std::vector<std::string>& SharedFiles::BeginExecution(uint64_t execution_id, uint64_t unit_id,
