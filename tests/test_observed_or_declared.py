@@ -223,3 +223,37 @@ def test_declared_directory_of_another_site_equals_the_masters(workspace):
         workspace, format_numbered_table(3), "sh", "-c", f"cat {rain}", configuration=configuration
     )
     assert list_column(job, "stdout") == ["1"] * 3
+
+
+def test_unit_may_start_its_own_linked_program(workspace):
+    source = """
+    #include <metacomm.h>
+    #include <stdlib.h>
+    static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+      return *(int*)result = system("./model helper");
+    }
+    int main(int argument_count, char** arguments) {
+      if (argument_count > 1) return 0;
+      return mc_run_ensemble(
+          &(mc_ensemble){.unit_count = 2, .result_type = MPI_INT, .compute_result = compute_result});
+    }
+    """
+    workspace.run_command("mpicc.metacomm", workspace.write_file("model.c", source), "-o", "model")
+    job = workspace.run_job("./model", options=["--workers", 1])
+    assert "not observed" not in str(job.get_status()["warnings"])
+
+
+def test_added_worker_that_cannot_be_observed_does_not_end_the_job(workspace, compile_program):
+    barrier = f"/proc/self/root{workspace.directory}/barrier"
+    script = f"until [ {{x}} = 0 -o -e {barrier} ]; do sleep 0.02; done"
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}], order="id")
+    job = start_table(workspace, format_numbered_table(3), "sh", "-c", script, configuration=configuration)
+    job.wait_for_saved_count(1)
+    prefix = describe_site(compile_program, "denied")["command_prefix"]
+    program = (job.output_directory / "table_program").read_text().split()
+    worker = workspace.run_command(
+        *prefix, "metacomm", "worker", "--job", "output", "--", *program, expected_status=None
+    )
+    assert worker.returncode != 0 and "cannot be observed" in worker.stderr
+    workspace.write_file("barrier", "")
+    job.wait_for_exit()

@@ -1,5 +1,6 @@
 #include "ensemble/identity/process_code.h"
 
+#include <fmt/format.h>
 #include <link.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -66,7 +67,7 @@ bool IsUserFile(const fs::path& path) {
 // Whether the process has mapped a file with the name of `path` that has since been replaced.
 bool IsMappedFileDeleted(const fs::path& path) {
   std::error_code error;
-  const std::string suffix = " " + fs::weakly_canonical(path, error).string() + " (deleted)";
+  const std::string suffix = fmt::format(" {} (deleted)", fs::weakly_canonical(path, error).native());
   std::ifstream mappings("/proc/self/maps");
   for (std::string line; std::getline(mappings, line);) {
     if (line.ends_with(suffix)) return true;
@@ -190,8 +191,14 @@ bool ProcessCode::UpdateFingerprint() {
     if (!fingerprint_.contains(kArgumentsComponent)) AddCommand();
     AddLibraries();
   }
-  if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty())
+  if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty()) {
+    // A host that was added to the job must not end it.
+    if (Observer::GetInstance().is_added_worker()) {
+      ProcessRecord::Attach().SetExitReason(ExitReason::kRejected);
+      throw Error(ErrorCode::kInvalidArgument, refusal);
+    }
     fingerprint_[kConflictComponent] = refusal;
+  }
   if (ensemble_.describe_code) {
     for (const auto& [name, value] : ensemble_.describe_code()) fingerprint_[name] = value;
   }

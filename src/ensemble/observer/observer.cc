@@ -132,12 +132,7 @@ void Observer::Start(Scope scope) {
   try {
     const JobDescription job = ParseJobDescription(ReadFile(job_directory + "/" + kJobFile));
     StartInJob(scope, job);
-    // A host that was added to the job must not end it.
-    if (const std::string refusal = GetRefusal();
-        !refusal.empty() && std::stoul(GetEnvironmentVariable("METACOMM_RANK")) >= job.GetWorldSize()) {
-      ProcessRecord::Attach().SetExitReason(ExitReason::kRejected);
-      throw Error(ErrorCode::kInvalidArgument, refusal);
-    }
+    is_added_worker_ = ParseNumber<Rank>(GetEnvironmentVariable("METACOMM_RANK")) >= job.GetWorldSize();
   } catch (const std::exception& error) {
     LogMessage(error.what());
     _exit(2);
@@ -192,6 +187,9 @@ std::string Observer::StartTracer(const TracerOptions& options) {
   if (const std::optional<std::string> reason = ReadFileIfExists(options.unobservable_path))
     return reason->empty() ? "a program cannot be traced" : *reason;
   LeaveCommandTracer();
+  // A unit may start a linked program, such as its own. The unit's observer would refuse a call of ptrace.
+  if (ProcessFile(options.thread_id, "status").GetNumber("TracerPid", 10) != 0)
+    return "another process traces the rank";
   void* memory =
       mmap(nullptr, sizeof(ObserverPage), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) ThrowSystemError("mmap");

@@ -40,6 +40,7 @@ class Observer {
   const std::string& inactive_reason() const { return inactive_reason_; }
   // Returns the message that ends the run if units are neither observed nor declared, or an empty string.
   std::string GetRefusal() const;
+  bool is_added_worker() const { return is_added_worker_; }
   bool has_declared_side_effects() const { return has_declared_side_effects_; }
   // See DeclaredInputs::TakeNewVersions.
   std::vector<ObservedFile> TakeNewDeclaredInputs();
@@ -114,6 +115,7 @@ class Observer {
   ObserverPage* page_ = nullptr;
   std::string site_name_;
   std::string wrapper_failure_;  // Why a process of the wrapper is not traced.
+  bool is_added_worker_ = false;
   bool has_declared_side_effects_ = false;
   bool is_in_declared_attempt_ = false;
   std::unique_ptr<HostFiles> declared_files_;
