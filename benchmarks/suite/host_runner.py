@@ -184,8 +184,10 @@ def run_on_hosts(job: Job, options: Options, kills: list[Kill]) -> RunRecord:
             run.run_job(format_program(job, options, trace_path), kills)
         replicas = [run.directories[host] for host in REPLICA_HOSTS]
         run.record.status = json.loads(subprocess.check_output([metacomm, "status", replicas[0], "--json"]))
+        # A stopped replica of a manual site cannot ask the other holders.
+        prefix = ["env", "METACOMM_ALLOW_OUTDATED=1"]
         for directory in replicas:
-            run_verifier([metacomm, "verify", directory])
-        run_verifier([*format_program(job, options, None), f"--verify={replicas[0]}/holders/0"])
+            run_verifier([*prefix, metacomm, "verify", directory])
+        run_verifier([*prefix, *format_program(job, options, None), f"--verify={replicas[0]}/holders/0"])
         run.record.executions = read_executions(trace_path)
     return run.record

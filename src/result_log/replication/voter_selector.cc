@@ -166,13 +166,11 @@ bool VoterSelector::NeedsCopy(HolderIndex index) const {
   // A replaced master would make an empty disk look like a witness of its outdated log.
   if (!IsQuorumConfirmed()) return false;
   if (index < kVoterCount || holder_set.HasIndex(index)) return true;
-  return 1 + std::ranges::count_if(
-                 followers_.entries(),
-                 [&](const auto& entry) {
-                   return (streamer_.IsStarted(entry.first) || holder_set.voters.contains(entry.first)) &&
-                          !NeedsReplacement(entry.first);
-                 }) <
-         kVoterCount;
+  const size_t follower_copy_count = std::ranges::count_if(followers_.entries(), [&](const auto& entry) {
+    return (streamer_.IsStarted(entry.first) || holder_set.voters.contains(entry.first)) &&
+           !NeedsReplacement(entry.first);
+  });
+  return 1 + follower_copy_count < kVoterCount;
 }
 
 }  // namespace metacomm
