@@ -21,6 +21,8 @@ from .results import Results
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
+CALL_MIRROR_TIMEOUT_SECONDS = 30
+
 
 def read_file_stamp(path: Path) -> tuple[int, int] | None:
     try:
@@ -75,6 +77,10 @@ def wait_for_rows(session: Session, check: ScriptCheck, row_count: int, must_sta
                 if progress["saved_count"]:
                     check.check_unit(refused_row)
                 return
+            # A log that replicas have restored may arrive before its call, which may have other rows.
+            is_first_result = progress["saved_count"] and not next_check_time
+            if is_first_result and not first_epoch and session.client.send_request("get_epoch")[0] > 1:
+                next_check_time = poll_time + CALL_MIRROR_TIMEOUT_SECONDS
             # A job that accepts changes may still replace the saved results.
             if progress["saved_count"] and poll_time >= next_check_time and not session.accepts_changes:
                 # A saved unit becomes a reference only once its context has a verdict.

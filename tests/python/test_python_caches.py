@@ -141,7 +141,10 @@ def get_parent_id(dies):
     return os.abort() if dies else SCALE and os.getppid()
 """
     workspace.write_file("basin.py", source)
-    workspace.write_file("job.toml", 'max_attempts = 1\n[[site]]\nname = "lab"\nworkers = 1\n')
+    # The script's own process has another parent.
+    workspace.write_file(
+        "job.toml", 'max_attempts = 1\nresult_tolerance = inf\n[[site]]\nname = "lab"\nworkers = 1\n'
+    )
     run_script("""
         import basin
 
