@@ -18,7 +18,7 @@ PYTEST := METACOMM_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) METACOMM_PREFIX
   $(PYTHON) -m pytest --numprocesses $(PYTEST_WORKER_COUNT) --durations 10
 CMAKE_OPTIONS += $(if $(wildcard $(BUILD_DIRECTORY)/CMakeCache.txt),,-G Ninja)
 
-.PHONY: all-end-to-end-tests bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
+.PHONY: bug-cases build build-cross build-portable build-s390x build-tests clean demo dependencies end-to-end-tests install lint packages portable sanitize test unit-tests test-portable test-s390x
 .NOTPARALLEL:
 
 build:
@@ -65,10 +65,6 @@ end-to-end-tests: build-tests build-cross
 
 bug-cases: build-tests
 	$(PYTEST) --numprocesses $(CASE_WORKER_COUNT) tests/cases/test_bug_cases.py
-
-# Includes the tests of test-s390x and test-portable.
-all-end-to-end-tests: build-tests build-cross build-s390x build-portable
-	METACOMM_S390X_GATEWAY=$(S390X_GATEWAY) METACOMM_OLD_COMPILERS=$(OLD_COMPILERS) $(PYTEST)
 
 build-s390x: dependencies
 	JOB_COUNT=$(JOB_COUNT) scripts/build_s390x_gateway.sh $(BUILD_DIRECTORY)/s390x

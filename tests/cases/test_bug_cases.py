@@ -1,4 +1,4 @@
-"""Runs each script in bugs/. If it fails or has changed, it also runs as a control, without its trigger (CONTROL=1).
+"""Runs each script in bugs/, and one that fails or has changed also without its trigger (CONTROL=1).
 
 A script exits with 0 (pass), 1 (failure) or 2 (set-up error). The line "# Expected failure: open" marks a bug
 that is not fixed: the script must then report a failure. With "# Expected failure: race", it may also pass.
@@ -37,7 +37,7 @@ def create_python_environment(directory, interpreter, prefix):
 
 @pytest.fixture(scope="session")
 def public_directory(prefix):
-    """The installation and two Python environments, where the users of the cases in privacy/ can read them."""
+    """The installation and two Python environments, which the users of the cases in privacy/ can read."""
     with tempfile.TemporaryDirectory(prefix="metacomm-cases.") as name:
         directory = Path(name)
         directory.chmod(0o755)

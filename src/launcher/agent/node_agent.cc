@@ -48,7 +48,7 @@ struct NodeAgent::Process {
   uint8_t successor_count = 0;      // See ProcessRecord::BeginSuccessor.
   bool is_requested_start = false;  // A gateway has asked for this rank.
   bool is_waiting_for_mode = false;
-  bool is_idle_spare = false;       // A spare gateway that has not been needed yet.
+  bool is_idle_spare = false;  // A spare gateway that has not been needed yet.
   std::unique_ptr<ProcessRecord> record;
   std::optional<HolderSlot> holder_slot;
   std::vector<std::unique_ptr<OutputPipe>> pipes;  // Standard output, then standard error.
