@@ -56,6 +56,7 @@ def describe_site(workspace, launcher, executable):
         "link_listen_address": LINK_ADDRESS,
         "transport": "shm",
         "abi": "ppc32",
+        "unobserved": {"inputs": [workspace.write_file("declared_input", "")], "side_effects": True},
         "slurm": {"submit_host": HOSTS[0], "options": ["--time=10"]},
     }
 
@@ -112,6 +113,7 @@ def test_each_key_is_applied_or_refused(workspace, program, launcher):
     job_directory = workspace.directory / variables["METACOMM_JOB_DIRECTORY"]
     assert job_directory.is_relative_to(all_settings["directory"]) == ("directory" in site)
     assert re.search(r'"transport": *"shm"', (job_directory / "job.json").read_text())
+    assert "declared_input" in (job_directory / "job.json").read_text()
 
     gateway = find_site_process(workspace, "metacomm gateway")
     assert (gateway.environ()["METACOMM_HOST"] == HOSTS[1]) == ("gateway_hosts" in site)

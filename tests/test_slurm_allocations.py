@@ -19,7 +19,11 @@ def write_configuration(workspace, *options, site_settings=None, **slurm_setting
     site = {"name": "batch", "launcher": "slurm", "workers": 2, "address": "127.0.0.1", "slurm": slurm}
     sites = assign_ports([{"name": "home", "workers": 0}, site | (site_settings or {})])
     return workspace.write_configuration(
-        sites, max_attempts=1, checkpoint_interval="100ms", notify=get_notify_command(workspace)
+        sites,
+        max_attempts=1,
+        checkpoint_interval="100ms",
+        notify=get_notify_command(workspace),
+        ignored_paths=[workspace.directory / "slow"],  # It only delays members.
     )
 
 
