@@ -6,6 +6,64 @@ import re
 
 from harness import SOURCE_DIRECTORY
 
+# These files of src/ read or describe a format of an earlier release.
+OLD_FORMAT_READERS = {
+    "bindings/python/stored_call.h",
+    "ensemble/checkpoint/checkpoint_inputs.cc",
+    "ensemble/input/input_spool.cc",
+    "ensemble/observer/input_file_monitor.h",
+    "ensemble/protocol/checkpoint_messages.h",
+    "export/run_results.cc",
+    "launcher/ownership/run_selection.cc",
+    "launcher/takeover/holder_directory.cc",
+    "result_log/reader/stored_runs.cc",
+    "result_log/state/context_history.h",
+    "result_log/state/log_lineage.cc",
+    "result_log/state/record_type.h",
+    "table/input/logged_table.h",
+    "table/input/table_job.h",
+    "table/member/checkpoint_archive.cc",
+    "table/member/checkpoint_archive.h",
+    "table/member/staging/file_cache.cc",
+    "wire/directory_layout.h",
+    "wire/job_description.h",
+    "wire/result_batch.h",
+    "wire/result_cost.h",
+    "wire/run_identity.cc",
+}
+# These still have a second code path for an earlier release's run (journal/upgrade.md). Do not add any.
+OLD_RELEASE_CODE_PATHS = {
+    "bindings/python/call_files.h",
+    "bindings/python/call_master.cc",
+    "bindings/python/call_matcher.h",
+    "bindings/python/call_store.h",
+    "bindings/python/call_worker.cc",
+    "ensemble/ensemble.h",
+    "ensemble/master/contexts/failed_contexts.h",
+    "ensemble/master/experiment_guard.cc",
+    "ensemble/master/generations/input_hasher.cc",
+    "ensemble/master/input_file_guard.cc",
+    "ensemble/master/input_file_guard.h",
+    "ensemble/master/job_reconciliation.cc",
+    "ensemble/observer/logged_inputs.h",
+    "table/member/table_resume.cc",
+    "table/member/table_setup.cc",
+    "table/output/output_declaration.h",
+}
+# These include a header of src/upgrade/.
+UPGRADE_CALLERS = {
+    "bindings/python/call_client.cc",
+    "bindings/python/call_files.cc",
+    "ensemble/master/experiment_guard.cc",
+    "ensemble/master/generations/revision_checker.cc",
+    "ensemble/master/input_file_guard.cc",
+    "ensemble/master/requested_steering.cc",
+    "ensemble/master/result_type_selector.cc",
+    "launcher/config/placement.cc",
+    "launcher/takeover/command_queue.cc",
+    "table/member/table_resume.cc",
+}
+
 
 def get_documented_directories():
     text = (SOURCE_DIRECTORY / "docs/architecture.md").read_text()
@@ -72,3 +130,26 @@ def test_python_package_has_no_import_cycle():
                     )
     assert set().union(*imports.values()) <= imports.keys()
     graphlib.TopologicalSorter(imports).prepare()
+
+
+def find_sources_outside_upgrade(pattern):
+    """Returns the paths, relative to src/, of the files other than tests that match `pattern`."""
+    root = SOURCE_DIRECTORY / "src"
+    return {
+        str(path.relative_to(root))
+        for path in root.rglob("*")
+        if path.suffix in (".h", ".cc")
+        and not path.stem.endswith(("_test", "_fuzz"))
+        and not path.is_relative_to(root / "upgrade")
+        # A phrase may span two lines of a comment.
+        and re.search(pattern, re.sub(r"\n\s*//", "", path.read_text()))
+    }
+
+
+def test_only_listed_files_name_an_earlier_release():
+    pattern = r"(?<![\d.])0\.[1-9]\.\d(?!\.?\d)|[Rr]eleases? 0\.\d|[Ee]arlier release|Legacy|legacy_|_legacy"
+    assert find_sources_outside_upgrade(pattern) == OLD_FORMAT_READERS | OLD_RELEASE_CODE_PATHS
+
+
+def test_only_listed_files_call_the_upgrade_module():
+    assert find_sources_outside_upgrade('#include "upgrade/') == UPGRADE_CALLERS

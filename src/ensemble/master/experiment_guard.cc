@@ -10,6 +10,7 @@
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
 #include "upgrade/pending_rewrites.h"
+#include "upgrade/unobserved_results.h"
 
 namespace metacomm {
 
@@ -49,7 +50,8 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     }
   }
   const JobRecord job = ReconcileJob(state.job, ensemble, differences);
-  if (ensemble.compare_unobserved_inputs && files_.HasLegacyResults())
+  if (ensemble.compare_unobserved_inputs &&
+      upgrade::HasUnobservedResults(state, files_.monitor().unobserved_sites()))
     std::ranges::move(ensemble.compare_unobserved_inputs(state.job->attributes),
                       std::back_inserter(differences));
   if (!differences.empty() && !revisions_.accepts_master_changes())

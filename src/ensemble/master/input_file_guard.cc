@@ -4,11 +4,11 @@
 
 #include <cstring>
 
-#include "ensemble/identity/legacy_files.h"
 #include "ensemble/master/contexts/failed_contexts.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/declared_files.h"
 #include "ensemble/observer/observer.h"
+#include "upgrade/unobserved_results.h"
 
 namespace metacomm {
 
@@ -72,15 +72,12 @@ const Fingerprint& InputFileGuard::GetStoredFingerprint(const std::string& site)
 }
 
 std::vector<std::string> InputFileGuard::CompareLegacyArgumentFiles(Fingerprint& fingerprint) const {
-  if (monitor_.unobserved_sites().empty() && !IsLegacyLog()) return {};
-  const Fingerprint digests = DigestLegacyArgumentFiles(context_.output_directory, GetStoredFingerprint(""));
+  if (monitor_.unobserved_sites().empty() && !upgrade::HasOnlyUnobservedResults(log_.state())) return {};
+  const Fingerprint digests =
+      upgrade::DigestArgumentFiles(context_.output_directory, GetStoredFingerprint(""), ComputeFileDigest);
   std::vector<std::string> differences = ListDifferences(GetStoredFingerprint(""), digests);
   if (differences.empty()) fingerprint.insert(digests.begin(), digests.end());
   return differences;
-}
-
-bool InputFileGuard::IsLegacyLog() const {
-  return log_.state().observation_position == 0 && !log_.state().saved_units.empty();
 }
 
 std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObservation& record,
@@ -99,7 +96,7 @@ std::optional<std::string> InputFileGuard::CompareStagedFile(const LoggedObserva
 
 std::vector<std::string> InputFileGuard::ListChangedLegacyFiles() const {
   const Fingerprint& stored = GetStoredFingerprint("");
-  Fingerprint current = ReadLegacyCode(context_.output_directory).digests;
+  Fingerprint current = upgrade::ReadInstalledCodeDigests(context_.output_directory);
   for (const auto& [component, value] : stored) {
     const std::string name =
         component.substr(component.starts_with(kModulePrefix) ? strlen(kModulePrefix) : 0);
@@ -184,8 +181,8 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   record.revision = state.generations.GetRevision();
   if (std::exchange(initial_files_revision_, record.revision) != record.revision) {
     std::vector<ObservedFile> files = initial_files_;
-    if (IsLegacyLog() && !state.generations.SelectUnitsOfRevision(state.saved_units, record.revision).empty())
-      files.push_back({ObservedFile::Kind::kUnobserved, kLegacyReason});
+    if (upgrade::NeedsUnobservedRecord(state))
+      files.push_back({ObservedFile::Kind::kUnobserved, upgrade::kUnobservedReason});
     Comparison comparison = AddMasterFiles(std::move(files));
     if (!comparison.differences.empty()) return comparison;
   }

@@ -39,21 +39,12 @@ class InputFileGuard {
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 
-  // Whether an earlier release has computed results of the current revision.
-  bool HasLegacyResults() const {
-    const auto reason = monitor_.unobserved_sites().find("");
-    return IsLegacyLog() || (reason != monitor_.unobserved_sites().end() && reason->second == kLegacyReason);
-  }
-
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileComparator& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed.
   std::vector<std::string> ListWarnings() const;
 
  private:
-  // The log has it as the reason why such results were not observed.
-  static constexpr const char* kLegacyReason = "an earlier release has computed them";
-
   // Compares the files whose digests release 0.2.0 has stored in the master's fingerprint.
   std::vector<std::string> ListChangedLegacyFiles() const;
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
@@ -65,8 +56,6 @@ class InputFileGuard {
   Comparison AddRecord(LoggedObservation record, const InputFileMonitor::BatchContext& context = {});
   // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
-  // Whether an earlier release has computed all saved results.
-  bool IsLegacyLog() const;
   void IndexRecord(const LoggedObservation& record);
 
   const ProcessContext& context_;

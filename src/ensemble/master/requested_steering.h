@@ -7,13 +7,6 @@ namespace metacomm {
 
 LogDirectory GetLogDirectory(const std::string& output_directory);
 
-// Whether the directory has a control.json of release 0.1.0 or 0.2.0, and not a user's file of that name.
-bool HasControlFile(const std::string& output_directory);
-
-// Returns commands with the effect of the control.json of release 0.1.0 or 0.2.0, if the directory has one.
-// Their ids are 0. Throws kInvalidArgument if the file is malformed.
-std::vector<SteeringCommand> ReadControlFile(const std::string& output_directory);
-
 // Returns the committed state as the queued commands would change it. It reads no record of the log.
 SteeringState ReadRequestedSteering(const std::string& output_directory);
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "datatype/field_attributes.h"
-#include "result_log/reader/result_reader.h"
+#include "upgrade/missing_records.h"
 
 namespace metacomm {
 namespace {
@@ -69,11 +69,9 @@ bool HaveSameStructure(const TypePtr& left, const TypePtr& right) {
 TypePtr MakeUndeterminedType() { return Type::MakeRecord({}); }
 
 ResultTypeSelector::ResultTypeSelector(ResultLog& log, const std::string& log_directory) : log_(log) {
-  const LogState& state = log.state();
-  if (state.saved_units.empty() || ParseType(state.job->result_type)->id() != MakeUndeterminedType()->id())
-    return;
-  // Up to release 0.3.0, results were saved before the type was decided.
-  SetType(ResultReader(GetPosixFileSystem(), log_directory).ReadResult(state.saved_units.front()).type_id);
+  if (const auto type_id =
+          upgrade::FindUnrecordedResultType(log.state(), log_directory, MakeUndeterminedType()->id()))
+    SetType(*type_id);
 }
 
 void ResultTypeSelector::SetType(uint64_t type_id) {

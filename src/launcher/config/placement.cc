@@ -6,6 +6,7 @@
 
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
+#include "upgrade/stored_hosts.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -32,23 +33,6 @@ HostList AssignHosts(HostList stored, const HostList& eligible, const HostList& 
   for (const std::string& host : preferred) {
     const auto unused = std::ranges::find(hosts, "");
     if (unused != hosts.end() && !ContainsHost(hosts, host)) *unused = host;
-  }
-  return hosts;
-}
-
-// Before release 0.4.0, a description had only addresses. Those are the hosts, unless they are
-// `site_address`.
-std::string GetHostOfAddress(const SocketAddress& address, const std::string& site_address,
-                             const HostList& configured_hosts, size_t index) {
-  return address.host == site_address && index < configured_hosts.size() ? configured_hosts[index]
-                                                                         : address.host;
-}
-
-HostList ListReplicaHosts(const JobDescription& stored, const Config& config) {
-  HostList hosts = stored.replica_hosts;
-  for (size_t index = hosts.size(); index < stored.replicas.size(); ++index) {
-    hosts.push_back(GetHostOfAddress(stored.replicas[index], stored.sites[stored.origin_site].address,
-                                     config.replica_hosts, index));
   }
   return hosts;
 }
@@ -85,11 +69,7 @@ void KeepGatewayIndices(const SiteDescription& stored, SiteConfig& site) {
   // `address` and `public_addresses` belong to the gateway hosts in the order of the file.
   if (site.gateway_hosts.empty() || !site.public_addresses.empty() || !site.address.empty()) return;
   const HostList configured_hosts = JoinHosts(site.gateway_hosts, site.spare_gateway_hosts);
-  HostList stored_hosts = stored.gateway_hosts;
-  for (size_t index = stored_hosts.size(); index < stored.gateways.size(); ++index) {
-    stored_hosts.push_back(
-        GetHostOfAddress(stored.gateways[index].site_address, stored.address, configured_hosts, index));
-  }
+  HostList stored_hosts = upgrade::ListGatewayHosts(stored, configured_hosts);
   const HostList site_hosts = JoinHosts(configured_hosts, site.hosts);
   const HostList regular_hosts =
       AssignHosts(stored_hosts, site.has_named_gateway_hosts ? site.gateway_hosts : site_hosts,
@@ -111,8 +91,8 @@ void KeepReplicaIndices(const JobDescription& stored, Config& config) {
   const HostList& named_hosts = config.named_replica_hosts;
   // That includes the master's host, which may have been a replica's, and then has one of the copies.
   const HostList eligible = JoinHosts(JoinHosts(config.replica_hosts, site.gateway_hosts), site.hosts);
-  HostList hosts =
-      AssignHosts(ListReplicaHosts(stored, config), eligible, config.replica_hosts, kMaximumReplicaCount);
+  HostList hosts = AssignHosts(upgrade::ListReplicaHosts(stored, config.replica_hosts), eligible,
+                               config.replica_hosts, kMaximumReplicaCount);
   for (const std::string& host : named_hosts) {
     const auto unnamed = std::find_if(hosts.rbegin(), hosts.rend(), [&](const std::string& other) {
       return !ContainsHost(named_hosts, other);
@@ -146,7 +126,7 @@ Config LoadStoredConfig(const Path& job_directory) {
   if (HasEmulatedHosts(config))
     BindEmulatedSites(std::filesystem::exists(parent / "testbed") ? parent : Path(job.origin_directory),
                       config);
-  const HostList replica_hosts = ListReplicaHosts(job, config);
+  const HostList replica_hosts = upgrade::ListReplicaHosts(job, config.replica_hosts);
   KeepStoredIndices(job, config);
   if (config.sites[config.master_site].launcher != LauncherKind::kLocal) config.replica_hosts = replica_hosts;
   config.replica_count = job.replicas.size();

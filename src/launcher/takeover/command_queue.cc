@@ -5,6 +5,7 @@
 #include "launcher/config/placement.h"
 #include "launcher/takeover/holder_directory.h"
 #include "launcher/takeover/holder_query.h"
+#include "upgrade/control_file.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -26,12 +27,9 @@ uint64_t AddToQueue(const LogDirectory& directory, SteeringCommand command) {
 }
 
 void ImportControlFile(const Path& holder_directory, bool has_settings) {
-  if (!HasControlFile(holder_directory)) return;
-  for (const SteeringCommand& command : ReadControlFile(holder_directory)) {
+  upgrade::ConvertControlFile(holder_directory, [&](const SteeringCommand& command) {
     if (has_settings || command.retry) AddToQueue(GetLogDirectory(holder_directory), command);
-  }
-  if (std::filesystem::remove(holder_directory / kControlFile))
-    GetPosixFileSystem().SyncDirectory(holder_directory);
+  });
 }
 
 HolderAnswer QueryOwnReplicas(const Path& output_directory, HolderQuery query) {

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
-#include "ensemble/identity/legacy_files.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "result_log/reader/result_reader.h"
 #include "result_log/reader/verification.h"
@@ -16,6 +15,7 @@
 #include "table/member/staging/file_cache.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/table_update.h"
+#include "upgrade/unobserved_results.h"
 
 namespace metacomm {
 namespace {
@@ -33,18 +33,17 @@ std::optional<StoredTable> LoadPreviousTable(const std::string& output_directory
   }
 }
 
-void UpdateLegacyCode(const TableJob* legacy_job, const std::string& output_directory) {
-  LegacyCode code{.paths = ReadLegacyCode(output_directory).paths};
-  if (legacy_job != nullptr) {
-    for (const InstalledFile& installed : legacy_job->definition.command_files.installed) {
-      if (installed.name != kExecutableComponent) code.paths[installed.name] = installed.file.source_path;
-    }
+// Returns the paths of the installed code other than the executable, by component name.
+std::map<std::string, std::string> ListInstalledCode(const TableJob& job) {
+  std::map<std::string, std::string> paths;
+  for (const InstalledFile& installed : job.definition.command_files.installed) {
+    if (installed.name != kExecutableComponent) paths[installed.name] = installed.file.source_path;
   }
-  for (const auto& [name, path] : code.paths) {
-    if (access(path.c_str(), R_OK) == 0)
-      code.digests[name] = InputFileDescriber().DescribeFile(path, name).sha256.substr(0, 16);
-  }
-  if (!code.paths.empty()) WriteLegacyCode(output_directory, code);
+  return paths;
+}
+
+std::string DigestInstalledFile(const std::string& path) {
+  return InputFileDescriber().DescribeFile(path, path).sha256.substr(0, 16);
 }
 
 RangeSet FindChangedRows(const TableJob& job, const TableJob* previous,
@@ -337,7 +336,9 @@ void InstallTableJob(const TableJob& job, const std::string& output_directory,
   if (previous != nullptr)
     added_checks = GetResultChecks(job.definition).Subtract(GetResultChecks(previous->definition));
   if (state) {
-    UpdateLegacyCode(state->observation_position == 0 ? previous : nullptr, output_directory);
+    std::map<std::string, std::string> code_paths;
+    if (previous != nullptr && state->observation_position == 0) code_paths = ListInstalledCode(*previous);
+    upgrade::UpdateInstalledCode(output_directory, code_paths, DigestInstalledFile);
     update = PlanRowUpdate(job, previous, *state, output_directory, options);
     added_checks = ListAddedChecks(job, state->job->attributes).value_or(added_checks);
     // Reading the results needs a table with the log's rows.

@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "upgrade/missing_records.h"
+
 namespace metacomm {
 namespace {
 
 // In place of a site's name, in the FingerprintRecord of the latest revision that --recompute has begun.
 constexpr const char* kRecomputationName = "/recompute";
 constexpr const char* kEnvironmentComponent = "environment";
-// Releases up to 0.3.0 have shifted the epoch, which has 41 bits, by 16 bits instead of 20.
-constexpr uint64_t kMinGenerationId = uint64_t{1} << 59;
 
 }  // namespace
 
@@ -62,20 +62,7 @@ void RevisionChecker::BeginRevision() {
 bool RevisionChecker::IsRecomputedRevision(uint32_t environment_id) const {
   if (const FingerprintRecord* record = FindRecord(kRecomputationName))
     return record->components.at(kEnvironmentComponent) == std::to_string(environment_id);
-  // Release 0.3.0 has no such record. With --recompute from the first start, it had nothing to discard.
-  if (GetRevision() == 1) {
-    const FingerprintRecord* master = FindRecord("");
-    return log_.state().did_previous_launch_recompute && master != nullptr && master->acceptance_id != 0;
-  }
-  // Otherwise it has discarded the earlier outcomes in a generation of their own.
-  const GenerationHistory& history = log_.state().generations;
-  const RangeSet& saved_units = log_.state().saved_units;
-  return history.SelectUnitsOfRevision(saved_units, GetRevision()) == saved_units &&
-         std::ranges::any_of(history.generations(), [&](const Generation& generation) {
-           const GenerationRecord& record = generation.record;
-           return record.revision == GetRevision() && record.id < kMinGenerationId &&
-                  record.request_id == 0 && !record.discarded_units.empty();
-         });
+  return upgrade::InferRecomputedRevision(log_.state());
 }
 
 void RevisionChecker::RecordRecomputation(uint32_t environment_id) {
