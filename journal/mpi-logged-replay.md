@@ -33,6 +33,9 @@ Pessimistic logging of each call's outcome, and the declaration `stateless_worke
   thread has communicated. A loop that polls still hangs, because a program may poll for as long as it likes.
 - When a stateless worker's sends complete is not logged. Its first task has no earlier send to test, and its later ones do, so
   such an event would not fit after a gap.
+- Release 0.4.0 omitted a task that an undeclared message and then a collective operation followed. That message may end a
+  generation, or be a reply that says so, and a replay without the task would not receive the reply. So the task now stays. In
+  the history with lost hosts, a replay after 20 generations ran 23 tasks; its table now has `stop_tags`.
 
 `result_messages` still holds back the parts of an answer. That is declared, and lets the parts name their process.
 

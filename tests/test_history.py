@@ -11,7 +11,13 @@ from history.checkpoint_scenario import CHECKPOINT_CHECKS, CheckpointScenario
 from history.ensemble_checks import ENSEMBLE_CHECKS
 from history.message_checks import MESSAGE_CHECKS
 from history.record import find_violations
-from history.reissue_checks import REISSUE_CHECKS, check_answers, check_success, check_whole_answers
+from history.reissue_checks import (
+    REISSUE_CHECKS,
+    check_answers,
+    check_only_last_tasks_run_again,
+    check_success,
+    check_whole_answers,
+)
 from history.reissue_host_scenario import run_reissue_host_scenario
 from history.scenarios import run_ensemble_scenario, run_message_scenario, run_reissue_scenario
 from history.takeover_scenario import TAKEOVER_CHECKS, TakeoverScenario
@@ -76,6 +82,13 @@ def test_reissue_history_with_complete_replays_has_every_answer(workspace, compi
 def test_reissue_history_with_lost_hosts_keeps_every_promise(workspace, compile_program, seed):
     client = compile_program("history/reissue_client.c")
     assert_no_violations(run_reissue_host_scenario(workspace, client, seed), REISSUE_CHECKS)
+
+
+def test_reissue_history_without_stop_tags_repeats_one_task_per_generation(workspace, compile_program):
+    client = compile_program("history/reissue_client.c")
+    history = run_reissue_host_scenario(workspace, client, FIRST_SEED, declares_stop_tag=False)
+    checks = [check_answers, check_whole_answers, check_only_last_tasks_run_again, check_success]
+    assert_no_violations(history, checks)
 
 
 @pytest.mark.parametrize("seed", SEEDS[:3])

@@ -20,15 +20,28 @@ def check_whole_answers(history):
             yield f"{answer} mixes two processes"
 
 
-def check_no_answered_task_runs_again(history):
-    """A process that started after an answer arrived does not execute its task."""
+def find_repeated_executions(history):
+    """Yields the executions by processes that started after the task's answer had arrived."""
     answer_times = {answer.task: answer.time for answer in history.select("answer")}
     start_times = {event.process: event.time for event in history.select("rank_start")}
     timeout = history.get_last("scenario").reissue_timeout
     for execution in history.select("execution"):
         # Its replay may have been on the way for some time.
         if answer_times.get(execution.task, float("inf")) + 3 * timeout < start_times[execution.process]:
-            yield f"{execution} repeats an answered task"
+            yield execution
+
+
+def check_no_answered_task_runs_again(history):
+    for execution in find_repeated_executions(history):
+        yield f"{execution} repeats an answered task"
+
+
+def check_only_last_tasks_run_again(history):
+    """Without stop_tags, the message that ends a generation may be a reply to the rank's last task in it."""
+    last_tasks = {(event.rank, event.generation): event.task for event in history.select("task")}
+    for execution in find_repeated_executions(history):
+        if execution.task not in last_tasks.values():
+            yield f"{execution} repeats an answered task that was not the rank's last of its generation"
 
 
 def check_restart_bound(history):

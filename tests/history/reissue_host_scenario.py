@@ -6,12 +6,12 @@ from harness import wait_until
 from simulated_hosts import HOSTS, SimulatedHosts
 
 from history.record import History, record_event
-from history.scenarios import REISSUE_TABLE, REISSUE_TIMEOUT
+from history.scenarios import GENERATION_END_TAG, REISSUE_TABLE, REISSUE_TIMEOUT
 
 FAULTS = ["freeze", "reboot", "empty_disk"]
 
 
-def run_reissue_host_scenario(workspace, client, seed):
+def run_reissue_host_scenario(workspace, client, seed, declares_stop_tag=True):
     """Each fault hits a host with two workers, and perhaps a gateway. The job must go on without it."""
     generator = random.Random(seed)
     directory = workspace.directory / "history"
@@ -22,7 +22,7 @@ def run_reissue_host_scenario(workspace, client, seed):
         [client, seed],
         site={"workers": 2 * len(HOSTS), "transport": generator.choice(["tcp", "shm"])},
         reissue_timeout=f"{REISSUE_TIMEOUT}s",
-        mpi_reissue=REISSUE_TABLE,
+        mpi_reissue=REISSUE_TABLE | ({"stop_tags": [GENERATION_END_TAG]} if declares_stop_tag else {}),
     )
 
     def get_generation():

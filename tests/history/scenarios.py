@@ -13,6 +13,7 @@ from history.value_model import ABIS
 WORKERS_PER_SITE = 3
 REISSUE_TIMEOUT = 3
 MAX_ATTEMPTS = 3
+GENERATION_END_TAG = 3
 REISSUE_TABLE = {
     "stateless_workers": True,
     "task_tags": [1],
@@ -166,7 +167,9 @@ def run_reissue_scenario(workspace, client, seed, duration, is_stateless=True):
     generator = random.Random(seed)
     table = REISSUE_TABLE | {"stateless_workers": is_stateless}
     if generator.random() < 0.5:
-        table |= {"persistent_tags": [3], "persistent_broadcasts": True}
+        table |= {"persistent_tags": [GENERATION_END_TAG], "persistent_broadcasts": True}
+    elif is_stateless:
+        table |= {"stop_tags": [GENERATION_END_TAG]}
     configuration, site_names = write_configuration(
         workspace,
         generator,
