@@ -52,14 +52,17 @@ def test_restarted_master_has_a_large_input_or_is_refused(workspace, program, re
 @pytest.mark.parametrize("redirection, expected_status", [("< input", 0), ("cat input |", 2)])
 def test_new_master_reads_further_than_the_lost_one(workspace, program, redirection, expected_status):
     size = 3 << 20
-    paths = [hold_unit(workspace), workspace.write_file("skips_input", "")]
+    hold_path = hold_unit(workspace)
+    skip_path = workspace.write_file("skips_input", "")
     hosts = SimulatedHosts(workspace, "ssh", program)
     arguments = ["--config", hosts.configuration, "--", *program]
     start_job_with_input(workspace, redirection, size, hosts.get_output_directory(ORIGIN), *arguments)
     hosts.wait_for_takeover_availability(ORIGIN)
+    # The first master is past its wrapper. The next one may start before kill_host returns.
+    skip_path.unlink()
+    assert not (workspace.directory / "sizes").exists()
     hosts.kill_host(ORIGIN, loses_disk=True)
-    for path in paths:
-        path.unlink()
+    hold_path.unlink()
     status = hosts.wait_for_exit(HOSTS[-1], [expected_status])
     if expected_status == 0:
         assert set(read_sizes(workspace)) == {size}
