@@ -40,8 +40,12 @@ def preload_conditions(workspace, compile_program):
 @pytest.mark.parametrize("stale_part", [".owner", "/output"])
 def test_job_outlasts_stale_file_handles(workspace, preload_conditions, stale_part):
     flag_path = workspace.directory / "is_stale"
-    workspace.environment |= {"STALE_FLAG": f"/proc/self/root{flag_path}", "STALE_PART": stale_part}
-    job = start_table(workspace, format_numbered_table(40), "sh", "-c", "sleep 0.1; printf {x}")
+    workspace.environment |= {"STALE_FLAG": str(flag_path), "STALE_PART": stale_part}
+    # The preloaded library tests flag_path in members too, which would make it their input.
+    sites = [{"name": "local", "workers": 2}]
+    configuration = workspace.write_configuration(sites, ignored_paths=[flag_path.name])
+    command = ["sh", "-c", "sleep 0.1; printf {x}"]
+    job = start_table(workspace, format_numbered_table(40), *command, configuration=configuration)
     job.wait_for_saved_count(2)
     flag_path.touch()
     time.sleep(3)
