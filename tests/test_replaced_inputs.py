@@ -161,7 +161,7 @@ def test_module_that_changes_during_a_run_is_refused(workspace, change):
     workspace.write_file("first/depth.py" if change == "shadowed" else module, "print(4)")
     hold.unlink()
     job.wait_for_exit(2)
-    assert ("the new file first " if change == "shadowed" else "/depth.py") in job.read_output()
+    assert "/depth.py" in job.read_output()
     assert set(list_column(job, "stdout", "--status", "saved")) == {"3\n"}
 
 

@@ -362,7 +362,24 @@ void CodeView::AddInput(const ObservedFile& file, bool is_rank) {
   }
 }
 
+bool CodeView::IsCodeSearch(const ObservedFile& file) {
+  if (file.kind != Kind::kTestedPath) return false;
+  const std::string path = (fs::path(file.GetFilePath()) / "").lexically_normal().parent_path();
+  if (std::ranges::count(search_directories_, path) > 0 || path.ends_with("/site-packages")) return true;
+  if (!snapshot_) return false;
+  // The rules read a polled path again at the attempt's end, when a rebuild may have added or removed it.
+  try {
+    if (file.digest != 0) return IsDisplacing(*snapshot_, path);
+    const std::optional<Copy> copy = FindCopy(path);
+    return copy && IsChanged(*copy);
+  } catch (const fs::filesystem_error& error) {
+    LogMessage(error.what());
+    return false;
+  }
+}
+
 void CodeView::FinishReport(AttemptReport& report) {
+  std::erase_if(report.files, [&](const ObservedFile& file) { return IsCodeSearch(file); });
   const std::map<std::string, Copy> used_copies = std::exchange(used_copies_, {});
   const std::string later_path = std::exchange(later_path_, {});
   for (const auto& [path, copy] : used_copies) {

@@ -72,6 +72,9 @@ class CodeView {
   std::string GetUseMarkerPath(const Copy& copy) const;
   // Whether `path` is new code that a search path may select in place of the snapshot's.
   bool IsDisplacing(const CodeSnapshot& snapshot, const std::string& path);
+  // Whether `file` is a tested directory of a search path, or code whose change the snapshot hides. The code
+  // that units find is the input then, and not the existence of that path.
+  bool IsCodeSearch(const ObservedFile& file);
   std::optional<std::string> SelectLink(const std::string& path);
   std::optional<std::string> SelectDirectory(const Request& request, const Copy& copy);
   std::string PrepareExecutable(const Copy& copy) const;

@@ -72,9 +72,12 @@ void SiteFileComparator::SetRevision(uint32_t revision) {
 // A directory that contains the job's own is no installation, whatever programs it has.
 void SiteFileComparator::AddInstallationPrefixes(const LoggedObservation& record) {
   for (const ObservedFile& file : record.files) {
-    if (file.kind != Kind::kProgram && file.kind != Kind::kModule) continue;
+    const bool is_code = file.kind == Kind::kProgram || file.kind == Kind::kModule;
+    // The interpreter of a virtual environment is a link, often to the system's.
+    if (!is_code && (file.kind != Kind::kData || !file.path.ends_with("/pyvenv.cfg"))) continue;
     HasComponent(GetName(file), [&](std::string_view prefix, std::string_view name) {
-      if (IsCodeDirectory(name) && !(options_.working_directory + '/').starts_with(prefix) &&
+      if ((is_code ? IsCodeDirectory(name) : name == "pyvenv.cfg") &&
+          !(options_.working_directory + '/').starts_with(prefix) &&
           state_.installation_prefixes.size() < kMaxInstallationPrefixCount)
         state_.installation_prefixes.emplace(prefix);
       return false;
