@@ -20,7 +20,9 @@ def test_long_member_starts_before_its_turn(workspace, order):
 
 def test_stall_timeout_stops_the_job_and_fails_no_member(workspace):
     marker = workspace.directory / "outage"
-    configuration = workspace.write_configuration([{"name": "home", "workers": 2}], stall_timeout="1s")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 2}], stall_timeout="1s", ignored_paths=[marker]
+    )
     script = f"sleep 0.1; test ! -e {marker} && echo {{x}}"
     arguments = (workspace, format_numbered_table(60), "sh", "-c", script)
     job = start_table(*arguments, configuration=configuration)
