@@ -255,7 +255,9 @@ def test_declared_system_replaces_that_of_the_file(workspace):
 def test_geotiff_output_has_north_at_the_top_or_is_refused(workspace):
     expected = gdal.Open(str(write_grid(workspace.directory / "grids/expected.tif", None, values=abs(DEPTH))))
     grid = xarray.DataArray(abs(DEPTH), {"y": [400075, 400045, 400015], "x": 500015 + 30 * numpy.arange(4)})
-    sources = {name: workspace.directory / f"grids/{name}.nc" for name in ("transposed", "uneven", "series")}
+    names = ("transposed", "uneven", "series", "time_last")
+    sources = {name: workspace.directory / f"grids/{name}.nc" for name in names}
+    grid.expand_dims(time=[0, 1], axis=2).to_netcdf(sources["time_last"])
     grid[::-1].T.to_netcdf(sources["transposed"])
     grid.assign_coords(x=[0, 1, 2, 4]).to_netcdf(sources["uneven"])
     grid[0].drop_vars("y").to_netcdf(sources["series"])
@@ -267,6 +269,8 @@ def test_geotiff_output_has_north_at_the_top_or_is_refused(workspace):
     for arguments, expected_text in [
         ("export --output x.tif", "--fields with one of transposed, uneven"),
         ("export --fields uneven --output x.tif", "needs a regular grid"),
+        ("export --fields time_last --output x.tif", "in the last two dimensions"),
+        ("summarize --field time_last --output x.tif", "in the last two dimensions"),
         ("export --fields series --output x.tif", "only maps"),
         ("summarize --field series --output x.tif", "only maps"),
         ("summarize --field transposed,uneven --output x.tif", "different grids"),

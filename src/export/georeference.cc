@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
@@ -150,10 +151,12 @@ Georeference ReadGeoreference(RunResults& results, uint64_t unit_id, size_t vari
       GetCommonAttribute(results, variable_index, kReferenceSystemAttribute),
       ParseGridTransform(GetCommonAttribute(results, variable_index, kGridTransformAttribute))};
   std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
-  std::erase_if(coordinate_indices, [&](size_t index) {
-    return ClassifyMapAxis(results.job_layout().variables()[index]) == MapAxis::kNone;
-  });
-  if (coordinate_indices.size() < 2) return georeference;
+  std::set<MapAxis> classified_axes;
+  for (const size_t index : coordinate_indices)
+    classified_axes.insert(ClassifyMapAxis(results.job_layout().variables()[index]));
+  classified_axes.erase(MapAxis::kNone);
+  georeference.has_coordinates = classified_axes.size() == 2;
+  if (!georeference.has_coordinates) return georeference;
   results.reader().ScanResults(RangeSet::Of(unit_id), [&](uint64_t, const StoredResult& result) {
     const ResultLayout& layout = results.GetLayout(result.type_id);
     VariableParts parts;
@@ -177,7 +180,6 @@ Georeference ReadGeoreference(RunResults& results, uint64_t unit_id, size_t vari
     }
     if (axes.size() < 2) return;
     const CoordinateGrid &x = axes[MapAxis::kX], &y = axes[MapAxis::kY];
-    georeference.has_coordinates = true;
     georeference.has_axes = x.values.size() > 1 && y.values.size() > 1 &&
                             x.row_stride * x.column_stride == 0 && y.row_stride * y.column_stride == 0;
     if (!georeference.transform) georeference.transform = FitTransform(x, y, *grid);

@@ -14,7 +14,7 @@ MapAxis ClassifyMapAxis(const ResultVariable& coordinate);
 struct Georeference {
   std::string reference_system;            // As kReferenceSystemAttribute; may be empty.
   std::optional<GridTransform> transform;  // Absent unless the cells form a regular grid.
-  bool has_coordinates = false;            // It has x and y, although they may be irregular.
+  bool has_coordinates = false;            // It has x and y, which may give no regular grid.
   bool has_axes = false;  // x and y are the coordinates of the two dimensions, with two or more values each.
 
   bool operator==(const Georeference&) const = default;

@@ -118,8 +118,8 @@ GeotiffFile::GeotiffFile(std::string path, const GeotiffDescription& description
   std::optional<GridTransform> transform = description.georeference.transform;
   if (!transform && description.georeference.has_coordinates) {
     throw Error(ErrorCode::kInvalidArgument,
-                "GeoTIFF needs a regular grid, but the coordinates are uneven or give no cell size; write a "
-                ".nc file");
+                "GeoTIFF needs a regular grid in the last two dimensions, but x and y are uneven, give no "
+                "cell size, or lie along other dimensions; write a .nc file");
   }
   if (transform) {
     auto& [x, x_per_column, x_per_row, y, y_per_column, y_per_row] = *transform;
