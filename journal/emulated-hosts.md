@@ -21,6 +21,8 @@ not rehearse those faults.
 - SIGSTOP to each process left 30 of a host's 32 workers alive. They are traced, and with the tracer stopped only the thread that
   takes the signal stops; the progress thread kept sending heartbeats. Each thread now gets its own signal.
 - Takeover was off, because it inferred from the port numbers whether the holders' ports existed.
+- A `Pool` waited for ever after a kill of the master's host without `duration`, also when started again: the script survives, but nothing
+  copied results to its output directory. That host now returns once the job has computed the script's calls.
 
 ## Limits
 

@@ -14,6 +14,7 @@
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 #include "result_log/reader/log_location.h"
 #include "wire/directory_layout.h"
 
@@ -55,12 +56,24 @@ std::optional<int> FindReplicaOutcome(const Path& output_directory) {
   return exit_status;
 }
 
+// A Python script reads its results in the output directory, and only then adds calls or ends the job.
+bool IsWaitingForScript(const Path& output_directory) {
+  if (!std::filesystem::exists((output_directory / kFirstCallFile).parent_path())) return false;
+  return std::ranges::any_of(ListLocalHolders(output_directory), [](const Path& directory) {
+    const HolderState state = ReadHolderState(directory);
+    if (!state.has_live_master || state.IsStandby() || !IsHolderLive(directory)) return false;
+    const auto status = ConvertOrDefault<JobStatus>(ReadJsonFile(directory / kMasterStatusFile));
+    return status.unit_count > 0 && status.saved_count + status.failed_count >= status.unit_count;
+  });
+}
+
 // Returns the job's exit status if it has ended meanwhile.
 std::optional<int> AwaitOrigin(const Path& output_directory, const EmulatedHosts& hosts,
                                const FileDescriptor& signals) {
   LogMessage("the emulated host of this command is down; `metacomm status` shows the job meanwhile");
   std::optional<int> exit_status = FindReplicaOutcome(output_directory);
   for (; !exit_status && hosts.IsDown(GetHostName()); exit_status = FindReplicaOutcome(output_directory)) {
+    if (IsWaitingForScript(output_directory)) hosts.RestoreHosts({GetHostName()});
     if (PollSignal(signals) == 0) continue;
     RunCommand({GetExecutablePath(), "cancel", output_directory}, "", kCancelTimeout);
     exit_status = kExitInterrupted;

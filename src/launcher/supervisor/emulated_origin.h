@@ -7,7 +7,7 @@
 namespace metacomm {
 
 // Calls RunJob in a child on that emulated host, and repeats it when the host has returned, as a user would.
-// The host returns at the latest when the job has ended elsewhere.
+// The host returns at the latest when the job has ended elsewhere, or waits for its Python script.
 int RunJobOnEmulatedOrigin(RunOptions options);
 
 }  // namespace metacomm
