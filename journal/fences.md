@@ -35,6 +35,9 @@ Wrong guesses along the way:
   refuses to replace its report was run again, and failed: 56 of 60 were saved.
 - Deleting the rule that kills a second appender. An append is not repeatable, so the first execution must keep the file, whereas a token
   would let the copy displace it. The rule stays.
+- Starting the 20 s anew in each execution. A dead host's token stays running, so every later execution of the unit waited, after a retry too. In
+  allocations of 15 s, two such units had not ended after 100 s. An ended execution now stores its wait in its token, and the
+  next one continues it: that job takes 47 s. The tokens' times would do too, but would need the hosts' clocks to agree.
 
 ## Test
 

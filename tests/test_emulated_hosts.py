@@ -119,6 +119,23 @@ def test_allocations_expire_and_are_renewed(rehearsal):
     rehearsal.finish_job()
 
 
+def test_writer_of_a_lost_host_ends_in_allocations_shorter_than_the_fence_timeout(rehearsal, workspace):
+    fcntl.flock(rehearsal.gate, fcntl.LOCK_EX)
+    site = {"name": "home", "emulate_hosts": {"cores": 1}, "emulate_batch": {"time_limit": "12s"}}
+    depth_path = workspace.directory / "depth"
+    script = f"exec > {depth_path}; flock --shared {rehearsal.gate.name} echo {{row}}"
+    rehearsal.job = workspace.start_job(
+        *["sh", "-c", script],
+        configuration=workspace.write_configuration([site]),
+        options=["--table", workspace.write_file("rows.csv", "row\n7\n")],
+    )
+    wait_until(depth_path.exists)
+    rehearsal.kill_hosts(role="host", duration="1s")
+    rehearsal.open_gate()
+    rehearsal.job.wait_for_exit(timeout=2 * DEFAULT_TIMEOUT)
+    assert depth_path.read_text() == "7\n"
+
+
 @pytest.mark.parametrize("batch", [None, BATCH])
 def test_job_ends_in_the_output_directory_although_the_masters_host_never_returns(rehearsal, batch):
     job = rehearsal.start_job(batch)

@@ -30,7 +30,8 @@ std::string GetTokenName(const FenceKey& key) { return fmt::format("{}.{}", key.
 std::string GetTokenPath(const FenceKey& key) { return GetTokenDirectory(key) + '/' + GetTokenName(key); }
 
 std::string FormatToken(const FenceToken& token) {
-  return fmt::format("{} {} {} {}", token.generation, token.epoch, token.site, static_cast<int>(token.state));
+  return fmt::format("{} {} {} {} {}", token.generation, token.epoch, token.site,
+                     static_cast<int>(token.state), token.wait_duration / 1ms);
 }
 
 // Opening the directory makes an NFS client revalidate its cached entries, including the missing ones.
@@ -71,8 +72,9 @@ std::optional<FenceToken> FenceLinks::ReadToken(const FenceKey& key) {
     return FenceToken{.generation = UINT64_MAX, .state = FenceToken::State::kFinished};
   if (!text) return std::nullopt;
   FenceToken token;
-  int state = 0;
-  std::istringstream(*text) >> token.generation >> token.epoch >> token.site >> state;
+  int state = 0, wait_milliseconds = 0;
+  std::istringstream(*text) >> token.generation >> token.epoch >> token.site >> state >> wait_milliseconds;
+  token.wait_duration = wait_milliseconds * 1ms;
   token.state = static_cast<FenceToken::State>(state);
   return token;
 }

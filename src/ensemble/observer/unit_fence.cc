@@ -53,6 +53,8 @@ bool UnitFence::TakeToken(const std::string& path, Directory& directory, FileAcc
     if (access == FileAccess::kExtend && (!last || last->state == FenceToken::State::kReleased)) break;
     // The master still expects the epoch of an execution that has failed.
     if (last && last->generation == token_.generation) token_.epoch = std::max(token_.epoch, last->epoch);
+    // Otherwise a dead host's token would block every execution that is ended within kFenceTimeout.
+    directory.wait_duration = last && last->state != FenceToken::State::kRunning ? last->wait_duration : 0s;
     const FenceStore::Creation creation = store_.CreateToken({path, unit_id_, index}, token_);
     if (creation == FenceStore::Creation::kCreated) directory.own_index = index;
     directory.is_unusable = creation == FenceStore::Creation::kFailed;
@@ -61,7 +63,8 @@ bool UnitFence::TakeToken(const std::string& path, Directory& directory, FileAcc
 }
 
 bool UnitFence::HaveEarlierExecutionsEnded(const std::string& path, Directory& directory, TimePoint now) {
-  if (!directory.wait_deadline) directory.wait_deadline = now + kFenceTimeout;
+  if (!directory.wait_deadline) directory.wait_deadline = now + kFenceTimeout - directory.wait_duration;
+  directory.wait_duration = kFenceTimeout - std::max(*directory.wait_deadline - now, Duration());
   const uint32_t own_index = directory.own_index.value_or(0);
   for (uint32_t index = own_index; index-- > 0;) {
     const std::optional<FenceToken> token = store_.ReadToken({path, unit_id_, index});
@@ -91,6 +94,12 @@ bool UnitFence::AdmitAccess(const std::string& path, FileAccess access, TimePoin
   return !is_outranked_;
 }
 
+void UnitFence::StoreEnding(const std::string& path, const Directory& directory) {
+  FenceToken token = token_;
+  token.wait_duration = directory.wait_duration;
+  if (directory.own_index) store_.ReplaceToken({path, unit_id_, *directory.own_index}, token);
+}
+
 std::optional<uint32_t> UnitFence::Finish(bool has_side_effects) {
   // A write through a duplicated descriptor is seen only in the file's state at the end.
   for (auto& [path, directory] : directories_) {
@@ -102,9 +111,7 @@ std::optional<uint32_t> UnitFence::Finish(bool has_side_effects) {
     return is_outranked_ ? std::nullopt : std::optional<uint32_t>(0);
   }
   token_.state = FenceToken::State::kFinished;
-  for (const auto& [path, directory] : directories_) {
-    if (directory.own_index) store_.ReplaceToken({path, unit_id_, *directory.own_index}, token_);
-  }
+  for (const auto& [path, directory] : directories_) StoreEnding(path, directory);
   // Either this or the next token's execution sees the other.
   return IsOutranked() ? std::nullopt : std::optional(token_.epoch);
 }
@@ -114,8 +121,8 @@ void UnitFence::Release() {
   for (const auto& [path, directory] : directories_) {
     if (directory.own_index == 0 && token_.epoch == kFirstFenceEpoch) {
       store_.RemoveToken({path, unit_id_, 0});
-    } else if (directory.own_index) {
-      store_.ReplaceToken({path, unit_id_, *directory.own_index}, token_);
+    } else {
+      StoreEnding(path, directory);
     }
   }
   directories_.clear();

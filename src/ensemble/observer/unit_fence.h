@@ -29,6 +29,8 @@ struct FenceToken {
   uint32_t epoch = kFirstFenceEpoch;
   uint16_t site = 0;
   State state = State::kRunning;
+  // Once it has ended: the earlier tokens had then been outranked for at least this long.
+  Duration wait_duration{};
 };
 
 struct FenceKey {
@@ -81,6 +83,7 @@ class UnitFence {
   struct Directory {
     std::optional<uint32_t> own_index;
     std::optional<TimePoint> wait_deadline;  // For the earlier tokens.
+    Duration wait_duration{};                // See FenceToken.
     bool has_access = false;
     bool is_unusable = false;  // It cannot store a token.
   };
@@ -95,6 +98,7 @@ class UnitFence {
   // Returns false if there is a blocker. For kExtend, it takes a token only to replace another.
   bool TakeToken(const std::string& path, Directory& directory, FileAccess access);
   bool HaveEarlierExecutionsEnded(const std::string& path, Directory& directory, TimePoint now);
+  void StoreEnding(const std::string& path, const Directory& directory);
 
   FenceStore& store_;
   const uint64_t unit_id_;

@@ -56,6 +56,29 @@ TEST_F(UnitFenceTest, SuspendedExecutionDelaysTheNextByTheTimeoutAndLosesItsResu
   EXPECT_FALSE(second_.IsOutranked());
 }
 
+TEST_F(UnitFenceTest, WaitsOfEndedExecutionsAddUpToTheTimeout) {
+  ASSERT_TRUE(Overwrite(first_));
+  second_.GrantEpoch(2);
+  EXPECT_FALSE(Overwrite(second_));
+  now_ += kFenceTimeout - 1s;
+  EXPECT_FALSE(Overwrite(second_));
+  second_.Release();
+  UnitFence third = MakeFence(2), retry = MakeFence(2, 9);
+  EXPECT_FALSE(Overwrite(third));
+  now_ += 1s - 1ms;
+  EXPECT_FALSE(Overwrite(third));
+  now_ += 1ms;
+  EXPECT_TRUE(Overwrite(third));
+  EXPECT_EQ(third.Finish(true), 2);
+  EXPECT_TRUE(Overwrite(retry));
+
+  // A running execution gets the whole timeout, whatever it has waited for.
+  UnitFence last = MakeFence(1, 10);
+  EXPECT_FALSE(Overwrite(last));
+  now_ += kFenceTimeout - 1ms;
+  EXPECT_FALSE(Overwrite(last));
+}
+
 TEST_F(UnitFenceTest, FailureAndTemporaryFilesLeaveNoToken) {
   ASSERT_TRUE(Overwrite(first_));
   first_.Release();
