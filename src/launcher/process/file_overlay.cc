@@ -120,6 +120,7 @@ fs::path FileOverlay::SelectPath(const fs::path& original, Access access) {
         (access == Access::kAppend && !is_new))
       return original;
     entry = copies_.emplace(original, CreateCopy(original, access)).first;
+    if (access == Access::kUpdate && !is_new) unused_copies_.insert(entry->second.path);
   }
   Copy& copy = entry->second;
   if (access == Access::kReplace || access == Access::kRenameSource || access == Access::kSetEntry) {
@@ -145,7 +146,12 @@ void FileOverlay::KeepAppendedText(const fs::path& path, std::string_view text) 
   if (kept_text.size() < kMaxKeptTextSize) kept_text += text;
 }
 
-void FileOverlay::ApplyChanges(Scope scope, const OpenFiles& open_files) {
+void FileOverlay::RecordDescriptorUse(const fs::path& path, bool is_write) {
+  if (unused_copies_.erase(path) != 0 && is_write) rewritten_copies_.insert(path);
+}
+
+std::map<fs::path, fs::path> FileOverlay::ApplyChanges(Scope scope, const OpenFiles& open_files) {
+  std::map<fs::path, fs::path> discarded_copies;
   for (const auto& [path, text] : appended_texts_) {
     if (scope == Scope::kAllChanges) std::ofstream(path, std::ios::app) << text;
   }
@@ -155,7 +161,10 @@ void FileOverlay::ApplyChanges(Scope scope, const OpenFiles& open_files) {
     const fs::file_status status = ReadEntryStatus(copy.path);
     std::error_code ignored;
     if (!fs::exists(status) && scope == Scope::kAllChanges) fs::remove(original, ignored);
-    if (!fs::exists(status) || fs::is_directory(status)) continue;
+    if (fs::is_directory(status)) continue;
+    if (scope != Scope::kAllChanges && (!copy.original_time || rewritten_copies_.contains(copy.path)))
+      discarded_copies.emplace(original, copy.path);
+    if (!fs::exists(status)) continue;
     if (copy.original_time && open_files.fixed_paths.contains(copy.path))
       throw Error(ErrorCode::kSystem,
                   "it has mapped " + original.string() + ", or a child has that open for an update");
@@ -164,8 +173,11 @@ void FileOverlay::ApplyChanges(Scope scope, const OpenFiles& open_files) {
             ? scope == Scope::kAllChanges && fs::last_write_time(copy.path) != copy.original_time
             : scope == Scope::kAllChanges || open_files.written_paths.contains(copy.path) ||
                   (scope == Scope::kMissingFiles && !fs::exists(ReadEntryStatus(original)));
-    if (is_applied) fs::rename(copy.path, original);
+    if (!is_applied) continue;
+    fs::rename(copy.path, original);
+    discarded_copies.erase(original);
   }
+  return discarded_copies;
 }
 
 }  // namespace metacomm

@@ -49,13 +49,19 @@ class FileOverlay {
 
   // Returns the path that the call must use instead of the absolute `path`, if any.
   std::optional<std::filesystem::path> RedirectPath(const std::filesystem::path& path, Access access);
+  std::filesystem::path ResolveLinks(const std::filesystem::path& path, bool follows_last_link) const;
   // Whether `source` is a directory that the replay has created. Its rename needs no redirection.
   bool RenameOwnDirectory(const std::filesystem::path& source, const std::filesystem::path& target);
   // Whether writes to the file at `path` must be suppressed. The first of them are kept for kAllChanges.
   bool IsAppended(const std::filesystem::path& path) const { return appended_texts_.contains(path); }
   bool has_appended_file() const { return !appended_texts_.empty(); }
   void KeepAppendedText(const std::filesystem::path& path, std::string_view text);
-  void ApplyChanges(Scope scope, const OpenFiles& open_files);
+  // Precedes a read or write of the open file at `path`.
+  void RecordDescriptorUse(const std::filesystem::path& path, bool is_write);
+  bool has_unused_copy() const { return !unused_copies_.empty(); }
+  // Returns the other copies, by their originals, unless they derive from the contents of those.
+  std::map<std::filesystem::path, std::filesystem::path> ApplyChanges(Scope scope,
+                                                                      const OpenFiles& open_files);
 
  private:
   struct Copy {
@@ -65,7 +71,6 @@ class FileOverlay {
   };
 
   bool IsExempt(const std::filesystem::path& path) const;
-  std::filesystem::path ResolveLinks(const std::filesystem::path& path, bool follows_last_link) const;
   // Returns `original` or the path of its copy.
   std::filesystem::path SelectPath(const std::filesystem::path& original, Access access);
   Copy CreateCopy(const std::filesystem::path& path, Access access);
@@ -73,6 +78,9 @@ class FileOverlay {
   const Options options_;
   std::map<std::filesystem::path, Copy> copies_;  // By the original's path, which has no links.
   std::map<std::filesystem::path, std::string> appended_texts_;
+  // Of the copies that were made for an update: those that were neither read nor written, and those that were
+  // written first, as Fortran does with a file that it replaces.
+  std::set<std::filesystem::path> unused_copies_, rewritten_copies_;
   std::set<std::filesystem::path> private_directories_;
   std::set<std::filesystem::path>
       own_paths_;  // The replay has really created these, and all that is below them.

@@ -21,6 +21,7 @@
 #include "ensemble/observer/tracer_process.h"
 #include "launcher/config/host.h"
 #include "launcher/process/file_overlay.h"
+#include "launcher/process/repeated_update_check.h"
 #include "mpi/reissue/replay_files.h"
 #include "wire/process_record.h"
 
@@ -28,6 +29,7 @@ namespace metacomm {
 namespace {
 
 using Access = FileOverlay::Access;
+using Use = RepeatedUpdateCheck::Use;
 
 // The calls with a path at which the observer does not stop.
 constexpr std::pair<FilteredCall, Access> kOtherPathCalls[] = {
@@ -134,6 +136,8 @@ FileOverlay::Options MakeOverlayOptions() {
 
 class ReplayTracer {
  public:
+  bool has_replay_ended() const { return update_check_.has_value(); }
+
   // Returns when no tracee is left.
   void TraceCalls() {
     for (int status = 0;;) {
@@ -165,7 +169,7 @@ class ReplayTracer {
     FileOverlay::Scope scope;
   };
 
-  // After the replay, each thread is detached at its next stop.
+  // After the replay and its check, each thread is detached at its next stop.
   void ContinueThread(pid_t thread_id, int signal_number = 0) {
     const bool stays_traced = overlay_ || threads_[thread_id].interrupted_call.is_writing();
     ptrace(stays_traced ? PTRACE_SYSCALL : PTRACE_DETACH, thread_id, nullptr, intptr_t{signal_number});
@@ -200,6 +204,7 @@ class ReplayTracer {
     } else {
       thread.interrupted_call.HandleCallEntry(stop);
       if (overlay_) BeginCall(thread_id, thread, stop);
+      if (update_check_ && update_check_->has_ended()) EndTracing();
     }
     if (!end_ || end_->thread_id != thread_id) ContinueThread(thread_id);
   }
@@ -209,7 +214,9 @@ class ReplayTracer {
       throw Error(ErrorCode::kSystem,
                   ReadProcessLink(thread_id, "exe").string() + " has another architecture");
     const auto descriptor = static_cast<int>(stop.arguments[0]);
-    if (overlay_->has_appended_file() && FindDescriptorUse(stop, descriptor) == DescriptorUse::kWrite)
+    if (update_check_ || overlay_->has_unused_copy()) RecordDescriptorUse(thread_id, stop);
+    if (!update_check_ && overlay_->has_appended_file() &&
+        FindDescriptorUse(stop, descriptor) == DescriptorUse::kWrite)
       return SuppressAppend(thread_id, thread, stop);
     const FilteredCall* call = FindFilteredCall(stop);
     std::vector<Access> accesses;
@@ -223,6 +230,7 @@ class ReplayTracer {
     paths.reserve(accesses.size());
     for (size_t index = 0; index < accesses.size(); ++index)
       paths.push_back(ReadPathArgument(thread_id, stop, *call, index));
+    if (update_check_ && !paths.empty()) return RecordPathUses(stop, *call, paths, accesses);
     if (paths.empty() || RequestEnd(thread_id, paths[0]) ||
         (call->operation == Operation::kRename && overlay_->RenameOwnDirectory(paths[0], paths[1])))
       return;
@@ -232,6 +240,43 @@ class ReplayTracer {
       if (path && !thread.redirection.Begin(thread_id, call->GetPathArgumentIndex(index), *path) &&
           errno != ESRCH)
         throw Error(ErrorCode::kSystem, "a call with the path " + paths[index] + " cannot be redirected");
+    }
+  }
+
+  void RecordDescriptorUse(pid_t thread_id, const SystemCallStop& stop) {
+    for (const uint64_t argument : {stop.arguments[0], stop.arguments[4]}) {  // mmap has the latter.
+      const auto descriptor = static_cast<int>(argument);
+      const DescriptorUse use = FindDescriptorUse(stop, descriptor);
+      const bool is_write = use == DescriptorUse::kWrite;
+      if (!is_write && use != DescriptorUse::kRead && use != DescriptorUse::kMap) continue;
+      const Path path = ReadProcessLink(thread_id, fmt::format("fd/{}", descriptor));
+      if (!update_check_) return overlay_->RecordDescriptorUse(path, is_write);
+      return update_check_->RecordUse(path, !is_write                        ? Use::kRead
+                                            : appended_paths_.contains(path) ? Use::kAppend
+                                                                             : Use::kWrite);
+    }
+  }
+
+  void RecordPathUses(const SystemCallStop& stop, const FilteredCall& call,
+                      const std::vector<std::string>& paths, const std::vector<Access>& accesses) {
+    if (paths[0] == mpi::kNewOutputPath) return EndTracing();
+    const Operation operation = call.operation;
+    // cp opens its target with these flags, to test for a directory.
+    const bool is_open = operation == Operation::kOpen &&
+                         (stop.arguments.at(call.argument_index + 1) & (O_PATH | O_DIRECTORY)) == 0;
+    for (size_t index = 0; index < paths.size(); ++index) {
+      const Access access = accesses[index];
+      const Path path = overlay_->ResolveLinks(paths[index], access <= Access::kChangeStatus);
+      if (access == Access::kAppend) appended_paths_.insert(path);
+      if (access == Access::kRenameSource ||
+          (is_open && (access == Access::kRead || access == Access::kReadLink)))
+        update_check_->RecordUse(path, Use::kRead);
+      std::error_code ignored;
+      const bool is_created =
+          (access == Access::kUpdate || access == Access::kAppend) && !std::filesystem::exists(path, ignored);
+      if (is_created || access == Access::kReplace || access == Access::kSetEntry ||
+          (access == Access::kRenameSource && operation == Operation::kRename))
+        update_check_->RecordUse(path, Use::kWrite);
     }
   }
 
@@ -283,13 +328,20 @@ class ReplayTracer {
         files.fixed_paths.insert(path);
       }
     }
-    overlay_->ApplyChanges(scope, files);
-    overlay_.reset();
+    update_check_.emplace(overlay_->ApplyChanges(scope, files));
+    if (update_check_->has_ended()) EndTracing();
     ContinueThread(rank_thread_id);
+  }
+
+  void EndTracing() {
+    update_check_.reset();
+    overlay_.reset();
   }
 
   std::unique_ptr<FileOverlay> overlay_ =
       std::make_unique<FileOverlay>(MakeOverlayOptions());  // Until the end.
+  std::optional<RepeatedUpdateCheck> update_check_;         // While it is set, no call is altered.
+  std::set<Path> appended_paths_;                           // Opened for that during the check.
   std::map<pid_t, Thread> threads_;
   std::optional<End> end_;  // It waits for the altered calls that have begun.
 };
@@ -301,14 +353,22 @@ void RunReplayTracer(pid_t rank_id, int socket, ProcessRecord& record) {
   const bool is_attached = ptrace(PTRACE_SEIZE, rank_id, nullptr, kDescendantTraceOptions) == 0 &&
                            ptrace(PTRACE_INTERRUPT, rank_id, nullptr, nullptr) == 0;
   SendMessage(socket, AsBytes(is_attached ? "" : fmt::format("ptrace failed: {}", std::strerror(errno))));
+  std::optional<ReplayTracer> tracer;
   try {
-    ReplayTracer().TraceCalls();
+    tracer.emplace().TraceCalls();
   } catch (const std::exception& error) {
-    fmt::print(
-        stderr,
-        "metacomm: rank {} was restarted, and its replay cannot keep a change of files private: {}; if "
-        "its tasks can be repeated, set stateless_workers = true in [mpi_reissue]\n",
-        GetEnvironmentVariable("METACOMM_RANK"), error.what());
+    const std::string rank = GetEnvironmentVariable("METACOMM_RANK");
+    if (tracer && tracer->has_replay_ended()) {
+      fmt::print(stderr,
+                 "metacomm: rank {} was restarted, and {}; if no other rank writes this rank's files, set "
+                 "observe = false, so that its replay writes them again\n",
+                 rank, error.what());
+    } else {
+      fmt::print(stderr,
+                 "metacomm: rank {} was restarted, and its replay cannot keep a change of files private: {}; "
+                 "if its tasks can be repeated, set stateless_workers = true in [mpi_reissue]\n",
+                 rank, error.what());
+    }
     record.SetMode(ProcessMode::kMpi);
     record.SetAborted();
   }

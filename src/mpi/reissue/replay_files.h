@@ -15,6 +15,9 @@ constexpr const char* kMovedReplayEndPath = "/proc/metacomm/end-after-move";
 // All changes, since the log has no event.
 constexpr const char* kEmptyReplayEndPath = "/proc/metacomm/end-without-events";
 
+// The same call with this path precedes its first new output, and ends the RepeatedUpdateCheck.
+constexpr const char* kNewOutputPath = "/proc/metacomm/new-output";
+
 // Beside the copy of a file that is only updated in place, a link with this suffix leads to the original.
 constexpr const char* kOriginalLinkSuffix = ".original-of-replay";
 

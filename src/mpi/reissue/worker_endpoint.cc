@@ -1,4 +1,6 @@
 // A worker: follows its replay, and then tells rank 0 the outcome of each call.
+#include <unistd.h>
+
 #include "mpi/common/process_exit.h"
 #include "mpi/datatype/portable_form.h"
 #include "mpi/reissue/answer_checker.h"
@@ -159,7 +161,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
 
   void EndReplay() {
     if (std::exchange(is_live_, true)) return;
-    if (std::getenv(kReplayTracerVariable) != nullptr) {
+    if (is_traced_) {
       EndFileRedirection(!welcome_.has_events ? kEmptyReplayEndPath
                          : welcome_.has_moved ? kMovedReplayEndPath
                                               : kReplayEndPath);
@@ -219,6 +221,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
     if (ReplayCall(lock, call, [&](const Event& logged) { checker_->CheckRepeatedOutput(logged, output); }) ||
         has_failed_)
       return false;
+    if (std::exchange(is_traced_, false)) std::ignore = access(kNewOutputPath, F_OK);
     checker_->CheckNewOutput(output);
     const bool is_partial = output.role == MessageRole::kResult && checker_->is_answer_partial();
     if (is_partial) envelope.transfer_id = 0;
@@ -307,6 +310,7 @@ class WorkerEndpoint final : public ReissueEndpoint {
   std::optional<uint64_t> blocked_position_;  // Of the latest header with events.
   TimePoint task_time_;
   bool is_live_ = false;
+  bool is_traced_ = std::getenv(kReplayTracerVariable) != nullptr;  // Until the first new output.
   bool has_failed_ = false;  // The calls that clean up after the fatal error are neither replayed nor logged.
   bool can_request_events_ = false;
   bool has_partial_answer_ = false;
