@@ -18,6 +18,7 @@ from ._function.process_version import ProcessVersion
 from ._function.unpacking import unpack_function
 from ._library import ComputeFunction, PrepareFunction, ReplaceFunction, check_status, library
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
+from ._source_lines import exempt_source_lines
 from ._template import write_template_request
 from ._values import BYTES, Encoder, Schema, make_decoder, make_encoder, parse_schema
 
@@ -174,6 +175,7 @@ def run_worker(runs_script: bool) -> NoReturn:
     sys.stdout.reconfigure(line_buffering=True)  # type: ignore[attr-defined]
     share_script_definitions()
     mark_module_searches()
+    exempt_source_lines()
     worker = Worker()
     callbacks = (
         PrepareFunction(worker.prepare_call),

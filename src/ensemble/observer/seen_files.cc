@@ -3,9 +3,11 @@
 #include <fcntl.h>
 
 #include <ctime>
+#include <filesystem>
 #include <thread>
 #include <utility>
 
+#include "base/checksum.h"
 #include "ensemble/observer/host_files.h"
 
 namespace metacomm {
@@ -28,6 +30,11 @@ void WaitForNextTick(Duration change_time) {
 uint64_t SeenFiles::ReadStamp(const Key& key) {
   const FileState file = ReadFileState(key.first, true);
   if (file.type == FileState::Type::kMissing) return 0;
+  if (key.second == Use::kStatus) {
+    std::error_code is_no_link;
+    const std::string target = std::filesystem::read_symlink(key.first, is_no_link);
+    return ComputeChecksum(AsBytes(target), file.type == FileState::Type::kRegular ? file.stamp : 1);
+  }
   return key.second == Use::kTest || file.type == FileState::Type::kOther ? 1 : file.stamp;
 }
 
@@ -51,13 +58,20 @@ void SeenFiles::OpenFile(const std::string& path, int flags) {
   if ((flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE) return AddKey({path, Use::kTest}, true);
   if ((flags & O_TRUNC) != 0 || ((flags & O_CREAT) != 0 && ReadStamp({path, Use::kTest}) == 0))
     written_paths_.insert(path);
+  // A log that the rank tests and then appends to would otherwise differ at each call.
+  if ((flags & O_ACCMODE) != O_RDONLY && stamps_.erase({path, Use::kStatus}) != 0) {
+    provisional_keys_.erase({path, Use::kStatus});
+    AddKey({path, Use::kTest}, true);
+  }
   // HDF5 opens an existing file for both before it truncates that.
   if ((flags & O_ACCMODE) != O_WRONLY) AddKey({path, Use::kRead}, (flags & O_ACCMODE) == O_RDWR);
 }
 
 void SeenFiles::RecordCall(Operation operation, const std::string& path, int flags) {
-  if (!path.starts_with('/') || ClassifyReadFile(path) == ObservedFile::Kind::kModule ||
-      path.find("/lib/python") != std::string::npos || is_exempt_(path))
+  // A Python file may be a model's parameter file.
+  const bool is_library = ClassifyReadFile(path) == ObservedFile::Kind::kModule && !path.ends_with(".py");
+  if (!path.starts_with('/') || is_library || path.find("/lib/python") != std::string::npos ||
+      is_exempt_(path))
     return;
   switch (operation) {
     case Operation::kOpen:
@@ -66,7 +80,8 @@ void SeenFiles::RecordCall(Operation operation, const std::string& path, int fla
     case Operation::kExecute:
       return OpenFile(path, O_RDONLY);
     case Operation::kReadStatus:
-      return AddKey({path, Use::kTest}, true);
+    case Operation::kReadLink:
+      return AddKey({path, Use::kStatus}, true);
     case Operation::kCreateDirectory:
     case Operation::kSymbolicLink:
     case Operation::kLink:

@@ -14,7 +14,7 @@ namespace metacomm {
 
 class SeenFiles {
  public:
-  // `is_exempt` selects the paths that are ignored, besides modules.
+  // `is_exempt` selects the paths that are ignored, besides libraries and installed packages.
   explicit SeenFiles(std::function<bool(const std::string&)> is_exempt) : is_exempt_(std::move(is_exempt)) {}
 
   // Precedes the system call. `path` is the new one of a rename or a link, and `flags` are those of open(2).
@@ -28,7 +28,11 @@ class SeenFiles {
   bool needs_attempt_end() const { return !written_paths_.empty() || !provisional_keys_.empty(); }
 
  private:
-  enum class Use : uint8_t { kTest, kRead };  // Of a tested path, only the existence counts.
+  enum class Use : uint8_t {
+    kTest,    // Only the existence counts.
+    kStatus,  // So do the size and times of a regular file, and the target of a link.
+    kRead,
+  };
   using Key = std::pair<std::string, Use>;
 
   static uint64_t ReadStamp(const Key& key);

@@ -38,7 +38,7 @@ enum class Operation : uint8_t {
   kReadStatus,
   kSymbolicLink,  // The target is argument 0.
   kLink,
-  kReadLink,  // It has a path too, but only CodeView needs it.
+  kReadLink,  // It has a path too, but only CodeView and SeenFiles need it.
   kLockFile,
   kLockRange,
   kFork,

@@ -506,6 +506,8 @@ class Tracer {
     const auto& arguments = stop.arguments;
     switch (call.operation) {
       case Operation::kReadLink:
+        if (page_.records_seen_files && page_.searching_thread_id != thread_id)
+          RecordSeenPath(thread_id, stop, call, ReadPathArgument(thread_id, stop, call, 0));
         if (UsesCodeView() && !IsRankThread(thread_id))
           HandleViewedPathCall(thread_id, tracee, stop, call, ReadPathArgument(thread_id, stop, call, 0));
         return;
