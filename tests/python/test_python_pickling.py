@@ -294,6 +294,24 @@ def test_generic_function_and_attribute_of_a_cached_one_reach_the_workers(run_sc
     """)
 
 
+def test_class_of_the_script_may_have_a_cached_property(run_script):
+    run_script("""
+        import functools, metacomm
+
+        class Basin:
+            @functools.cached_property
+            def area(self):
+                return AREA
+
+            def simulate(self, rain):
+                return rain * self.area
+
+        with metacomm.Pool(workers=1) as pool:
+            for AREA in (7, 8):
+                assert pool.map(Basin().simulate, [0, 1]) == [0, AREA]
+    """)
+
+
 def test_checkpoint_digest_changes_with_writes_but_not_with_reads(workspace, run_script):
     source = "import functools\nclass Basin:\n    area = functools.cached_property(lambda self: 5)\n"
     workspace.write_file("basin.py", source)

@@ -97,6 +97,13 @@ def find_names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
     return frozenset(variables), frozenset(modules)
 
 
+def reduce_cached_property(value: Any) -> Any:
+    """Before Python 3.12, it has a lock. Returns NotImplemented for any other value."""
+    if type(value) is not functools.cached_property or "lock" not in vars(value):
+        return NotImplemented
+    return type(value), (value.func,), {key: item for key, item in vars(value).items() if key != "lock"}
+
+
 class SequenceStateError(TypeError):
     """A function advances a random generator or an iterator, of which each worker would have a copy."""
 
@@ -145,6 +152,10 @@ class DigestPickler(cloudpickle.CloudPickler):
     def compute_digest(self, value: Any) -> str:
         self.dump(value)
         return self.hash.hexdigest()
+
+    def reducer_override(self, value: Any) -> Any:
+        reduction = reduce_cached_property(value)
+        return super().reducer_override(value) if reduction is NotImplemented else reduction
 
     def add_script_definition(self, definition: Any) -> None:
         if is_script_definition(definition) and "." not in definition.__qualname__:

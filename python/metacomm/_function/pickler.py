@@ -22,6 +22,7 @@ from .digests import (
     is_generic_function,
     is_importable,
     is_script_function,
+    reduce_cached_property,
 )
 from .unpacking import make_cached_function, register_implementations
 
@@ -66,7 +67,7 @@ class DefinitionPickler(cloudpickle.CloudPickler):
                 (value.__wrapped__, value.cache_parameters()),
                 get_added_attributes(value) or None,
             )
-        return NotImplemented
+        return reduce_cached_property(value)
 
     def reduce_class(self, definition: Any) -> Any:
         module_name = definition.__module__

@@ -14,13 +14,14 @@ from .digests import (
     References,
     find_global_generator,
     get_added_attributes,
+    is_generic_function,
     is_importable,
     is_random_generator,
 )
 from .handles import find_handle_name, get_parts
 from .lazy_attributes import StateDigestPickler
 from .modules import ModuleSet
-from .unpacking import DEFAULTS_NAMES, copy_container
+from .unpacking import DEFAULTS_NAMES, copy_container, register_implementations
 
 FUNCTION_TYPES = (types.FunctionType, staticmethod, classmethod, CACHED_FUNCTION_TYPE)
 MAX_HANDLE_DEPTH = 8  # Of a handle within a value.
@@ -71,7 +72,9 @@ class SlotWriter:
         holder, (kind, key), imported = vars(self).values()
         if imported is value or copy_container(imported, value):
             return
-        if type(imported) is type(value) and has_plain_attributes(value):
+        if key == "registry" and is_generic_function(holder):
+            register_implementations(holder, value)
+        elif type(imported) is type(value) and has_plain_attributes(value):
             copy_container(vars(imported), vars(value))
         elif kind == "cell":
             get_cells(holder)[key].cell_contents = value
@@ -119,6 +122,8 @@ class SlotFinder:
         attributes: dict[str, Any] = {}
         if type(holder) is CACHED_FUNCTION_TYPE:
             attributes = get_added_attributes(holder)
+        elif is_generic_function(holder):
+            attributes = {"registry": dict(holder.registry)}
         elif self.is_own_function(holder) or type(holder).__module__ in self.module_names:
             attributes = {key: item for key, item in get_parts(holder).items() if not key.endswith("__")}
         if self.is_own_function(holder):
