@@ -89,6 +89,17 @@ def test_projection_represents_a_sorted_table(workspace):
     assert float(re.search(r"at (\S+) units/s", report)[1]) < 40
 
 
+def test_report_counts_the_sampled_units_that_were_not_awaited(workspace):
+    # 48 members of 1 s exceed a tenth of --wait, so the trial ends after the first ones.
+    table = workspace.write_file("members.csv", "time\n" + "1\n" * 500 + "100000\n" * 500)
+    configuration = workspace.write_configuration([{"name": "home", "workers": 2}])
+    report = run_preflight(
+        workspace, configuration, "--wait", "2m", "--table", table, "--", "sleep", "{time}"
+    )
+    assert 24 <= int(re.search(r"(\d+) sampled units were not awaited.*--wait", report)[1]) < 48
+    assert "at least" not in report
+
+
 def test_projection_uses_the_durations_that_the_inputs_predict(workspace):
     # The first rows would give 58 units/s.
     durations = [0.03, 0.03, 0.03, 0.6] * 100 + [0.6] * 3000

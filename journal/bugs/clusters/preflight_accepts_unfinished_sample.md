@@ -14,7 +14,7 @@ Half of the sampled members hang. After `--wait`, `preflight` prints `ok` and a 
 ## Fix
 
 The report counts the sampled units without a result, and gives the time as a lower bound. The status stays 0, since long members
-are no fault of a site.
+are no fault of a site. If the first members are too long for the trial to await the sample at all, the report says that.
 
 ## Cost
 

@@ -99,14 +99,21 @@ bool IsSampleAffordable(const SiteStatus& site, Duration timeout) {
          static_cast<double>(site.worker_count) * ToSeconds(timeout / kPredictionTimeDivisor);
 }
 
+uint64_t CountUnfinishedTrialUnits(const LogState& state, uint64_t unit_count) {
+  return SelectTrialUnits(unit_count).Subtract(state.saved_units).Subtract(state.failed_units).size();
+}
+
+bool HasCompleteSample(const LogState& state, uint64_t unit_count) {
+  // In a job with rounds, the sample is that of the open round.
+  return CountUnfinishedTrialUnits(state, unit_count) == 0 || state.saved_units.size() >= kTrialUnitCount;
+}
+
 // Whether unit 0 has failed, or it and, if `awaits_sample`, all of SelectTrialUnits have an outcome.
 bool HasTrialOutcomes(const Path& directory, uint64_t unit_count, bool awaits_sample) {
   const ResultReader reader(directory);
   const LogState& state = reader.state();
   if (!awaits_sample || !state.saved_units.Contains(0)) return state.HasOutcome(0);
-  return SelectTrialUnits(unit_count).Subtract(state.saved_units).Subtract(state.failed_units).empty() ||
-         // In a job with rounds, the sample is that of the open round.
-         state.saved_units.size() >= kTrialUnitCount;
+  return HasCompleteSample(state, unit_count);
 }
 
 // Runs the job paused, so that it lasts until every hop is up. Returns false if the user interrupted it.
@@ -175,13 +182,11 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
   }
   trial.workers_per_host = connections.GetWorkersPerHost();
   if (trial.status.unit_count > 0) ReadFirstOutcomes(directory.path(), is_remote, trial);
-  if (trial.result_type && has_stopped && !has_outcomes) {
+  if (trial.result_type && has_stopped) {
     const ResultReader reader(directory.path());
-    const LogState& state = reader.state();
-    trial.unfinished_count = SelectTrialUnits(trial.status.unit_count)
-                                 .Subtract(state.saved_units)
-                                 .Subtract(state.failed_units)
-                                 .size();
+    trial.has_timed_out = !has_outcomes;
+    if (!HasCompleteSample(reader.state(), trial.status.unit_count))
+      trial.unfinished_count = CountUnfinishedTrialUnits(reader.state(), trial.status.unit_count);
   }
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
@@ -216,10 +221,15 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
                       FormatSize(trial.result_size));
   if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
     text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
-  if (trial.unfinished_count > 0) {
+  if (trial.has_timed_out && trial.unfinished_count > 0) {
     text += fmt::format(
         "  warning: {} sampled units have no result, so they are long or hang, and the projection is only a "
         "lower bound; see --wait\n",
+        trial.unfinished_count);
+  } else if (trial.unfinished_count > 0) {
+    text += fmt::format(
+        "  {} sampled units were not awaited, so the projection assumes that they are like the first ones; "
+        "raise --wait to run them\n",
         trial.unfinished_count);
   }
   if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
@@ -338,8 +348,8 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   if (limiting_estimate != nullptr)
     links += FormatPrecisionAdvice(*limiting_estimate, unit_count / total_rate_with_precisions);
   const double seconds = unit_count / total_rate;
-  const bool is_lower_bound =
-      std::ranges::any_of(trials, [](const SiteTrial& trial) { return trial.unfinished_count > 0; });
+  const bool is_lower_bound = std::ranges::any_of(
+      trials, [](const SiteTrial& trial) { return trial.has_timed_out && trial.unfinished_count > 0; });
   return fmt::format("projection for {} units:\n  time: {}{} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
                      unit_count, is_lower_bound ? "at least " : "", FormatSeconds(seconds), total_rate,
                      FormatSize(seconds * total_byte_rate),

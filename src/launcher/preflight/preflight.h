@@ -21,7 +21,8 @@ struct SiteTrial {
   std::shared_ptr<TemporaryDirectory> directory;  // Its output directory.
   std::string comparison;                         // Of the first unit with that of the first site.
   double workers_per_host = 1;
-  uint64_t unfinished_count = 0;  // Of the sampled units, if the trial has awaited them until its timeout.
+  uint64_t unfinished_count = 0;  // Sampled units without an outcome.
+  bool has_timed_out = false;     // Otherwise the trial has not awaited those units.
 };
 
 // Lists the projected run time, disk space and link use of the whole job, from the trials with a result.
