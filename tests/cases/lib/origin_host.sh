@@ -38,6 +38,14 @@ ssh_command = ["$work_directory/mock_ssh"]
 CONFIG
 }
 
+# back_up_running_job copies the origin's ./out to ./backup. It reads log/commit first, because cp alone may read it after
+# the segment, and the copy then reports the records between the two as missing.
+back_up_running_job() {
+  cp -a "$origin_home/out/log/commit" backup_commit
+  cp -a "$origin_home/out" backup
+  mv backup_commit backup/log/commit
+}
+
 list_host_pids() { grep -lzx "HISTORY_HOST=$1" /proc/[0-9]*/environ 2> /dev/null | cut -d/ -f3; }
 # kill_host HOST kills every process of HOST. ssh to HOST then fails until restore_host.
 kill_host() {

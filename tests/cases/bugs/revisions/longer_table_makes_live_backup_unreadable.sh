@@ -19,7 +19,7 @@ count_exported_rows() { run_on_origin metacomm export out 2> export.log | grep -
 touch hold
 run_table &
 wait_for_origin_status out "status['saved_count'] >= 2 and status['takeover']['is_available']"
-cp -a "$origin_home/out" backup
+back_up_running_job
 echo 9 >> table.csv
 run_table --append &
 wait_for_origin_status out "status['unit_count'] == 4"
