@@ -6,12 +6,13 @@ source "$(dirname "$0")/../../lib/clusters.sh"
 
 # Prints the ids of the slurmd, the slurmstepd and the task's processes on node2.
 list_node_processes() {
-  local path
+  local pid
   cat slurm/node2.pid
-  for path in /proc/[0-9]*; do
-    grep -qsxzF "SLURM_CONF=$SLURM_CONF" "$path/environ" && grep -qsxz SLURMD_NODENAME=node2 "$path/environ" || continue
-    echo "${path#/proc/}"
-    ! grep -qsxz allocation-task "$path/cmdline" || ps -o ppid= -p "${path#/proc/}"
+  # One grep for all processes, so that no listed id is reused before it is killed.
+  for pid in $(grep -lsxzF "SLURM_CONF=$SLURM_CONF" /proc/[0-9]*/environ | cut -d/ -f3); do
+    grep -qsxz SLURMD_NODENAME=node2 "/proc/$pid/environ" || continue
+    echo "$pid"
+    ! grep -qsxz allocation-task "/proc/$pid/cmdline" || ps -o ppid= -p "$pid"
   done
 }
 
@@ -21,6 +22,8 @@ sed -i 's/nodes = 1/nodes = 2, idle_timeout = "2s"/; 1i reissue_timeout = "5s"' 
 write_table 10000
 metacomm run --quiet --config sites.toml --output out --table table.csv -- sleep 0.2 2> stderr &
 wait_for_saved_count out 10
+# One node can save those results before the other one's worker has started.
+wait_until 30 has_status out "status['sites'][1]['running_count'] == 2" || report_setup_error "fewer than 2 members run"
 if [ -z "${CONTROL:-}" ]; then
   pids=$(list_node_processes)
   kill -STOP $pids 2> /dev/null
