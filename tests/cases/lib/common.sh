@@ -9,21 +9,21 @@ cases_directory=$(dirname "$library_directory")
 python=$(PATH=/usr/bin:$PATH command -v python3)
 work_directory=$(mktemp -d "${TMPDIR:-/tmp}/metacomm-case.XXXXXX") && cd "$work_directory" || exit 2
 
-# At exit, the jobs in ./out* and in output_directories are cancelled, and the processes in background_pids and
-# the shell's own background jobs are terminated. Then release_resources is called, which a case may redefine.
+# At exit, the jobs in ./out* and in output_directories are cancelled, and the shell's background jobs are
+# terminated. Then release_resources is called, which a case may redefine.
 release_resources() { :; }
 output_directories=()
-background_pids=()
 verdict_line="SETUP ERROR: the case ended without a verdict"
 verdict_status=2
 
+# Without -r, `jobs` also lists jobs that have exited. The kernel reuses their ids within seconds on a busy machine.
 stop_processes() {
-  local directory pid pids=("${background_pids[@]}" $(jobs -p))
-  for pid in "${pids[@]}"; do kill -CONT "$pid"; done
+  local directory
+  kill -CONT $(jobs -pr)
   for directory in "$work_directory"/out*/ "${output_directories[@]}"; do
     [ ! -d "$directory" ] || timeout -k 1 15 metacomm cancel "$directory"
   done
-  for pid in "${pids[@]}"; do kill "$pid"; done
+  kill $(jobs -pr)
   wait_until 5 has_no_background_jobs || kill -KILL $(jobs -pr)
 }
 has_no_background_jobs() { jobs > /dev/null; [ -z "$(jobs -pr)" ]; }

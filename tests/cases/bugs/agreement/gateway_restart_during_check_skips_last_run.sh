@@ -8,13 +8,13 @@ source "$(dirname "$0")/../../lib/serial.sh"
 printf '%s\n' '[[site]]' 'name = "home"' 'workers = 1' '[[site]]' 'name = "away"' 'workers = 2' \
   'command_prefix = ["env", "BASIN=/data/basin"]' > sites.toml
 mkdir reports
-sleep 200 &
-barrier_pid=$!
+# The observer ignores paths below /proc.
+barrier_path=/proc/$$/cwd/barrier
 cat > member.sh <<SH
 sleep 0.5
 if ! mkdir $PWD/reports/\$1.d; then
   mkdir -p $PWD/is_repeating
-  while kill -0 $barrier_pid; do sleep 0.1; done
+  until [ -e $barrier_path ]; do sleep 0.1; done
 fi
 echo \$1 > flow.txt
 od -An -N3 -tu4 /dev/urandom | tee draw.txt > $PWD/reports/\$1
@@ -30,7 +30,7 @@ read -ra gateway_pids <<< "$(list_pids out "process['role'] == 'gateway' and pro
 [ -n "${CONTROL:-}" ] || kill -KILL "${gateway_pids[@]}"
 expected_count=$(query_status out "status['sites'][1]['saved_count'] + 10")
 wait_until 30 has_status out "status['sites'][1]['saved_count'] >= $expected_count" || report_setup_error "site away saves nothing"
-kill $barrier_pid
+touch $barrier_path
 wait $run_pid || report_setup_error "the run has exit status $?: $(tail -n 1 stderr)"
 
 while IFS=, read -r unit_id _ row draw _; do

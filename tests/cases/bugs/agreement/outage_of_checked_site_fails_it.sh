@@ -13,26 +13,24 @@ int main(int argument_count, char** arguments) { printf("%s.5\n", arguments[1]);
 C
 cc model.c -o model
 cc -O2 model.c -o away_project/model
-# The outage lasts from the end of the first process to that of the second, so that no observed file changes.
-sleep 100 &
-outage_start_pid=$!
-sleep 100 &
-outage_end_pid=$!
+# The outage lasts from the creation of the first file to that of the second. The observer ignores paths below /proc.
+outage_start_path=/proc/$$/cwd/outage_start
+outage_end_path=/proc/$$/cwd/outage_end
 tee model.sh > away_project/model.sh <<SH
 sleep 0.2
 if [ \$METACOMM_SITE = home ]; then
-  while kill -0 $outage_start_pid; do sleep 0.1; done
-elif ! kill -0 $outage_start_pid && kill -0 $outage_end_pid; then
+  until [ -e $outage_start_path ]; do sleep 0.1; done
+elif [ -e $outage_start_path ] && [ ! -e $outage_end_path ]; then
   exit 1
 fi
 "\$1" \$2
 SH
-! is_control || kill $outage_end_pid
+! is_control || touch $outage_end_path
 write_table 100
 start_job --config sites.toml --table table.csv -- sh model.sh ./model '{x}'
 wait_for_saved_count out 4
-kill $outage_start_pid
-is_control || { wait_until 20 grep -q "fails when it is repeated" stderr; kill $outage_end_pid; }
+touch $outage_start_path
+is_control || { wait_until 20 grep -q "fails when it is repeated" stderr; touch $outage_end_path; }
 wait_for_job
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "site away .* repeated" stderr)"
 require_success "the run"

@@ -14,29 +14,27 @@ int main(int argc, char** argv) { printf("%s.5\n", argv[1]); }
 C
 cc model.c -o model
 cc -O2 model.c -o away_project/model
-# The outage lasts from the end of the first process to that of the second, so that no observed file changes.
-sleep 100 &
-outage_start_pid=$!
-sleep 100 &
-outage_end_pid=$!
+# The outage lasts from the creation of the first file to that of the second. The observer ignores paths below /proc.
+outage_start_path=/proc/$$/cwd/outage_start
+outage_end_path=/proc/$$/cwd/outage_end
 tee model.sh > away_project/model.sh <<SH
 sleep 0.5
 if [ \$METACOMM_SITE = away ]; then
-  while kill -0 $outage_start_pid; do sleep 0.1; done
-elif ! kill -0 $outage_start_pid && kill -0 $outage_end_pid; then
+  until [ -e $outage_start_path ]; do sleep 0.1; done
+elif [ -e $outage_start_path ] && [ ! -e $outage_end_path ]; then
   exit 1
 fi
 "\$1" \$2 | tee $PWD/reports/\$2.txt
 SH
-! is_control || kill $outage_end_pid
+! is_control || touch $outage_end_path
 write_table 40
 start_job --config sites.toml --table table.csv -- sh model.sh ./model '{x}'
 wait_for_saved_count out 1
-kill $outage_start_pid
+touch $outage_start_path
 wait_until 20 grep -q "fails when it is repeated" stderr &&
   wait_until 5 has_status out "status['sites'][1]['worker_count'] == 0 and status['state'] == 'running'" &&
   report_failure "the second site is expelled: $(grep -o -m 1 "site away .* repeated" stderr)"
-is_control || kill $outage_end_pid
+is_control || touch $outage_end_path
 wait_for_job
 ((exit_status == 2)) && report_failure "exit status 2: $(grep -o -m 1 "site away .* repeated" stderr)"
 require_success "the run"

@@ -31,7 +31,7 @@ start_job 0
 wait_until 20 has_start_count 4 || report_setup_error "4 units did not start"
 sleep 10
 metacomm cancel out > /dev/null
-kill -KILL $(jobs -p) 2> /dev/null
+kill -KILL $(jobs -pr) 2> /dev/null
 wait 2> /dev/null
 sleep 1
 (($(find out/gateways -path '*/checkpoints/*' | wc -l) >= 4)) || report_setup_error "some units have no checkpoint"
