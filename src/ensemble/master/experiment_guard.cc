@@ -274,9 +274,9 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
   return true;
 }
 
-// A Pool's later calls are unknown, and `preflight` resumes a trial with the workers of another site.
+// `preflight` resumes a trial with the workers of another site.
 bool ExperimentGuard::RecordsEnvironment(const AdmissionRequest& request) const {
-  return request.launch_environment && !ensemble_.make_unit_source && !context_.job.measures_links;
+  return request.launch_environment && !context_.job.measures_links;
 }
 
 std::optional<AdmissionVerdict> ExperimentGuard::CheckEnvironment(SiteIndex site,

@@ -105,8 +105,10 @@ class ExperimentGuard {
   uint64_t input_version_ =
       ensemble_.input_version != 0 ? ensemble_.input_version : log_.state().launch_epoch;
   RevisionChecker revisions_;
+  // A Pool's later calls may name any variable, so a restored value could be the wrong one.
   EnvironmentChecker environments_{context_.job, log_.state(),
-                                   ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess};
+                                   ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess,
+ !ensemble_.make_unit_source};
   InputFileGuard files_;
   WorkingDirectoryIndex worker_directories_;
   MasterNode* node_ = nullptr;

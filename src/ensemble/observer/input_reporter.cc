@@ -67,8 +67,9 @@ void InputReporter::UpdateCommonInputs() {
       std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);
   for (ObservedFile& file : attempt_files_) {
     const uint64_t key = ComputeKey(file);
-    const bool is_repeated = repeats_data && IsData(file);
-    batch_files_.try_emplace(key, BatchFile{std::move(file), is_repeated});
+    const bool is_data = IsData(file);
+    const uint64_t round = is_data && !repeats_data ? round_ : 0;
+    batch_files_.try_emplace(key, BatchFile{std::move(file), repeats_data && is_data, round});
   }
   attempt_files_.clear();
 }
@@ -83,11 +84,11 @@ Bytes InputReporter::TakeObservation(uint64_t generation) {
   std::vector<ObservedFile> files;
   size_t size = 0;
   const auto take_file = [&](uint64_t key, const BatchFile& entry) {
-    if (!entry.is_repeated && logged_keys_.contains(key)) return true;
+    if (!entry.is_repeated && logged_keys_.contains(key + entry.round)) return true;
     size += entry.file.path.size() + sizeof(uint64_t) * 4;
     if (size > kMaxObservationSize) return false;
     files.push_back(entry.file);
-    latest_keys_.push_back(key);
+    latest_keys_.push_back(key + entry.round);
     return true;
   };
   for (const bool is_listing : {false, true}) {

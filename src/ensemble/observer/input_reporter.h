@@ -18,6 +18,9 @@ class InputReporter {
   // From now on, batches tell which inputs all attempts have read. `start_time` is that of the worker,
   // since the Unix epoch.
   void TrackCommonInputs(Duration start_time) { start_time_ = start_time; }
+  // The following attempts belong to this call of a Pool. Each call reports its data files again, since the
+  // script may have changed another site's version.
+  void SetRound(uint64_t round) { round_ = round; }
   // The files of the attempt that is ending. They are dropped unless AcceptAttempt follows.
   void SetAttemptFiles(std::vector<ObservedFile> files) { attempt_files_ = std::move(files); }
   void DropAttemptFiles() { attempt_files_.clear(); }
@@ -36,6 +39,7 @@ class InputReporter {
   struct BatchFile {
     ObservedFile file;
     bool is_repeated = false;  // Even if the log has it.
+    uint64_t round = 0;        // Added to the key in logged_keys_.
   };
 
   void UpdateCommonInputs();
@@ -47,7 +51,7 @@ class InputReporter {
   std::unordered_set<uint64_t> logged_keys_;
   std::vector<uint64_t> latest_keys_;
   std::map<uint64_t, std::vector<uint64_t>> sent_keys_;  // By batch id.
-  uint64_t generation_ = 0;
+  uint64_t generation_ = 0, round_ = 0;
   std::string pending_admission_;
 
   std::optional<Duration> start_time_;

@@ -37,6 +37,19 @@ TEST_F(InputReporterTest, EveryBatchHasTheProcessFilesUntilOneIsSaved) {
   EXPECT_THAT(CloseBatch({}, 1), ElementsAre("routing.py"));
 }
 
+TEST_F(InputReporterTest, EachRoundReportsManyDataFilesUntilABatchIsSaved) {
+  std::vector<ObservedFile> files;
+  files.reserve(20);
+  for (int index = 0; index < 20; ++index) files.push_back({Kind::kData, std::to_string(index), 1});
+  for (const uint64_t round : {6U, 12U}) {
+    reporter_.SetRound(round);
+    EXPECT_EQ(CloseBatch(files).size(), files.size());
+    EXPECT_EQ(CloseBatch(files).size(), files.size());
+    reporter_.HandleSavedBatches(RangeSet::Of(batch_count_ - 1));
+    EXPECT_THAT(CloseBatch(files), IsEmpty());
+  }
+}
+
 TEST_F(InputReporterTest, CommonInputsAreReportedForTheFirstTwoAttemptsAndWhenOneIsSkipped) {
   const auto format_list = [](const std::set<uint64_t>& keys) {
     return std::string(AsText(Serialize(keys)));

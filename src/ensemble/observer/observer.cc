@@ -258,6 +258,12 @@ void Observer::SetCodeRound(uint64_t round) {
   page_->code_round_high.store(static_cast<uint32_t>(round >> 32), std::memory_order_relaxed);
 }
 
+uint64_t Observer::GetCodeRound() const {
+  if (!is_active()) return 0;
+  return uint64_t{page_->code_round_high.load(std::memory_order_relaxed)} << 32 |
+         page_->code_round_low.load(std::memory_order_relaxed);
+}
+
 void Observer::SetCodeScope(CodeScope scope) {
   if (is_active()) page_->code_scope.store(scope, std::memory_order_relaxed);
 }

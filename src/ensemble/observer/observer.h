@@ -57,6 +57,7 @@ class Observer {
   void SetRevision(uint32_t revision, bool allows_changes);
   // The following units get their code from the snapshot of `round`; see CodeView.
   void SetCodeRound(uint64_t round);
+  uint64_t GetCodeRound() const;
   void SetCodeScope(CodeScope scope);
   // The following units call the Python function with this `digest`.
   void SetFunction(uint64_t digest);

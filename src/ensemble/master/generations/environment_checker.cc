@@ -142,7 +142,8 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
   if (!names.empty()) {
     const Names named_variables = SelectNamedVariables(names);
     // A repeated --recompute must not discard its results for a variable of a batch system's prolog.
-    if (AcceptsChanges(*record) && (!named_variables.empty() || !state_.steering.recomputes))
+    if (AcceptsChanges(*record) && 
+        (!named_variables.empty() || (restores_values_ && !state_.steering.recomputes)))
       return {Decision::Kind::kBeginRevision};
     if (!named_variables.empty()) {
       return {
@@ -153,6 +154,7 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
                       FormatDeclaration(named_variables, job_.live_variables))};
     }
   }
+  if (!restores_values_) return {};
   if (Decision decision = CompareSites(site_name, record != nullptr ? record->digests : worker.digests);
       decision.kind != Decision::Kind::kAdmit)
     return decision;

@@ -25,10 +25,11 @@ class EnvironmentChecker {
     uint64_t environment_id = 0;
   };
 
-  // `scan_code` passes the user's own code to the scan. `state` may change between calls.
+  // `scan_code` passes the user's own code to the scan. `state` may change between calls. Without
+  // `restores_values`, workers keep their current values, and only a site's named variables must not change.
   EnvironmentChecker(const JobDescription& job, const LogState& state,
-                     std::function<void(VariableScan&)> scan_code)
-      : job_(job), state_(state), scan_code_(std::move(scan_code)) {}
+                     std::function<void(VariableScan&)> scan_code, bool restores_values = true)
+      : job_(job), state_(state), scan_code_(std::move(scan_code)), restores_values_(restores_values) {}
 
   // `request` must have a launch_environment.
   Decision CheckWorker(SiteIndex site, const AdmissionRequest& request);
@@ -54,6 +55,7 @@ class EnvironmentChecker {
   const JobDescription& job_;
   const LogState& state_;
   const std::function<void(VariableScan&)> scan_code_;
+  const bool restores_values_;
   std::map<std::string, bool> is_named_;  // For the variables that have been scanned for.
   std::string warning_;
 };
