@@ -6,7 +6,7 @@ Test: `tests/cases/bugs/agreement/large_file_with_equal_time_is_accepted.sh`.
 ## Symptom
 
 Two sites' copies of a file above 1 GiB differ in their contents, but not in size or modification time. The checked unit does not depend
-on the difference. 14 of 60 results came from the other copy, with status 0.
+on the difference. Results came from the other copy, with status 0.
 
 ## Cause
 

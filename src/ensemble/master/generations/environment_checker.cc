@@ -142,7 +142,7 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
   if (!names.empty()) {
     const Names named_variables = SelectNamedVariables(names);
     // A repeated --recompute must not discard its results for a variable of a batch system's prolog.
-    if (AcceptsChanges(*record) && 
+    if (AcceptsChanges(*record) &&
         (!named_variables.empty() || (restores_values_ && !state_.steering.recomputes)))
       return {Decision::Kind::kBeginRevision};
     if (!named_variables.empty()) {
