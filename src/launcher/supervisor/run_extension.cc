@@ -94,7 +94,7 @@ bool HasLinkEmulator(const LaunchPlan& plan) {
 
 std::optional<LaunchPlan> ReadCommittedPlan(const Path& output_directory) {
   const std::string text = ReadFileIfExists(output_directory / kLaunchPlanFile).value_or("");
-  const std::optional<LaunchPlan> plan = ParseLaunchPlan(text);
+  std::optional<LaunchPlan> plan = ParseLaunchPlan(text);
   if (!plan || plan->extension_count == 0 || !std::filesystem::exists(output_directory / kTakeoverFile))
     return plan;
   const FileDigests digests = GetLogDirectory(output_directory).ReadCommittedSteering().file_digests;
