@@ -36,8 +36,9 @@ def make_protocol(seed):
 def check_protocol(workspace, compile_program, seed, *extra_arguments, is_stateless=False):
     arguments, configuration = make_protocol(seed)
     arguments += extra_arguments
-    if is_stateless:
+    if "crash_everywhere" in arguments:
         configuration = configuration.replace("max_attempts = 4", "max_attempts = 20")
+    if is_stateless:
         configuration += "stateless_workers = true\n"
     workspace.write_file("sites.toml", configuration)
     program = compile_program("programs/mpi/configurable_farm.c")
@@ -48,10 +49,23 @@ def check_protocol(workspace, compile_program, seed, *extra_arguments, is_statel
     assert "rank 1 has died" in completed.stderr
 
 
+def select_stateless_seeds(seeds):
+    """A loop that counts its tasks has state."""
+    return [seed for seed in seeds if "counted" not in make_protocol(seed)[0]]
+
+
 # In the single seeds, a wildcard receive can take an acknowledgement for a task.
-@pytest.mark.parametrize("seed", [*range(32), 70, 111, 166, 191])
+PROTOCOL_SEEDS = [*range(32), 70, 111, 166, 191]
+
+
+@pytest.mark.parametrize("seed", PROTOCOL_SEEDS)
 def test_random_protocol_gives_correct_answers(workspace, compile_program, seed):
     check_protocol(workspace, compile_program, seed)
+
+
+@pytest.mark.parametrize("seed", select_stateless_seeds(PROTOCOL_SEEDS))
+def test_random_protocol_gives_correct_answers_with_omitted_tasks(workspace, compile_program, seed):
+    check_protocol(workspace, compile_program, seed, is_stateless=True)
 
 
 @pytest.mark.parametrize(
@@ -62,8 +76,7 @@ def test_counted_loop_may_await_replies_to_some_results(workspace, compile_progr
     check_protocol(workspace, compile_program, seed, f"reply_mask={reply_mask}")
 
 
-# A loop that counts its tasks has state.
-@pytest.mark.parametrize("seed", [seed for seed in range(32) if "counted" not in make_protocol(seed)[0]])
+@pytest.mark.parametrize("seed", select_stateless_seeds(range(32)))
 def test_stateless_worker_is_killed_at_each_message(workspace, compile_program, seed):
     check_protocol(
         workspace, compile_program, seed, "crash_everywhere", f"reply_mask={seed}", is_stateless=True
