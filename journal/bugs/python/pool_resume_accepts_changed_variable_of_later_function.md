@@ -14,10 +14,12 @@ The master scans only the first function for names, and restores no value for a 
 
 ## Fix
 
-Open: each function would have to be scanned at its call, against the record of the launch that saved the earlier results.
+The master scans every function that earlier masters have logged. A site's record takes the current values of all other variables at
+each launch, so it is right for a function that this launch adds (`pool_resume_mixes_variable_of_added_function.sh`).
 
-To avoid it: pass settings as arguments.
+A function that the present master has logged is not scanned, so two workers of one launch that differ in its variable are compared
+only by a unit.
 
 ## Cost
 
-None.
+A master that finds a differing variable reads the logged calls once.

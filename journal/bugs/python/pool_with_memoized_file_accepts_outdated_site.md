@@ -14,11 +14,13 @@ The other site's file has not changed, so its worker keeps the cache, and no lat
 
 ## Fix
 
-Open: a worker would have to report every file that its process has read, in each call. But a script may rewrite a file that later
-calls do not use, and those must not be refused.
+Before each call, the script compares its own versions of the files that other sites have read (`RemoteFileWatch`). A change replaces
+the workers, as `cache_clear` does, and what the new ones read is compared as usual. Reporting all of a process's files in each call
+would refuse a later stage that does not use the file (`pool_refuses_site_for_unused_outdated_file.sh`).
 
-To avoid it: pass values that change as arguments, or copy the file to every site before the call.
+A file is watched under the other site's name for it, so one that the script's host has at another absolute path is not.
 
 ## Cost
 
-None.
+With several sites, a `stat` for each such file at each call, and new workers at all sites after a change. They are also replaced once
+those checks have taken half of the time.

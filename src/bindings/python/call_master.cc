@@ -9,6 +9,18 @@
 namespace metacomm::python {
 namespace {
 
+// A function brings the variables that the script has set, but another function may inherit the same ones.
+void ScanFunction(ByteView function, const std::map<std::string, std::string>& code_digests,
+                  VariableScan& scan) {
+  constexpr std::string_view kPrefix = "environment variable ";
+  VariableScan function_scan = scan;
+  for (const auto& [name, digest] : code_digests) {
+    if (name.starts_with(kPrefix)) function_scan.IgnoreName(name.substr(kPrefix.size()));
+  }
+  function_scan.ScanCode(AsText(function));
+  for (const std::string& name : function_scan.found_names()) scan.ScanCode(name);
+}
+
 class CallMaster {
  public:
   explicit CallMaster(Duration idle_timeout) : idle_timeout_(idle_timeout) {}
@@ -30,12 +42,12 @@ class CallMaster {
       return fingerprint;
     };
     ensemble.scan_code = [this](VariableScan& scan) {
-      // The function brings the variables that the script has set.
-      constexpr std::string_view kPrefix = "environment variable ";
-      for (const auto& [name, digest] : first_call_.code_digests) {
-        if (name.starts_with(kPrefix)) scan.IgnoreName(name.substr(kPrefix.size()));
-      }
-      scan.ScanCode(AsText(function_));
+      ScanFunction(function_, first_call_.code_digests, scan);
+      store_.ForEachEarlierDefinition([&](const LoggedDefinition& logged) {
+        const CallDefinition definition =
+            PoolInput{logged.changed_definition}.GetDefinition(first_call_.definition);
+        ScanFunction(definition.function, logged.code_digests, scan);
+      });
     };
     ensemble.shared_input_type =
         Type::MakeRecord({{"definition", MakeBlobType()}, {"values", ParseType(first_call_.shared_type)}});

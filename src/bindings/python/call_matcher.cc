@@ -47,6 +47,10 @@ void CallMatcher::ReadLog() {
     const RecordType type = entry->record.header.type;
     if (type == RecordType::kAddition) ReadAddition(entry->record);
     if (type == RecordType::kGeneration) ReadGeneration();
+    if (type == RecordType::kObservation) {
+      remote_files_.AddRecord(
+          Deserialize<LoggedObservation>(Deserialize<ObservationRecord>(entry->record.body).contents));
+    }
     if (type == RecordType::kEpoch && endpoint_) endpoint_->address = {};
     if (entry->units.empty()) continue;
     outcome_positions_.resize(std::max<uint64_t>(outcome_positions_.size(), entry->units.back() + 1));
@@ -371,19 +375,21 @@ void CallMatcher::RestrictLogAccess() const {
 
 PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
   PoolRequest request;
+  const uint64_t file_version_id = unsent_parts_.empty() ? 0 : remote_files_.UpdateVersionId();
   for (size_t request_size = 0, record_size = 0; !unsent_parts_.empty() && request_size < kRequestSize;) {
     Part& part = parts_.at(unsent_parts_.extract(unsent_parts_.begin()).value());
     const Definition& definition = *part.definition;
+    const uint64_t clearing_id = part.clearing_id + file_version_id;
     const bool is_new_definition =
         definition.key != 0 &&
         std::exchange(sent_checksums_[definition.key], definition.checksum) != definition.checksum;
     if (is_new_definition || request.records.empty() ||
         request.records.back().definition_key != definition.key ||
-        request.records.back().clearing_id != part.clearing_id ||
+        request.records.back().clearing_id != clearing_id ||
         request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
       request.records.push_back({.sequence_number = part.sequence_number,
                                  .definition_key = definition.key,
-                                 .clearing_id = part.clearing_id});
+                                 .clearing_id = clearing_id});
       record_size = 0;
       if (is_new_definition) {
         if (definition.has_variable_values) RestrictLogAccess();

@@ -5,6 +5,7 @@
 
 #include "bindings/python/call_files.h"
 #include "bindings/python/pool_protocol.h"
+#include "bindings/python/remote_file_watch.h"
 #include "bindings/python/stored_call.h"
 #include "result_log/reader/outcome_scanner.h"
 
@@ -121,6 +122,7 @@ class CallMatcher {
   // ---- What the log has. ----
   OutcomeScanner scanner_;
   CallFiles files_{output_directory_};
+  RemoteFileWatch remote_files_;
   // The log names a file only for the first unit that reads it, so a change refuses all later claims.
   std::set<std::string> changed_files_;
   std::optional<PoolEndpoint> endpoint_;

@@ -17,7 +17,7 @@ constexpr uint64_t kCallOverheadSize = 128;
 
 void CallStore::Start(const LogState& state) {
   file_unit_count_ = state.job.value().round_ends.front();
-  unindexed_position_ = state.addition_position;
+  start_position_ = unindexed_position_ = state.addition_position;
   commit_position_ = state.addition_position + 1;
 }
 
@@ -31,6 +31,15 @@ void CallStore::AddRecord(uint64_t position, uint64_t size, LoggedCalls calls) {
 void CallStore::SetCommitPosition(uint64_t position) {
   const std::lock_guard lock(mutex_);
   commit_position_ = std::max(commit_position_, position);
+}
+
+void CallStore::ForEachEarlierDefinition(const std::function<void(const LoggedDefinition&)>& visit) const {
+  PositionReader reader(LogDirectory(GetPosixFileSystem(), context_.data_directory));
+  for (uint64_t position = start_position_; position != 0;) {
+    const CallRecord record = ParseLoggedCalls(reader.ReadRecord(position, RecordType::kAddition)).record;
+    if (record.definition) visit(*record.definition);
+    position = record.previous_position;
+  }
 }
 
 CallStore::CachedPointer CallStore::CacheRecord(uint64_t position, uint64_t size, LoggedCalls calls) {

@@ -34,7 +34,8 @@ struct CallRecord {
   uint64_t definition_position = 0;      // Of a record with `definition`.
   uint64_t previous_position = 0;        // Of the previous AdditionRecord, or 0.
   std::optional<PoolEndpoint> endpoint;  // In a record without calls.
-  // From the script: it changes whenever that clears a cache. Logs before format 4 lack it.
+  // From the script: it changes whenever that clears a cache, or RemoteFileWatch finds a change. Logs before
+  // format 4 lack it.
   uint64_t clearing_id = 0;
   METACOMM_FIELDS(calls, sequence_number, definition_key, definition, definition_position, previous_position,
                   endpoint, clearing_id)

@@ -187,6 +187,8 @@ std::optional<EnvironmentRecord> EnvironmentChecker::AdmitWorker(SiteIndex site,
   if (binding_record == nullptr) return record;
   record = *binding_record;
   if (std::exchange(record.launch_epoch, state_.launch_epoch) == state_.launch_epoch) return std::nullopt;
+  // No logged function names the differing variables. One that this launch adds gets their current values.
+  if (!restores_values_) record.digests = worker.digests;
   return record;
 }
 

@@ -3,7 +3,6 @@
 # reads RAIN_SCALE, which has another value in the shell that resumes the script after the second.
 # Expected: every result has one value of RAIN_SCALE, or a refusal.
 # CONTROL=1 omits the first call.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 mkdir reports

@@ -3,7 +3,6 @@
 # script rewrites the file at the master's site. The other site's worker does not read its outdated copy again.
 # Expected: a refusal, or no wrong value.
 # CONTROL=1 reads the file in each unit.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/python.sh"
 
 mkdir gauges away_project
