@@ -1,8 +1,9 @@
 # Preamble of the cases in which a cut-off site is about to damage the file of a member that another site has written.
 source "$(dirname "${BASH_SOURCE[0]}")/single_host.sh"
 
-# run_stale_execution CLEAR_COMMAND runs 30 members, each of which runs CLEAR_COMMAND on peaks/X.txt, computes, and writes that
-# file. Site s1 is cut off during one member. It reaches CLEAR_COMMAND once s0 has saved that member, and then never ends.
+# run_stale_execution CLEAR_COMMAND [REDIRECTION] runs 30 members, each of which runs CLEAR_COMMAND on peaks/X.txt, computes, and
+# writes that file with REDIRECTION, by default ">".
+# Site s1 is cut off during one member. It reaches CLEAR_COMMAND once s0 has saved that member, and then never ends.
 # The first member at s0 keeps the job running until then.
 # The case passes if every file is complete. CONTROL=1 does not cut the link.
 run_stale_execution() {
@@ -25,8 +26,10 @@ if [ \$METACOMM_SITE = s1 ] && [ -e $marker.slow ]; then
 fi
 $1
 [ -e $marker.slow ] || sleep 0.5
-printf 'peak\\n%s\\n' \$1 > \$file
+printf 'peak\\n%s\\n' \$1 ${2:->} \$file
 if [ \$METACOMM_SITE = s0 ] && mkdir $marker.first 2> /dev/null; then
+  # With a fixed output path, this member is not copied.
+  echo > $PWD/first.txt
   until [ -e $marker.reached ]; do compute; done
   for _ in {1..40}; do [ -e $marker.cleared ] || compute; done
 fi
