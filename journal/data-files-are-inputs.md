@@ -34,8 +34,8 @@ correct site, since a site's settings leave the same evidence as its outdated le
 ## Cost and limits
 
 - An append for each path that a worker first writes, and a lookup for each that it first reads or tests.
-- A file above 1 GiB is still compared by size and time, so a copy without its time is refused. Hashing it would stop the first
-  unit of each site for minutes.
+- A file above 1 GiB is compared by size and time, so a copy without its time is refused. A job of several sites also hashes it, which stops the first
+  unit of each site that reads it (bugs/agreement/large_file_with_equal_time_is_accepted.md).
 - A `Pool` compares a file in each call only if a unit reads at most 16 files, since further unchanged ones are not reported again.
 - A file that only another site has, under a name that the master lacks, is compared only if the check's unit reads it.
 - NFS has no atomic append. A lost entry can only cause a refusal. Nothing here ran on NFS.

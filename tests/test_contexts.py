@@ -34,7 +34,9 @@ def write_sites(workspace, away_variable, **settings):
     sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 1}]
     if away_variable:
         sites[1]["command_prefix"] = ["env", away_variable]
-    return workspace.write_configuration(sites, live_variables=["SCALE"], **settings)
+    return workspace.write_configuration(
+        sites, live_variables=["SCALE"], ignored_paths=[str(workspace.directory / "executions")], **settings
+    )
 
 
 def write_single_site(workspace, live_variable, worker_count=2):

@@ -14,11 +14,15 @@ An append does not count as a side effect, so a check may repeat a saved member.
 
 ## Fix
 
-Open: counting appends would deny copies and checks to every job that appends to a log. Fencing a repetition's appends made correct
-members fail (../../fences.md).
-
-To avoid it: open the file with `O_TRUNC`, as `>` does.
+The observer redirects the repetition's open to a temporary file (`AppendRedirection`). Counting appends as side effects would deny copies and checks to every job
+that appends to a log, and fencing them made correct members fail (../../fences.md). `/dev/null` fails `fsync`, and truncating
+afterwards could remove another member's lines.
 
 ## Cost
 
-None.
+A log that several members share still gets the repetition's lines, once two units of a site have appended to it. Redirecting those too
+hid the check from logs of executions, and would void a lock on such a file.
+A file that is opened with `O_RDWR` is copied.
+
+The repetition still appends in a linked or Python program, whose descriptor may serve later units; without the observer; in a container with its own
+temporary directory; and in a job with side effects, which repeats a member before it is saved.

@@ -14,11 +14,11 @@ The digest of such a file covers only its size and modification time.
 
 ## Fix
 
-Open: a full digest would make each host read the whole file before its first result, and would differ from the digests in stored runs.
-A digest of samples would miss a local edit.
-
-To avoid it: compare the copies with `sha256sum`.
+In a job of several sites, a large data file also has a listing with a digest of all its bytes, which the master compares between sites.
+The file's own digest stays that of its size and time, so stored runs resume, and so does a job that gains a site. Replacing that digest would
+have needed a conversion of each logged one, from files that only their sites can read. A digest of samples would miss a local edit.
 
 ## Cost
 
-None.
+Each site reads such a file once, unless `site_files` names it. A job of one site reads nothing more. Copies still need equal times. Results
+that were saved without a full digest, at another path than the checked site's, are still paired by size and time.

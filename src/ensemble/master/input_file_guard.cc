@@ -53,7 +53,7 @@ void InputFileGuard::IndexRecord(const LoggedObservation& record) {
 }
 
 bool InputFileGuard::IsIgnored(const ObservedFile& file) const {
-  return (file.is_input() || file.kind == ObservedFile::Kind::kTestedPath) &&
+  return (file.is_input() || file.IsFullDigest() || file.kind == ObservedFile::Kind::kTestedPath) &&
          ignored_paths_.Match(file.GetFilePath());
 }
 

@@ -8,7 +8,8 @@ struct FenceExecution {
   uint64_t generation = 0;    // The latest that has discarded the unit.
   uint64_t launch_epoch = 0;  // See FenceLinks.
   uint16_t site = 0;
-  bool is_check = false;  // It repeats a finished unit on purpose, so it may append.
+  bool is_check = false;           // It repeats a finished unit on purpose, so it may append.
+  bool redirects_appends = false;  // See AppendRedirection.
 };
 
 // What a worker knows about the fence of its running unit (docs/internals/fences.md).

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "ensemble/observer/append_redirection.h"
 
 namespace metacomm {
 namespace {
@@ -400,6 +401,7 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   // own links select a file for this attempt only.
   const std::string& name = path != file.path && HasOwnLink(path) ? file.path : path;
   Duration change_time{};
+  std::optional<uint64_t> full_digest;
   // The unit may have waited for the file.
   if (const auto status = listings_.find(GetStatusPath(path));
       status != listings_.end() && status->second.digest == 0)
@@ -412,6 +414,10 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
       known.is_own_path = environment_.HasJournalEntry(file.path, directories_.has_other_sites);
     }
     change_time = known.path_time;
+    if (kind == Kind::kData && directories_.NeedsFullDigest(name, file)) {
+      if (!known.full_digest) known.full_digest = environment_.ComputeFullDigest(file);
+      full_digest = known.full_digest;
+    }
     // An earlier unit may have missed what another site has written since.
     if (known.is_own_path) listings_[GetStatusPath(name)] = {name, file, 1 + file.size};
   }
@@ -420,7 +426,7 @@ void FileRules::RecordInput(const std::string& path, const FileState& file, Kind
   }
   const Input input{
       digest ? ObservedFile{kind, name, *digest, file.stamp, change_time} : ObservedFile{Kind::kOutput, name},
-      file};
+      file, false, full_digest};
   // The digest of such a file covers only its size and modification time.
   if (digest && file.size > kMaxDigestedInputSize)
     listings_[name + " (change time)"] = {name, file, static_cast<uint64_t>(file.change_time.count())};
@@ -470,6 +476,7 @@ FileRules::Output& FileRules::RecordWrite(const FileState& file, WriteMode mode)
   if (mark && mark->attempt_id != attempt_id_ && mark->is_running) output.has_other_writer = true;
   if (mark && was_appended && IsOtherExecution(*mark)) output.has_other_execution = true;
   output.has_earlier_unit |= mark && mark->revision != 0 && mark->unit_id != *unit_id_;
+  if (mode == WriteMode::kAppend && output.has_earlier_unit) RecordOwnPath(file.path + kSharedLogSuffix);
   if (replaces_contents || (mark && mark->is_own_output)) RecordEarlierVersion(file, mark);
   if (replaces_contents) {
     open_outputs_[file.path] = thread_id_;
@@ -863,6 +870,7 @@ void FileRules::FinishInput(const Input& input) {
     }
   }
   report_.files.push_back(file);
+  if (input.full_digest) report_.files.push_back(file.MakeFullDigestListing(*input.full_digest));
 }
 
 void FileRules::FinishOutput(const std::string& path, Output& output) {

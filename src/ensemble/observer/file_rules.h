@@ -13,6 +13,7 @@
 namespace metacomm {
 
 // A larger file is identified by its size and modification time, so that no unit waits minutes for a digest.
+// Only a job of several sites also hashes it.
 constexpr uint64_t kMaxDigestedInputSize = uint64_t{1} << 30;
 
 // A thread of the runtime tests this path. Its later file operations are then not the program's.
@@ -85,6 +86,8 @@ class FileEnvironment {
   virtual std::vector<std::string> ListTree(const std::string& directory) = 0;
   // Of a regular file's contents, or of the names in a directory.
   virtual uint64_t ComputeDigest(const FileState& file) = 0;
+  // Of a regular file's contents, also above kMaxDigestedInputSize.
+  virtual uint64_t ComputeFullDigest(const FileState& file) = 0;
   // The workers of a site share the marks. One may be lost.
   virtual std::optional<WriterMark> ReadMark(const std::string& resolved_path) = 0;
   // Returns the previous mark. Of two concurrent callers, one gets the other's.
@@ -106,6 +109,12 @@ struct RuleDirectories {
   std::vector<std::string> systems;  // They are also exempt, but an upgrade of their files calls for a check.
   PathPatterns ignored_paths;        // They are exempt too.
   bool has_other_sites = false;      // Their units may see the files that this site's have written.
+  PathPatterns site_files;           // They may differ between sites.
+
+  // Whether sites compare the data file by a full digest too. `path` is as a unit has named it.
+  bool NeedsFullDigest(const std::string& path, const FileState& file) const {
+    return has_other_sites && file.size > kMaxDigestedInputSize && !site_files.Match(path);
+  }
 };
 
 // Takes the file operations of one rank and its descendants, each before the kernel performs it. Paths are
@@ -158,6 +167,7 @@ class FileRules {
   }
   // Whether `file` is missing or differs from `copy`, and the job has not caused that.
   bool IsChangedInput(const FileState& file, const FileState& copy);
+  bool HasWritten(const std::string& resolved_path) const { return outputs_.contains(resolved_path); }
   bool IsWrittenByJob(const FileState& file) {
     return outputs_.contains(file.path) || FindCoveringMark(file);
   }
@@ -201,6 +211,7 @@ class FileRules {
     ObservedFile file;
     FileState state;              // When it was opened.
     bool may_be_written = false;  // Through a descriptor that was lost.
+    std::optional<uint64_t> full_digest;
 
     bool WasEditedInPlace(const FileState& current, uint64_t current_digest) const;
   };
@@ -216,6 +227,7 @@ class FileRules {
     uint64_t stamp = 0, digest = 0;
     Duration path_time{};  // Zero until it is read.
     bool is_own_path = false;
+    std::optional<uint64_t> full_digest;
   };
   // What another unit had left at a path that the attempt has written or removed.
   struct EarlierVersion {

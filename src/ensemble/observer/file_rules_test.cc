@@ -58,6 +58,7 @@ class MemoryFiles : public FileEnvironment {
     }
     return paths;
   }
+  uint64_t ComputeFullDigest(const FileState& file) override { return ComputeDigest(file); }
   uint64_t ComputeDigest(const FileState& file) override {
     ++digest_count;
     return ComputeChecksum(AsBytes(files.at(file.path).contents));

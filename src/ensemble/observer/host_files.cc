@@ -26,6 +26,8 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMinSharedDigestSize = 32 << 10;
 constexpr size_t kMaxListedNameCount = 10'000;
 constexpr Duration kMarkLockTimeout = 1s;
+// In bytes per second. A worker that hashes a large file more slowly may be frozen.
+constexpr uint64_t kMinHashRate = 20 << 20;
 
 // A table is a sparse file of slots. A key has one slot, and evicts what is there. A slot is the values and
 // their checksum, seeded with the key, so that a concurrent write or another key reads as empty.
@@ -219,12 +221,30 @@ uint64_t HostFiles::ComputeDigest(const FileState& file) {
   if (file.type == FileState::Type::kDirectory) return ComputeListingDigest(file.path);
   if (struct stat status{}; file.size > kMaxDigestedInputSize && stat(file.path.c_str(), &status) == 0)
     return ComputeChecksum(Serialize(std::pair<uint64_t, int64_t>(file.size, status.st_mtime)));
+  return ComputeFullDigest(file);
+}
+
+FileDescriptor HostFiles::LockDigestSlot(const FileState& file) const {
+  FileDescriptor table = OpenTable(digests_path_);
+  const TimePoint deadline = GetMonotonicTime() + std::chrono::seconds(file.size / kMinHashRate);
+  while (TryLockRange(table.get(), GetSlotOffset(file.stamp), sizeof(Slot)) == EAGAIN &&
+         GetMonotonicTime() < deadline) {
+    if (on_progress_) on_progress_();
+    std::this_thread::sleep_for(10ms);
+  }
+  return table;
+}
+
+uint64_t HostFiles::ComputeFullDigest(const FileState& file) {
   const bool is_shared = file.size >= kMinSharedDigestSize;
   if (is_shared && !digests_) digests_ = OpenTable(digests_path_);
   if (const auto values = is_shared ? ReadSlot(digests_, file.stamp) : std::nullopt) return values->front();
+  // The workers of a site all open a large file at about the same time, and one of them reads it.
+  const FileDescriptor lock = file.size > kMaxDigestedInputSize ? LockDigestSlot(file) : FileDescriptor();
+  if (const auto values = lock ? ReadSlot(lock, file.stamp) : std::nullopt) return values->front();
   std::optional<uint64_t> digest = ComputeFileChecksum(file.path, on_progress_);
   if (const FileState log = FindDatabaseLog(file.path, file.size); digest && log.size > 0)
-    *digest += ComputeDigest(log);
+    *digest += file.size > kMaxDigestedInputSize ? ComputeFullDigest(log) : ComputeDigest(log);
   if (digest && is_shared && ReadState(file.path).stamp == file.stamp)
     WriteSlot(digests_, file.stamp, {*digest});
   return digest.value_or(kMissingFileDigest);

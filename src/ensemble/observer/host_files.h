@@ -12,7 +12,7 @@ FileState ReadFileState(const std::string& path, bool follows_link);
 // Whether no other host can see the file or directory.
 bool IsOnLocalFileSystem(const std::string& path);
 
-// No method throws. Without its tables, it computes each digest and finds no mark.
+// Only `on_progress` may throw. Without its tables, it computes each digest and finds no mark.
 class HostFiles : public FileEnvironment {
  public:
   // The tables are in `directory`, which hosts may share, or nowhere if it is empty. See ComputeFileChecksum
@@ -26,6 +26,7 @@ class HostFiles : public FileEnvironment {
   std::optional<Duration> ReadAccessTime(const std::string& path) override;
   std::vector<std::string> ListTree(const std::string& directory) override;
   uint64_t ComputeDigest(const FileState& file) override;
+  uint64_t ComputeFullDigest(const FileState& file) override;
   std::optional<WriterMark> ReadMark(const std::string& resolved_path) override;
   std::optional<WriterMark> UpdateMark(const std::string& resolved_path, const MarkUpdate& update) override;
   void AppendJournalEntry(const std::string& resolved_path, bool is_shared) override {
@@ -36,6 +37,8 @@ class HostFiles : public FileEnvironment {
   }
 
  private:
+  // Returns a descriptor that holds the lock until it is closed, unless the wait has timed out.
+  FileDescriptor LockDigestSlot(const FileState& file) const;
   uint64_t ComputeMarkKey(const std::string& resolved_path) const;
 
   const std::string digests_path_, marks_path_;

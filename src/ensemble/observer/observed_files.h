@@ -19,6 +19,9 @@ constexpr const char* kStagedListingPath = "the list of staged files";
 
 // Ends the path of a kTestedPath, and of the listing that stands for one in logs up to format 3.
 constexpr std::string_view kStatusSuffix = " (status)";
+// Ends the path of a listing whose digest is that of all contents of a large data file. The digest of the
+// file's own entry covers only its size and modification time.
+constexpr std::string_view kFullDigestSuffix = " (contents)";
 // The digest of a kTestedPath that the job itself writes, creates or removes.
 constexpr uint64_t kOwnPathDigest = UINT64_MAX;
 // Begins the path of a kStaged that each site takes from its own working directory.
@@ -58,9 +61,15 @@ struct ObservedFile {
   bool is_input() const { return kind <= Kind::kStaged; }
   bool is_listing() const { return kind == Kind::kListing || kind == Kind::kTestedPath; }
   bool IsOwnPath() const { return kind == Kind::kTestedPath && digest == kOwnPathDigest; }
-  // Returns `path` without kStatusSuffix or kStagedFilePrefix.
+  bool IsFullDigest() const { return kind == Kind::kListing && path.ends_with(kFullDigestSuffix); }
+  // Returns the listing that accompanies this data file.
+  ObservedFile MakeFullDigestListing(uint64_t full_digest) const {
+    return {Kind::kListing, path + std::string(kFullDigestSuffix), full_digest, stamp};
+  }
+  // Returns `path` without kStatusSuffix, kFullDigestSuffix or kStagedFilePrefix.
   std::string GetFilePath() const {
     if (kind == Kind::kTestedPath) return path.substr(0, path.size() - kStatusSuffix.size());
+    if (IsFullDigest()) return path.substr(0, path.size() - kFullDigestSuffix.size());
     const std::string_view prefix = kStagedFilePrefix;
     return kind == Kind::kStaged && path.starts_with(prefix) ? path.substr(prefix.size()) : path;
   }

@@ -162,14 +162,17 @@ void Observer::StartInJob(Scope scope, const JobDescription& job) {
   options.directories = ListRuleDirectories(working_directory_, options.table_directory);
   options.directories.ignored_paths = {job.ignored_paths, working_directory_};
   options.directories.has_other_sites = job.sites.size() > 1;
+  options.directories.site_files = {job.site_files, working_directory_};
+  if (options.directories.has_other_sites)
+    directories_ = std::make_unique<RuleDirectories>(options.directories);
   has_declared_side_effects_ = declaration.has_side_effects;
+  host_files_ = std::make_unique<HostFiles>(options.table_directory, options.run_id);
   if (declaration.is_declared) {
-    declared_files_ = std::make_unique<HostFiles>(options.table_directory, options.run_id);
     std::vector<std::string> paths = declaration.inputs;
     for (std::string& path : paths)
       path = (fs::path(working_directory_) / path / "").lexically_normal().parent_path();
     declared_inputs_ =
-        std::make_unique<DeclaredInputs>(*declared_files_, std::move(paths), options.directories.exempt);
+        std::make_unique<DeclaredInputs>(*host_files_, std::move(paths), options.directories.exempt);
   }
   inactive_reason_ = job.observes_units ? StartTracer(options) : "the configuration has observe = false";
   if (scope != Scope::kRank || !is_active()) return;
@@ -212,7 +215,22 @@ std::string Observer::GetRefusal() const {
 }
 
 std::vector<ObservedFile> Observer::TakeNewDeclaredInputs() {
-  return declared_inputs_ ? declared_inputs_->TakeNewVersions() : std::vector<ObservedFile>();
+  if (!declared_inputs_) return {};
+  std::vector<ObservedFile> files = declared_inputs_->TakeNewVersions();
+  AppendFullDigests(files);
+  return files;
+}
+
+void Observer::AppendFullDigests(std::vector<ObservedFile>& files, size_t first_index) {
+  if (!directories_) return;
+  for (size_t index = first_index, count = files.size(); index < count; ++index) {
+    const ObservedFile& file = files[index];
+    if (file.kind != ObservedFile::Kind::kData) continue;
+    const FileState state =
+        host_files_->ReadState(host_files_->ResolvePath(fs::path(working_directory_) / file.path, true));
+    if (state.stamp == file.stamp && directories_->NeedsFullDigest(file.path, state))
+      files.push_back(file.MakeFullDigestListing(host_files_->ComputeFullDigest(state)));
+  }
 }
 
 // The wrapper's other processes may still run, as those of a pipeline do.
@@ -317,7 +335,11 @@ AttemptReport Observer::TakeReport() {
     page_->is_in_attempt.store(false, std::memory_order_relaxed);
     if (wrapper_inputs_) wrapper_inputs_->AddEarlierVersions(report.files);
   }
-  if (std::exchange(is_in_declared_attempt_, false)) declared_inputs_->EndAttempt(report);
+  if (std::exchange(is_in_declared_attempt_, false)) {
+    const size_t observed_count = report.files.size();
+    declared_inputs_->EndAttempt(report);
+    AppendFullDigests(report.files, observed_count);
+  }
   return report;
 }
 

@@ -16,6 +16,7 @@ class HostFiles;
 class WrapperInputs;
 struct JobDescription;
 struct ObserverPage;
+struct RuleDirectories;
 struct TracerOptions;
 
 // The directory of the tables of HostFiles for the rank with `data_directory`.
@@ -44,6 +45,9 @@ class Observer {
   bool has_declared_side_effects() const { return has_declared_side_effects_; }
   // See DeclaredInputs::TakeNewVersions.
   std::vector<ObservedFile> TakeNewDeclaredInputs();
+  // For `files` from `first_index` on that the tracer has not reported: appends the full digests that sites
+  // compare.
+  void AppendFullDigests(std::vector<ObservedFile>& files, size_t first_index = 0);
   // As of the first use of this object.
   const std::string& working_directory() const { return working_directory_; }
 
@@ -119,7 +123,8 @@ class Observer {
   bool is_added_worker_ = false;
   bool has_declared_side_effects_ = false;
   bool is_in_declared_attempt_ = false;
-  std::unique_ptr<HostFiles> declared_files_;
+  std::unique_ptr<RuleDirectories> directories_;  // Null unless the job has several sites.
+  std::unique_ptr<HostFiles> host_files_;
   std::unique_ptr<DeclaredInputs> declared_inputs_;  // Null unless the site has the setting.
   std::unique_ptr<WrapperInputs> wrapper_inputs_;
 };

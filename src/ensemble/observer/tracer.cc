@@ -25,6 +25,7 @@
 #include "base/system/message_socket.h"
 #include "base/system/process_status.h"
 #include "ensemble/identity/code_pin.h"
+#include "ensemble/observer/append_redirection.h"
 #include "ensemble/observer/code_view.h"
 #include "ensemble/observer/copy_on_write.h"
 #include "ensemble/observer/host_files.h"
@@ -371,6 +372,7 @@ class Tracer {
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
+    append_redirection_.EndAttempt();
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
     step_count_ = 0;
@@ -591,6 +593,17 @@ class Tracer {
     return true;
   }
 
+  void RedirectAppend(pid_t thread_id, Tracee& tracee, const FilteredCall& call, const std::string& path,
+                      int flags) {
+    if (!page_.fence.is_enabled || !page_.fence.execution.redirects_appends || IsRankThread(thread_id) ||
+        !PathRedirection::IsSupported())
+      return;
+    // A container may have another temporary directory.
+    if (const std::optional<std::string> substitute = append_redirection_.FindSubstitute(path, flags);
+        substitute && FindHostPath(thread_id, *substitute) == *substitute)
+      tracee.redirection.Begin(thread_id, call.argument_index, *substitute);
+  }
+
   // SQLite takes WAL_WRITE_LOCK in DATABASE-shm to write, and also to rebuild that file. Only in the first
   // case does it hold a WAL_READ_LOCK.
   void RecordDatabaseLock(pid_t thread_id, const std::string& path, const struct flock& lock) {
@@ -644,6 +657,7 @@ class Tracer {
         [[fallthrough]];
       case Operation::kOpen:
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
+        RedirectAppend(thread_id, tracee, call, path, static_cast<int>(flags));
         CopySharedInode(path, static_cast<int>(flags));
         if ((flags & O_CREAT) != 0) follow_creation();
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
@@ -907,6 +921,7 @@ class Tracer {
   SeenFiles seen_files_{[this](const std::string& path) { return rules_.IsExempt(path); }};
   CommitGate commit_gate_;
   FenceGuard fence_{page_.fence, files_, rules_, options_.run_id, options_.directories.temporary};
+  AppendRedirection append_redirection_{files_, rules_, options_.directories};
   CopyOnWrite copy_on_write_;
   PrivateFiles private_files_;
   ProcessorBinding binding_;

@@ -373,7 +373,10 @@ class WorkerProcess : private WorkerEnvironment {
       return node_.BeginDrain();
     node_.SetBusy(true);
     node_.BeginCheck(task, GetMonotonicTime());
-    Observer::GetInstance().BeginFence(node_.DescribeExecution());
+    FenceExecution execution = node_.DescribeExecution();
+    // A process that outlasts the unit may keep the descriptor for later ones.
+    execution.redirects_appends = ensemble_.isolates_units && !task.is_exclusive;
+    Observer::GetInstance().BeginFence(execution);
     ScheduleCheckTick();
     FlushFromComputeThread();
     const auto timer =

@@ -296,11 +296,13 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
         is_input ? file : ObservedFile{ObservedFile::Kind::kListing, file.path + " (link)", file.digest});
     return is_input;
   };
+  const size_t observed_count = report_.files.size();
   for (const auto& [target, file] : line.cell_files) {
     if (is_observed && report_.private_overwrites.contains(scratch_prefix_ + target)) continue;
     if (report_file(target, file) && line.modified_targets.contains(target))
       result = {Kind::kRefusal, DescribeModifiedCellFile(target)};
   }
+  Observer::GetInstance().AppendFullDigests(report_.files, observed_count);
   ObservedFile names{
       Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
       kStagedListingPath};

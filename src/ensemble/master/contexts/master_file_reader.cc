@@ -5,6 +5,16 @@
 #include "ensemble/identity/code_pin.h"
 
 namespace metacomm {
+namespace {
+
+struct ReaderStopped : std::exception {};
+
+}  // namespace
+
+// The master's exit does not wait for the digest of a large file.
+void MasterFileReader::ThrowIfStopping() const {
+  if (is_stopping_) throw ReaderStopped();
+}
 
 std::optional<MasterFile> MasterFileReader::FindFile(const SiteFileComparator::Query& query,
                                                      uint32_t revision, uint64_t unit_count) {
@@ -21,8 +31,13 @@ std::optional<MasterFile> MasterFileReader::FindFile(const SiteFileComparator::Q
   if (!thread_) thread_.emplace().Submit([] { ReadFileState(kExemptThreadPath, true); });
   thread_->Submit(
       [this, query, revision, entry = entries_[key] = std::make_shared<Entry>(Entry{unit_count})] {
-        if (is_stopping_) return;
-        MasterFile master_file = ReadFile(query, revision);
+        MasterFile master_file;
+        try {
+          ThrowIfStopping();
+          master_file = ReadFile(query, revision);
+        } catch (const ReaderStopped&) {
+          return;
+        }
         const std::lock_guard entry_lock(mutex_);
         entry->file = std::move(master_file);
         --pending_count_;
@@ -44,6 +59,9 @@ MasterFile MasterFileReader::CompareFile(const ObservedFile& file, const std::st
   master_file.is_code = IsElfFile(state.path) || IsScript(state.path);
   if (file.kind == ObservedFile::Kind::kData) {
     master_file.has_same_contents = state.stamp == file.stamp || files_.ComputeDigest(state) == file.digest;
+  } else if (file.kind == ObservedFile::Kind::kListing) {
+    master_file.has_same_contents =
+        state.stamp == file.stamp || files_.ComputeFullDigest(state) == file.digest;
   } else if (file.kind == ObservedFile::Kind::kStaged) {
     // The master has no digest for a file that only a site's own `program` names.
     const std::optional<uint64_t> digest = options_.find_staged_digest(kStagedFilePrefix + path);
@@ -56,7 +74,8 @@ MasterFile MasterFileReader::CompareFile(const ObservedFile& file, const std::st
 MasterFile MasterFileReader::ReadFile(const SiteFileComparator::Query& query, uint32_t revision) {
   const std::string& path = query.file.path;
   MasterFile master_file = CompareFile(query.file, path, revision);
-  if (query.file.kind != ObservedFile::Kind::kData) return master_file;
+  if (query.file.kind != ObservedFile::Kind::kData && query.file.kind != ObservedFile::Kind::kListing)
+    return master_file;
   for (size_t begin = path.starts_with('/') ? 1 : 0; master_file.path.empty();) {
     for (const std::string& directory : *query.directories) {
       MasterFile candidate = CompareFile(query.file, directory + path.substr(begin), revision);

@@ -20,7 +20,8 @@ class MasterFileReader {
   };
 
   explicit MasterFileReader(Options options)
-      : options_(std::move(options)), files_(options_.table_directory, options_.run_id) {}
+      : options_(std::move(options)),
+        files_(options_.table_directory, options_.run_id, [this] { ThrowIfStopping(); }) {}
   ~MasterFileReader() { is_stopping_ = true; }
 
   // A SiteFileComparator::MasterFileFinder. `unit_count` and `revision` are the job's.
@@ -38,6 +39,7 @@ class MasterFileReader {
   };
 
   // On the thread.
+  void ThrowIfStopping() const;
   MasterFile ReadFile(const SiteFileComparator::Query& query, uint32_t revision);
   MasterFile CompareFile(const ObservedFile& file, const std::string& path, uint32_t revision);
 

@@ -39,6 +39,13 @@ uint64_t GetVersionDigest(const ObservedFile& file) {
   return file.kind == Kind::kTestedPath ? std::min<uint64_t>(file.digest, 1) : file.digest;
 }
 
+std::optional<uint64_t> FindFullDigest(const ObservedFile& file, std::span<const ObservedFile> files) {
+  const auto listing = std::ranges::find_if(files, [&](const ObservedFile& other) {
+    return other.IsFullDigest() && other.GetFilePath() == file.path;
+  });
+  return listing != files.end() ? std::optional(listing->digest) : std::nullopt;
+}
+
 std::string DescribeOtherContents(const std::string& site, const std::string& name,
                                   const MasterFile& master_file, const std::string* other_site = nullptr) {
   const std::string other_version =
@@ -97,7 +104,7 @@ bool SiteFileComparator::BelongsToBuild(const ObservedFile& file, const std::str
 }
 
 bool SiteFileComparator::MustBeEqual(const ObservedFile& file) const {
-  const bool is_data = file.kind == Kind::kData ||
+  const bool is_data = file.kind == Kind::kData || file.IsFullDigest() ||
                        (file.kind == Kind::kStaged && file.path.starts_with(kStagedFilePrefix)) ||
                        (file.kind == Kind::kTestedPath && !file.IsOwnPath());
   if (!is_data) return false;
@@ -147,12 +154,17 @@ void SiteFileComparator::ApplyRecord(const LoggedObservation& record) {
     if (file.is_input()) site.digests.insert(file.digest);
     if (!MustBeEqual(file)) continue;
     site.versions[ComputeVersionKey(file)] = {GetVersionDigest(file), record.unit_count};
-    if (file.kind != Kind::kData || options_.allows_changes_between_rounds) continue;
+    if (file.IsFullDigest()) {
+      if (const Version* version = FindVersion(site, {Kind::kData, file.GetFilePath()}, 0))
+        site.full_digests[version->digest].insert(file.digest);
+    }
+    if ((file.kind != Kind::kData && !file.IsFullDigest()) || options_.allows_changes_between_rounds)
+      continue;
     const std::string name = GetName(file);
     if (record.is_origin_site) {
-      state_.remote_files.erase(name);
+      state_.remote_files.erase({name, file.kind});
     } else if (state_.remote_files.size() < kMaxRemoteFileCount) {
-      state_.remote_files[name] = {record.site, {file.kind, name, file.digest, file.stamp}};
+      state_.remote_files[{name, file.kind}] = {record.site, file};
     }
   }
 }
@@ -220,8 +232,10 @@ SiteFileComparator::Comparison SiteFileComparator::CompareRecord(const LoggedObs
       differences.push_back(std::move(*difference));
   }
   if (const auto directories = ExtendMasterDirectories(record); directories != state_.master_directories) {
-    for (const auto& [name, remote] : state_.remote_files) {
-      const auto file = MustBeEqual(remote.file) ? find_file({remote.file, 0, directories}) : std::nullopt;
+    for (const auto& [key, remote] : state_.remote_files) {
+      const auto& [name, kind] = key;
+      if (!MustBeEqual(remote.file)) continue;
+      const auto file = find_file({{kind, name, remote.file.digest, remote.file.stamp}, 0, directories});
       if (file && !file->path.empty() && !file->has_same_contents && !file->is_code &&
           !file->is_written_by_job)
         differences.push_back({name, DescribeOtherContents(remote.site, name, *file)});
@@ -233,6 +247,24 @@ SiteFileComparator::Comparison SiteFileComparator::CompareRecord(const LoggedObs
     comparison.refusal +=
         ". The other site has saved results with its version, so add --recompute after a correction";
   return comparison;
+}
+
+bool SiteFileComparator::HasOtherFullDigest(const ObservedFile& file, std::span<const ObservedFile> files,
+                                            const std::vector<const Site*>& sites,
+                                            std::span<const ObservedFile> other_files) {
+  const std::optional<uint64_t> digest = FindFullDigest(file, files);
+  if (!digest) return false;
+  std::set<uint64_t> other_digests;
+  for (const Site* site : sites) {
+    if (const auto entry = site->full_digests.find(file.digest); entry != site->full_digests.end())
+      other_digests.insert(entry->second.begin(), entry->second.end());
+  }
+  for (const ObservedFile& other : other_files) {
+    if (const auto other_digest =
+            other.digest == file.digest ? FindFullDigest(other, other_files) : std::nullopt)
+      other_digests.insert(*other_digest);
+  }
+  return !other_digests.empty() && !other_digests.contains(*digest);
 }
 
 std::string SiteFileComparator::DescribeUnpairedFiles(const std::string& site,
@@ -249,8 +281,10 @@ std::string SiteFileComparator::DescribeUnpairedFiles(const std::string& site,
   std::vector<Difference> differences;
   for (const ObservedFile& file : files) {
     const auto has_read_contents = [&](const Site* other) { return other->digests.contains(file.digest); };
-    if (file.kind == Kind::kData && MustBeEqual(file) && std::ranges::none_of(sites, has_read_contents) &&
-        std::ranges::count(other_files, file.digest, &ObservedFile::digest) == 0) {
+    if (file.kind != Kind::kData || !MustBeEqual(file)) continue;
+    if ((std::ranges::none_of(sites, has_read_contents) &&
+         std::ranges::count(other_files, file.digest, &ObservedFile::digest) == 0) ||
+        HasOtherFullDigest(file, files, sites, other_files)) {
       differences.push_back(
           {GetName(file),
            fmt::format("a unit reads {} at site {}, and no file with those contents at site {}",

@@ -30,7 +30,7 @@ class SiteFileComparator {
     bool allows_changes_between_rounds = false;
   };
   struct Query {
-    ObservedFile file;  // Its path is as GetName returns it.
+    ObservedFile file;  // Its path is as GetName returns it. A kListing is a full digest.
     uint64_t first_unit = 0;
     // The master's site reads data below these. They stand for the directories of a path that it lacks.
     std::shared_ptr<const std::set<std::string>> directories;
@@ -62,6 +62,8 @@ class SiteFileComparator {
   struct Site {
     std::unordered_map<uint64_t, Version> versions;  // By the ComputePathKey of ObservedFile::path.
     std::unordered_set<uint64_t> digests;
+    // Of large files, by the digest of their size and time. A log may lack them.
+    std::unordered_map<uint64_t, std::set<uint64_t>> full_digests;
     bool is_observed = false;
   };
   struct RemoteFile {
@@ -78,8 +80,9 @@ class SiteFileComparator {
     std::set<std::string> installation_prefixes;
     std::shared_ptr<const std::set<std::string>> master_directories =
         std::make_shared<std::set<std::string>>();
-    // The first data files of other sites, by name. A further directory may have the master's version.
-    std::map<std::string, RemoteFile> remote_files;
+    // The first data files of other sites, by name and kind. A further directory may have the master's
+    // version.
+    std::map<std::pair<std::string, ObservedFile::Kind>, RemoteFile> remote_files;
   };
 
   // Returns the file's path, relative to the master's working directory if it is below that.
@@ -93,6 +96,11 @@ class SiteFileComparator {
   const Version* FindVersion(const Site& site, const ObservedFile& file, uint64_t first_unit) const;
   std::optional<Difference> CompareFile(const LoggedObservation& record, const ObservedFile& file,
                                         const MasterFileFinder& find_master_file);
+  // Whether `sites` or `other_files` have the size and time of `file`, but only with other full digests than
+  // it has in `files`.
+  static bool HasOtherFullDigest(const ObservedFile& file, std::span<const ObservedFile> files,
+                                 const std::vector<const Site*>& sites,
+                                 std::span<const ObservedFile> other_files);
   std::string FormatDifferences(const std::vector<Difference>& differences) const;
 
   const Options options_;

@@ -53,6 +53,31 @@ TEST_F(SiteFileComparatorTest, FileThatOnlyAnotherSiteReadsIsComparedWithTheMast
               HasSubstr("breach exists on the master's host, but not at site away"));
 }
 
+// All copies have one size and modification time.
+std::vector<ObservedFile> DescribeLargeFile(const std::string& path, uint64_t full_digest) {
+  const ObservedFile file{Kind::kData, path, 7};
+  return {file, file.MakeFullDigestListing(full_digest), {Kind::kCommonInputs}};
+}
+
+TEST_F(SiteFileComparatorTest, LargeFilesAreComparedByTheirFullDigests) {
+  StartComparator();
+  EXPECT_EQ(AddFiles("home", DescribeLargeFile("terrain", 1)), "");
+  EXPECT_THAT(AddFiles("away", DescribeLargeFile("terrain", 2)), HasSubstr(R"(site_files = ["terrain"])"));
+  EXPECT_EQ(AddFiles("away", DescribeLargeFile("terrain", 1)), "");
+  EXPECT_EQ(comparator_->DescribeUnpairedFiles("away", DescribeLargeFile("/gpfs/a", 1), {"home"}, {}), "");
+  EXPECT_THAT(comparator_->DescribeUnpairedFiles("away", DescribeLargeFile("/gpfs/a", 2), {"home"}, {}),
+              HasSubstr("/gpfs/a"));
+}
+
+TEST_F(SiteFileComparatorTest, LargeFileOfALogWithoutFullDigestsIsPairedBySizeAndTime) {
+  StartComparator();
+  EXPECT_EQ(AddFiles("home", {{Kind::kData, "terrain", 7}, {Kind::kCommonInputs}}), "");
+  const std::vector<ObservedFile> files = DescribeLargeFile("/gpfs/a", 2);
+  EXPECT_EQ(AddFiles("away", files), "");
+  EXPECT_EQ(comparator_->DescribeUnpairedFiles("away", files, {"home"}, {}), "");
+  EXPECT_NE(comparator_->DescribeUnpairedFiles("away", files, {"home"}, DescribeLargeFile("terrain", 1)), "");
+}
+
 TEST_F(SiteFileComparatorTest, FilesOfAnInstallationBelongToTheBuild) {
   StartComparator();
   for (const uint64_t digest : {1, 2}) {

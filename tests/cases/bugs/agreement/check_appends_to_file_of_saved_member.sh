@@ -3,7 +3,6 @@
 # no member has appended without being saved, and resumed with another value of a live variable. The check repeats a saved member.
 # Expected: each member's file has one line.
 # CONTROL=1 opens the files with O_TRUNC.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model expands its variables.
 source "$(dirname "$0")/../../lib/barrier.sh"
 

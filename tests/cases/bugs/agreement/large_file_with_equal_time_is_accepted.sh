@@ -3,7 +3,6 @@
 # differ in the one value that the members read. Only the results of the last 30 members depend on it.
 # Expected: a refusal, or no wrong value.
 # CONTROL=1 uses a file of 1 MiB.
-# Expected failure: open
 # shellcheck disable=SC2016 # The model and awk expand their variables.
 source "$(dirname "$0")/../../lib/barrier.sh"
 

@@ -1,0 +1,40 @@
+// Keeps the repetition of a saved member from appending to its files again (docs/internals/fences.md).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "ensemble/observer/file_rules.h"
+
+namespace metacomm {
+
+// The path journal has a file's path with this suffix once two units have appended to it. Such a log belongs
+// to no member, and records each execution.
+constexpr const char* kSharedLogSuffix = " (shared log)";
+
+class AppendRedirection {
+ public:
+  // The references must outlive this object.
+  AppendRedirection(FileEnvironment& files, const FileRules& rules, const RuleDirectories& directories)
+      : files_(files), rules_(rules), directories_(directories) {}
+
+  // Takes the arguments of open(2), before FileRules::OpenFile does. Returns the temporary file to open
+  // instead, or nullopt if the call cannot extend what an earlier execution has written.
+  std::optional<std::string> FindSubstitute(const std::string& path, int flags);
+  // Removes the temporary files.
+  void EndAttempt();
+
+ private:
+  struct Substitute {
+    std::string path;
+    bool has_contents = false;  // Otherwise it has only the original's size.
+  };
+
+  FileEnvironment& files_;
+  const FileRules& rules_;
+  const RuleDirectories& directories_;
+  std::map<std::string, Substitute> substitutes_;  // By the resolved path of the original.
+};
+
+}  // namespace metacomm
