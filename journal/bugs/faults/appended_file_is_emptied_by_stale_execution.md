@@ -10,12 +10,13 @@ site has saved it. The file stays empty, with status 0.
 
 ## Cause
 
-An append takes no [token](../../fences.md), and the observer does not stop at `ftruncate`.
+An append takes no [token](../../fences.md), and the observer's filter does not stop at `ftruncate`.
 
 ## Fix
 
-Open. To avoid it: open the file with `O_TRUNC`, as `>` does.
+The observer follows a descriptor that appends to a shared file. Its `ftruncate` needs the token and is a side effect, as is
+`O_TRUNC` with `O_APPEND`. inherited_append_descriptor_is_truncated_by_stale_execution.md is open.
 
 ## Cost
 
-None.
+Up to 1,000 stops in an attempt that keeps such a descriptor open.

@@ -171,6 +171,7 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   if (file.type == Type::kMissing ? (flags & O_CREAT) == 0 : file.type != Type::kRegular || is_exclusive)
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
+    if (is_truncated) RecordWrite(file, WriteMode::kReplace);
     RecordWrite(file, WriteMode::kAppend);
     return can_read ? resolved_path : std::nullopt;
   }

@@ -286,6 +286,12 @@ DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {
   }
 }
 
+bool IsTruncation(const SystemCallStop& stop, int descriptor) {
+  const auto number = static_cast<long>(stop.number_or_result);
+  return (number == SYS_ftruncate || number == kFtruncateCall) &&
+         static_cast<int>(stop.arguments[0]) == descriptor;
+}
+
 std::optional<FailedWrite> FindFailedWrite(const SystemCallStop& entry, const SystemCallStop& exit) {
   constexpr uint64_t kMaxWriteSize = 0x7fff0000;  // Linux writes no more in one call.
   const auto number = static_cast<long>(entry.number_or_result),

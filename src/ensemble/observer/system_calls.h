@@ -83,6 +83,7 @@ bool InstallSystemCallFilter(uint32_t architecture);
 // How a system call uses a descriptor.
 enum class DescriptorUse : uint8_t { kNone, kRead, kWrite, kMap, kDuplicate, kClose };
 DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
+bool IsTruncation(const SystemCallStop& stop, int descriptor);
 
 // A call that could not write all of its bytes, as for lack of space.
 struct FailedWrite {

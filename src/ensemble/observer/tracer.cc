@@ -50,6 +50,8 @@ constexpr intptr_t kTraceOptions = kDescendantTraceOptions | PTRACE_O_TRACESECCO
 constexpr int kFilterStatus = kSeccompEvent << 16 | W_STOPCODE(SIGTRAP);
 // The stops with which one attempt's descriptors are followed: about 20 ms.
 constexpr int kMaxStepCount = 2000;
+// The calls, of two stops each, during which its descriptors with O_APPEND are followed.
+constexpr int kMaxAppendStepCount = 500;
 constexpr size_t kMaxUnreportedFileCount = 200'000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
@@ -77,6 +79,9 @@ struct Tracee {
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
+  // The filter does not stop at ftruncate(2), so descriptors that append to a shared file are followed too.
+  std::optional<std::string> appended_path;  // Of the running call.
+  std::map<int, std::string> append_descriptors;
   // These three are for PrivateFiles. The paths are those of the running call.
   std::optional<std::string> created_path, old_output_path;
   std::map<int, std::string> old_output_descriptors;  // Until their first write.
@@ -191,6 +196,10 @@ class Tracer {
   // Whether the thread may perform the system call at which it is stopped.
   bool IsAdmittedByFence(pid_t thread_id, const Tracee& tracee, const SystemCallStop& stop) {
     if (stop.phase == Phase::kEntry) {
+      for (const auto& [descriptor, path] : tracee.append_descriptors) {
+        if (TruncatesFile(thread_id, stop, descriptor, path) && !fence_.AdmitDescriptorWrite(path))
+          return false;
+      }
       return std::ranges::all_of(tracee.descriptors, [&](const auto& entry) {
         const DescriptorUse use = FindDescriptorUse(stop, entry.first);
         return (use != DescriptorUse::kWrite && (use != DescriptorUse::kMap || !MapsForWriting(stop))) ||
@@ -264,8 +273,8 @@ class Tracer {
     return tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
            tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
            tracee.signal_information_address || tracee.signal_buffer_address || tracee.created_path ||
-           tracee.old_output_path || !tracee.old_output_descriptors.empty() ||
-           commit_gate_.NeedsSteps(thread_id);
+           tracee.old_output_path || !tracee.old_output_descriptors.empty() || tracee.appended_path ||
+           !tracee.append_descriptors.empty() || commit_gate_.NeedsSteps(thread_id);
   }
 
   void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
@@ -366,6 +375,7 @@ class Tracer {
     UpdateRunningUnit();
     for (auto& [thread_id, tracee] : tracees_) {
       LoseDescriptors(tracee);
+      tracee.append_descriptors.clear();
       tracee.checked_call.reset();
     }
     AttemptReport report = rules_.TakeReport();
@@ -375,7 +385,7 @@ class Tracer {
     append_redirection_.EndAttempt();
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
-    step_count_ = 0;
+    step_count_ = append_step_count_ = 0;
     checks_writes_ = false;
     code_view_.FinishReport(report);
     // Without a filter, the rank stops again before it has ended the attempt itself.
@@ -662,6 +672,7 @@ class Tracer {
         if ((flags & O_CREAT) != 0) follow_creation();
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
+        if ((flags & O_APPEND) != 0) tracee.appended_path = FindFollowedAppendPath(path);
         return;
       case Operation::kTruncate:
         // truncate(2) may keep a part of the contents.
@@ -710,6 +721,9 @@ class Tracer {
       std::erase_if(tracee.old_output_descriptors, [&](const auto& entry) {
         return !FollowOldOutput(thread_id, stop, entry.first, entry.second);
       });
+      std::erase_if(tracee.append_descriptors, [&](const auto& entry) {
+        return !FollowAppendDescriptor(thread_id, stop, entry.first, entry.second);
+      });
     } else {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
@@ -742,6 +756,8 @@ class Tracer {
         tracee.descriptors[result] = {std::move(*path)};
       if (std::optional<std::string> path = std::exchange(tracee.old_output_path, {}); path && result >= 0)
         tracee.old_output_descriptors[result] = std::move(*path);
+      if (std::optional<std::string> path = std::exchange(tracee.appended_path, {}); path && result >= 0)
+        tracee.append_descriptors[result] = std::move(*path);
       if (const std::optional<std::string> path = std::exchange(tracee.created_path, {}))
         private_files_.RecordError(*path, -result);
     }
@@ -750,7 +766,27 @@ class Tracer {
       LoseDescriptors(tracee);
   }
 
-  // This and the next return false if the descriptor needs no more steps.
+  // Returns the resolved `path`, or nullopt if a truncation cannot damage another execution's file.
+  std::optional<std::string> FindFollowedAppendPath(const std::string& path) const {
+    if (!page_.is_in_attempt || !page_.fence.is_enabled) return std::nullopt;
+    return rules_.FindOutputPath(path, true);
+  }
+
+  // The descriptor may have been replaced, or its open(2) redirected.
+  bool TruncatesFile(pid_t thread_id, const SystemCallStop& stop, int descriptor, const std::string& path) {
+    return IsTruncation(stop, descriptor) && ReadDescriptorPath(thread_id, descriptor) == path;
+  }
+
+  // This and the next two return false if the descriptor needs no more steps.
+  bool FollowAppendDescriptor(pid_t thread_id, const SystemCallStop& stop, int descriptor,
+                              const std::string& path) {
+    if (!TruncatesFile(thread_id, stop, descriptor, path))
+      return FindDescriptorUse(stop, descriptor) != DescriptorUse::kClose &&
+             ++append_step_count_ <= kMaxAppendStepCount;
+    rules_.WriteDescriptor(path, false);
+    return false;
+  }
+
   bool FollowOldOutput(pid_t thread_id, const SystemCallStop& stop, int descriptor, const std::string& path) {
     const DescriptorUse use = FindDescriptorUse(stop, descriptor);
     if (use == DescriptorUse::kWrite && stop.number_or_result == SYS_write)
@@ -798,6 +834,7 @@ class Tracer {
   // The kernel opens the interpreter of a script by itself.
   void HandleExec(pid_t thread_id, Tracee& tracee) {
     LoseDescriptors(tracee);
+    tracee.append_descriptors.clear();
     tracee.mounts.reset();
     tracee.redirection = {};
     const std::string path = ReadProcessLink(thread_id, "exe");
@@ -936,7 +973,7 @@ class Tracer {
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
-  int step_count_ = 0;
+  int step_count_ = 0, append_step_count_ = 0;
   std::string interruption_, unobservable_reason_;
 };
 
