@@ -49,6 +49,8 @@ def run_at_both_sites(workspace, configuration, expected_status=0):
     hold_path = workspace.write_file("hold", "")
     job = start_model(workspace, configuration=configuration)
     job.wait_for_status(lambda status: [site["running_count"] for site in status["sites"]] == [1, 1])
+    executions_path = workspace.directory / "executions"
+    wait_until(lambda: executions_path.exists() and len(executions_path.read_text().split()) >= 2)
     hold_path.unlink()
     job.wait_for_exit(expected_status)
     return job

@@ -46,7 +46,12 @@ def test_manual_page_describes_the_commands(workspace, prefix):
         "groff", "-man", "-ww", "-Tascii", "-P-cbou", prefix / "share/man/man1/metacomm.1"
     )
     assert page.stderr == ""
-    for text in ["metacomm export DIR", "--format {csv,netcdf}", "--table FILE", "metacomm testbed cut"]:
+    for text in [
+        "metacomm export DIR",
+        "--format {csv,netcdf,geotiff}",
+        "--table FILE",
+        "metacomm testbed cut",
+    ]:
         assert text in page.stdout
     assert "table-rank" not in page.stdout
 
@@ -55,7 +60,7 @@ def test_manual_page_describes_the_commands(workspace, prefix):
     ("line", "expected_candidates"),
     [
         ("metacomm exp", ["export"]),
-        ("metacomm export results --format ", ["csv", "netcdf"]),
+        ("metacomm export results --format ", ["csv", "netcdf", "geotiff"]),
         ("metacomm run --quiet --output-c", ["--output-column"]),
         ("metacomm status results --s", ["--serve"]),
         ("metacomm testbed he", ["heal"]),

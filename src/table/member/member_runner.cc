@@ -120,6 +120,8 @@ void MemberRunner::WatchCheckpoints(const ScratchDirectory& scratch, const Membe
 
 void MemberRunner::PrepareHost() {
   try {
+    // The job may end, and kill this worker, while it copies inputs to the scratch file system.
+    if (!definition_.scratch_directory.empty()) command_runner_.StartReaper();
     stager_.StoreCommonFiles();
     if (const auto& installed = command_files().installed;
         !installed.empty() && options_.cache && !Observer::GetInstance().is_active())

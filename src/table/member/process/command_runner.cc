@@ -93,6 +93,7 @@ Kind WaitForReport(const Command& command, int socket, Captures& captures) {
 }  // namespace
 
 void CommandRunner::StartReaper() {
+  if (socket_) return;
   SocketPair sockets;
   std::array<Pipe, 2> pipes;
   AdoptOrphans();
@@ -123,7 +124,7 @@ ExitReport CommandRunner::EndCommand(bool should_kill) {
 }
 
 CommandOutcome CommandRunner::ExecuteCommand(const Command& command) {
-  if (!socket_) StartReaper();
+  StartReaper();
   // The pipes may have what was not read of the previous command's output.
   if (std::exchange(has_unread_output_, true)) {
     for (const FileDescriptor& pipe : output_pipes_) OutputCapture{pipe.get()}.ReadAvailable();

@@ -43,8 +43,10 @@ class CommandRunner {
   // For Command::should_abort: returns the tail of what the command has written so far. Otherwise empty.
   std::string_view ReadStandardError() const { return read_standard_error_ ? read_standard_error_() : ""; }
 
- private:
+  // From then on, the clean-up also follows a kill of this process. ExecuteCommand calls it.
   void StartReaper();
+
+ private:
   // Blocks until the command and all its descendants have ended.
   ExitReport EndCommand(bool should_kill);
 

@@ -85,7 +85,7 @@ WorkerDirectories::WorkerDirectories(const fs::path& scratch_root) : unused_time
   ReleaseSharedDirectories();
 }
 
-// A worker that has run no member has no reaper to do this.
+// A worker that has run no member may have no reaper to do this.
 WorkerDirectories::~WorkerDirectories() {
   try {
     RemoveAll();
