@@ -6,8 +6,7 @@
 #include <cmath>
 
 #include "datatype/packed_value.h"
-#include "datatype/precision.h"
-#include "datatype/scalar.h"
+#include "export/comparison.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -17,17 +16,9 @@ namespace {
   throw Error(ErrorCode::kInvalidArgument, message);
 }
 
-// A long double holds both 64-bit integers and doubles exactly.
-std::optional<long double> ParseIntegerOrDouble(std::string_view text) {
-  if (const auto value = ParseNumber<int64_t>(text)) return *value;
-  if (const auto value = ParseNumber<uint64_t>(text)) return *value;
-  return ParseNumber<double>(text);
-}
-
-// Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`, or
-// a missing value unless `keeps_markers`.
-void ScanField(RunResults& results, const RangeSet& units, const std::string& path, bool keeps_markers,
-               const std::function<void(uint64_t unit_id, long double value)>& visit_value) {
+// Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`.
+void ScanField(RunResults& results, const RangeSet& units, const std::string& path,
+               const std::function<void(uint64_t unit_id, const FieldNumber& number)>& visit_value) {
   const bool is_record = results.job_layout().type()->kind() == Type::Kind::kRecord;
   const std::string type_path = !is_record && path.starts_with("value") ? path.substr(5) : path;
   std::optional<std::string> lookup_error;
@@ -39,28 +30,19 @@ void ScanField(RunResults& results, const RangeSet& units, const std::string& pa
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kNotFound) throw;
       lookup_error = error.what();
-      return visit_value(unit_id, NAN);
+      return visit_value(unit_id, {NAN});
     }
     is_found = true;
     if (field.type->kind() != Type::Kind::kScalar || field.type->component_count() != 1) {
       RefuseOption(fmt::format("field '{0}' has the type {1}; expected one number, such as {0}[0]", path,
                                DescribeType(*field.type)));
     }
-    for (const ResultVariable& variable : results.GetLayout(result.type_id).variables()) {
-      if (!keeps_markers && !variable.missing_value.empty() &&
-          variable.name == path.substr(0, path.find('[')) &&
-          std::ranges::equal(variable.missing_value, field.bytes))
-        return visit_value(unit_id, NAN);
-    }
-    const ScalarFormat format = field.type->format();
-    const bool is_single_precision = format.is_float() && format.size == sizeof(float);
-    if (const auto value = ReadDouble(format, field.bytes.data()); value && !is_single_precision)
-      return visit_value(unit_id, *value);
-    std::string text;
-    AppendScalarText(format, field.bytes.data(), text);
-    // A float compares as its exported decimal. Widened, 0.7F would be less than an operand of 0.7.
-    if (is_single_precision) return visit_value(unit_id, ParseNumber<double>(text).value_or(NAN));
-    visit_value(unit_id, ParseNumber<long double>(text).value_or(NAN));
+    const auto is_marker_of = [&](const ResultVariable& variable) {
+      return !variable.missing_value.empty() && variable.name == path.substr(0, path.find('[')) &&
+             std::ranges::equal(variable.missing_value, field.bytes);
+    };
+    visit_value(unit_id, {ReadComparedValue(field.type->format(), field.bytes.data()),
+                          std::ranges::any_of(results.GetLayout(result.type_id).variables(), is_marker_of)});
   });
   if (lookup_error && !is_found) RefuseOption(*lookup_error);
 }
@@ -102,72 +84,23 @@ Operand ResolveName(const RunResults& results, const std::string& name) {
   return operand;
 }
 
-class Condition {
- public:
-  explicit Condition(std::string_view text) : text_(text) {
-    const size_t begin = text.find_first_of("<>=!");
-    const size_t end = text.find_first_not_of("<>=!", begin);
-    if (end != std::string_view::npos) operator_ = text.substr(begin, end - begin);
-    constexpr std::string_view kOperators[] = {"<", "<=", ">", ">=", "=", "==", "!="};
-    if (begin == 0 || std::ranges::count(kOperators, operator_) == 0) {
-      RefuseOption(fmt::format("--where: '{}' is not a comparison such as 'nse>=0.6'", text));
-    }
-    name_ = TrimWhitespace(text.substr(0, begin));
-    operand_ = TrimWhitespace(text.substr(end));
-    number_ = ParseIntegerOrDouble(operand_);
-  }
-
-  RangeSet FilterUnits(RunResults& results, const RangeSet& units) const {
-    RangeSet matches;
-    const auto [column_index, path, precision] = ResolveName(results, name_);
-    if (!number_ && (!column_index || operator_.find_first_of("<>") == 0)) {
-      RefuseOption(fmt::format("--where '{}': '{}' is not a number", text_, operand_));
-    }
-    if (column_index) return FilterByColumn(*results.GetMembers(), *column_index, units);
-    const long double number =
-        precision > 0 ? MatchRoundedValue(static_cast<double>(*number_), precision) : *number_;
-    // A missing value has no order, but equals the marker that the CSV export shows.
-    const bool is_equality = operator_.find_first_of("<>") != 0;
-    ScanField(results, units, path, is_equality, [&](uint64_t unit_id, long double value) {
-      const bool is_nan_match = is_equality && std::isnan(value) && std::isnan(number);
-      if (Accepts(is_nan_match ? std::partial_ordering::equivalent : value <=> number))
-        matches.Insert(unit_id);
-    });
-    return matches;
-  }
-
- private:
-  RangeSet FilterByColumn(const MemberTable& members, size_t column_index, const RangeSet& units) const {
-    const bool is_text = members.IsTextColumn(column_index) && operator_.find_first_of("<>") != 0;
-    bool is_comparable = is_text;
-    for (uint64_t row = 0; row < members.row_count() && !is_comparable; ++row)
-      is_comparable =
-          ParseIntegerOrDouble(members.GetCell(row, column_index)).has_value() == number_.has_value();
-    if (!is_comparable) {
-      RefuseOption(fmt::format("--where '{}': the column has {}, such as '{}'", text_,
-                               number_ ? "no numbers, only text" : "only numbers",
-                               members.GetCell(0, column_index)));
-    }
-    RangeSet matches;
+RangeSet FilterUnits(RunResults& results, const RangeSet& units, const Comparison& comparison) {
+  RangeSet matches;
+  const Operand operand = ResolveName(results, comparison.name());
+  if (operand.column_index) {
+    const MemberTable& members = *results.GetMembers();
+    comparison.CheckColumn(members, *operand.column_index);
     units.ForEach([&](uint64_t unit_id) {
-      const std::string_view cell = members.GetCell(unit_id, column_index);
-      const auto value = number_ && !is_text ? ParseIntegerOrDouble(cell) : std::nullopt;
-      const auto text_order =
-          cell == operand_ ? std::partial_ordering::equivalent : std::partial_ordering::unordered;
-      if (Accepts(value ? *value <=> *number_ : text_order)) matches.Insert(unit_id);
+      if (comparison.AcceptsCell(members, unit_id, *operand.column_index)) matches.Insert(unit_id);
     });
     return matches;
   }
-
-  bool Accepts(std::partial_ordering order) const {
-    if (operator_ == "!=") return !std::is_eq(order);
-    if (std::is_eq(order)) return operator_.back() == '=';
-    return operator_.front() == '<' ? std::is_lt(order) : operator_.front() == '>' && std::is_gt(order);
-  }
-
-  std::string text_, name_, operator_, operand_;
-  std::optional<long double> number_;
-};
+  comparison.CheckNumber();
+  ScanField(results, units, operand.path, [&](uint64_t unit_id, const FieldNumber& number) {
+    if (comparison.AcceptsNumber(number, operand.precision)) matches.Insert(unit_id);
+  });
+  return matches;
+}
 
 // Ties go to the lower unit id. NaN is never selected.
 RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter& filter) {
@@ -191,7 +124,9 @@ RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter&
       rank_value(unit_id, value.value_or(NAN));
     });
   } else {
-    ScanField(results, units, operand.path, false, rank_value);
+    ScanField(results, units, operand.path, [&](uint64_t unit_id, const FieldNumber& number) {
+      if (!number.is_missing) rank_value(unit_id, number.value);
+    });
   }
   RangeSet selected;
   for (const auto& [value, unit_id] : heap) selected.Insert(unit_id);
@@ -207,7 +142,7 @@ RangeSet SelectUnits(RunResults& results, const UnitFilter& filter) {
   if (!filter.unit_list.empty())
     units = units.Intersect(ParseUnitList(filter.unit_list, results.unit_count()));
   for (const std::string& condition : filter.conditions)
-    units = Condition(condition).FilterUnits(results, units);
+    units = FilterUnits(results, units, Comparison(condition));
   if (!filter.ranking_field.empty()) units = RankUnits(results, units, filter);
   return units;
 }
