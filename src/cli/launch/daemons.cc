@@ -29,7 +29,7 @@ CommandAction DefineAgent(CLI::App& command) {
   command.add_option("--output-of-run", arguments->output_run_id);
   command.add_flag("--daemon", arguments->is_daemon);
   return [arguments] {
-    return arguments->is_daemon ? RunAgentDaemon(*arguments, RunSupervisor) : RunAgentRelay(*arguments);
+    return arguments->is_daemon ? RunAgentDaemon(*arguments, RunSupervisor) : RunAgentConnector(*arguments);
   };
 }
 

@@ -383,7 +383,7 @@ void CopyUntilClosed(int source, int destination) {
 
 }  // namespace
 
-int RunAgentRelay(const AgentOptions& options) {
+int RunAgentConnector(const AgentOptions& options) {
   CloseInheritedDescriptors();
   signal(SIGPIPE, SIG_IGN);
   const FileDescriptor connection = ConnectToDaemon(options);

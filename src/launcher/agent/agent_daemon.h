@@ -18,7 +18,7 @@ struct AgentOptions {
 
 // Starts the daemon unless it is running, and copies between it and standard input and output until either
 // side closes.
-int RunAgentRelay(const AgentOptions& options);
+int RunAgentConnector(const AgentOptions& options);
 
 // What an agent tells a supervisor that runs on one of its threads.
 struct AgentSignals {

@@ -1,4 +1,4 @@
-// Messages between the supervisor and an agent, over the standard input and output of the agent's relay.
+// Messages between the supervisor and an agent, over the standard input and output of the agent's connector.
 // The agent first sends kGreeting; whatever precedes it, such as the output of a login script, is skipped.
 // Each message then has a 4-byte big-endian size, a type byte and a serialized struct.
 #pragma once

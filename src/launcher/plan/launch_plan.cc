@@ -28,8 +28,8 @@ uint64_t GetRemoteId(const LaunchRequest& request) {
   return request.run.id ^ request.config.settings.directory_salt;
 }
 
-CommandLine MakeRelayCommand(const LaunchRequest& request, const SiteConfig& site, const std::string& host,
-                             const AgentPlan& agent) {
+CommandLine MakeConnectorCommand(const LaunchRequest& request, const SiteConfig& site,
+                                 const std::string& host, const AgentPlan& agent) {
   CommandLine arguments = {"agent", "--name", agent.name, "--directory"};
   if (agent.is_remote) {
     arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, GetRemoteId(request)));
@@ -179,7 +179,7 @@ class SitePlanner {
     if (site_.launcher == LauncherKind::kManual && !host.empty()) return agent;
     // The master's agent always uses the output directory.
     if (host.empty() && index_ == job_.origin_site) agent.is_remote = false;
-    agent.relay_command = MakeRelayCommand(request_, site_, host, agent);
+    agent.connector_command = MakeConnectorCommand(request_, site_, host, agent);
     return agent;
   }
 
@@ -201,7 +201,7 @@ AgentPlan PlanTestbedAgent(const LaunchRequest& request, const std::string& name
   const bool has_emulated_hosts = HasEmulatedHosts(request.config);
   // It belongs to no emulated host, and so survives their faults.
   if (has_emulated_hosts) site.command_prefix = {"env", fmt::format("{}=", kEmulatedHostVariable)};
-  agent.relay_command = MakeRelayCommand(request, site, "", agent);
+  agent.connector_command = MakeConnectorCommand(request, site, "", agent);
   if (has_emulated_hosts || std::ranges::any_of(request.config.links, [](const auto& link) {
         return link.emulation.has_value();
       })) {
@@ -273,12 +273,12 @@ std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescrip
   return agents;
 }
 
-CommandLine MakeOriginRelayCommand(const LaunchRequest& request) {
+CommandLine MakeOriginConnectorCommand(const LaunchRequest& request) {
   const Config& config = request.config;
   SiteConfig site = config.sites[config.master_site];
   site.metacomm_path.clear();
-  return MakeRelayCommand(request, site, config.master_host.empty() ? GetHostName() : config.master_host,
-                          {.name = site.name});
+  return MakeConnectorCommand(request, site, config.master_host.empty() ? GetHostName() : config.master_host,
+                              {.name = site.name});
 }
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan) {

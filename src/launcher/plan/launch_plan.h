@@ -58,13 +58,13 @@ struct AgentPlan {
   std::string name;  // Unique in the job, and valid as a file name.
   std::string site;  // Empty for the testbed's agent.
   std::string host;
-  bool is_remote = false;     // Its directory is not the output directory, so it is sent the job's files.
-  CommandLine relay_command;  // Starts the agent if needed and connects to it; empty if started manually.
+  bool is_remote = false;         // Its directory is not the output directory, so it is sent the job's files.
+  CommandLine connector_command;  // Starts the agent if needed and connects to it; empty if started manually.
   std::string working_directory;
   std::vector<ProcessRange> ranges;
   AgentPlacement placement = AgentPlacement::kFixedHost;
   CommandLine master_command;  // For a replica that takes over; empty for the command of the first master.
-  METACOMM_FIELDS(name, site, host, is_remote, relay_command, working_directory, ranges, placement,
+  METACOMM_FIELDS(name, site, host, is_remote, connector_command, working_directory, ranges, placement,
                   master_command)
 };
 
@@ -106,7 +106,7 @@ struct AddedWorkers {
 std::vector<AgentPlan> PlanAddedWorkers(const LaunchRequest& request, const JobDescription& job,
                                         SiteIndex site, const AddedWorkers& workers);
 
-CommandLine MakeOriginRelayCommand(const LaunchRequest& request);
+CommandLine MakeOriginConnectorCommand(const LaunchRequest& request);
 
 // What `metacomm run` hands to the supervisor, in DIR/run/launch_plan.
 struct LaunchPlan {
@@ -120,10 +120,10 @@ struct LaunchPlan {
   bool is_temporary = false;
   bool has_manual_sites = false;
   std::vector<uint16_t> reserved_ports;
-  std::vector<AgentPlan> agents;     // Without those that are started manually.
-  CommandLine origin_relay_command;  // That of the master's agent, for another host of its site.
+  std::vector<AgentPlan> agents;         // Without those that are started manually.
+  CommandLine origin_connector_command;  // That of the master's agent, for another host of its site.
   METACOMM_FIELDS(session, run, program_checksum, config_text, extension_count, extended_job_text, is_mpiexec,
-                  is_temporary, has_manual_sites, reserved_ports, agents, origin_relay_command)
+                  is_temporary, has_manual_sites, reserved_ports, agents, origin_connector_command)
 };
 
 void WriteLaunchPlan(const Path& output_directory, const LaunchPlan& plan);

@@ -43,8 +43,9 @@ TEST(LaunchPlanTest, AssignsEachRankOnceInSiteOrder) {
 
 TEST(LaunchPlanTest, PutsTheCommandPrefixBeforeTheAgent) {
   const auto agents = PlanConfig(R"(site = [{ name = "a", workers = 1, command_prefix = ["nice", "-1"] }])");
-  EXPECT_THAT(agents.at(0).relay_command, ElementsAre("nice", "-1", GetExecutablePath(), "agent", "--name",
-                                                      "a", "--directory", "/output", "--output-of-run", "0"));
+  EXPECT_THAT(agents.at(0).connector_command,
+              ElementsAre("nice", "-1", GetExecutablePath(), "agent", "--name", "a", "--directory", "/output",
+                          "--output-of-run", "0"));
 }
 
 TEST(LaunchPlanTest, ShellCommandKeepsEachWordLiteral) {

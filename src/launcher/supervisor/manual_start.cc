@@ -362,8 +362,8 @@ int StartNode(const ManualStartOptions& options) {
   const Config& config = request.config;
   const std::string host = GetHost(options);
   std::vector<AgentPlan> plans = PlanAgents(request, ReadJobDescription(job_directory));
-  std::erase_if(plans,
-                [&](const AgentPlan& agent) { return !agent.relay_command.empty() || agent.host != host; });
+  std::erase_if(
+      plans, [&](const AgentPlan& agent) { return !agent.connector_command.empty() || agent.host != host; });
   if (host == config.master_host) {
     const SiteConfig& site = config.sites[config.master_site];
     plans.push_back(

@@ -116,8 +116,8 @@ void PrepareLaunch(RunOptions options, PortReservation& reservation) {
                                                          &SiteConfig::launcher) != 0,
                   .reserved_ports = reservation.ports(),
                   .agents = PlanAgents(options, prepared.job),
-                  .origin_relay_command = MakeOriginRelayCommand(options)};
-  std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.relay_command.empty(); });
+                  .origin_connector_command = MakeOriginConnectorCommand(options)};
+  std::erase_if(plan.agents, [](const AgentPlan& agent) { return agent.connector_command.empty(); });
   WriteLaunchPlan(directory, plan);
 }
 

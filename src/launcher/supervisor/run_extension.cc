@@ -81,7 +81,7 @@ std::map<std::string, uint32_t> DivideAddedWorkers(const LaunchPlan& plan, const
 
 void AddAgents(LaunchPlan& plan, std::vector<AgentPlan> agents) {
   for (AgentPlan& agent : agents) {
-    if (!agent.relay_command.empty()) plan.agents.push_back(std::move(agent));
+    if (!agent.connector_command.empty()) plan.agents.push_back(std::move(agent));
   }
 }
 

@@ -43,13 +43,13 @@ constexpr Duration kStopTimeout = 10s;
 // The supervisor's view of one agent.
 struct AgentLink {
   size_t index = 0;
-  pid_t relay_pid = 0;
+  pid_t connector_pid = 0;
   std::optional<AgentStream> stream;
-  std::optional<OutputPipe> relay_errors;
+  std::optional<OutputPipe> connector_errors;
   std::string failure;
   TimePoint attempt_time;  // Of the current attempt, or of the next one.
   uint32_t failure_count = 0;
-  SiteAccess* access = nullptr;  // Null unless the relay is ssh.
+  SiteAccess* access = nullptr;  // Null unless the connector runs under ssh.
   uint32_t rejection_count = 0;
   bool is_rejected = false;  // The current attempt.
   pid_t agent_pid = 0;       // 0 until an agent has answered.
@@ -90,7 +90,7 @@ class Supervisor {
     for (size_t index = 0; index < links_.size(); ++index) {
       const AgentPlan& agent = plan_.agents[index];
       links_[index].index = index;
-      if (IsSshCommand(agent.relay_command)) links_[index].access = &site_accesses_[agent.site];
+      if (IsSshCommand(agent.connector_command)) links_[index].access = &site_accesses_[agent.site];
     }
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
     loop_.StartPeriodicTimer(10ms, [this] { SuperviseJob(); });
@@ -164,11 +164,11 @@ class Supervisor {
       link.is_stopped |= has_agent_stopped && role_.IsOwnAgent(agent);
       // A standby that stops must not stop the other hosts.
       link.is_assigned = role_.IsResponsibleFor(agent) && !(IsHelping(agent) && monitor_.outcome());
-      if (link.is_assigned || link.relay_pid == 0 || std::exchange(link.is_released, true)) continue;
+      if (link.is_assigned || link.connector_pid == 0 || std::exchange(link.is_released, true)) continue;
       if (agent.placement == AgentPlacement::kSupervisorHost && link.has_hello) {
         link.stream->Send(AgentMessageType::kDirective, Directive{.stop_stage = StopStage::kTerminating});
       } else {
-        kill(-link.relay_pid, SIGKILL);
+        kill(-link.connector_pid, SIGKILL);
       }
     }
   }
@@ -259,13 +259,13 @@ class Supervisor {
         link.is_stopped |= is_unneeded || (has_lost_directory_ && !plan_.agents[link.index].is_remote);
         const bool may_start = monitor_.outcome() || role_.MayStartAgent(plan_.agents[link.index]);
         if (!link.IsDone() && may_start && now >= link.attempt_time) due_links.push_back(&link);
-      } else if (link.relay_pid == 0) {
+      } else if (link.connector_pid == 0) {
         if (!link.stream->IsOpen()) FinishAttempt(link, now);
       } else if (!link.has_hello) {
         handshake_count += now < link.attempt_time + SiteAccess::kHandshakeDuration;
         if (!is_unneeded && now < link.attempt_time + kHelloTimeout) continue;
         link.failure = "timeout while waiting for the agent";
-        kill(-link.relay_pid, SIGKILL);
+        kill(-link.connector_pid, SIGKILL);
       }
     }
     std::ranges::stable_sort(due_links, {}, &AgentLink::attempt_time);
@@ -273,25 +273,25 @@ class Supervisor {
       const size_t limit = link->failure_count == 0 ? kMaximumHandshakeCount : kMaximumHandshakeCountForRetry;
       if (handshake_count >= limit && plan_.agents[link->index].is_remote) continue;
       if (link->access && !link->access->MayStartAttempt(now)) continue;
-      StartRelay(*link, now);
+      StartConnector(*link, now);
       ++handshake_count;
     }
   }
 
-  void StartRelay(AgentLink& link, TimePoint now) {
+  void StartConnector(AgentLink& link, TimePoint now) {
     link.attempt_time = now;
     link.failure.clear();
     if (link.access) link.access->StartAttempt(now);
     try {
       SocketPair sockets;
       Pipe errors;
-      link.relay_pid =
-          SpawnProcess({.command = ssh_wrapper_.WrapCommand(plan_.agents[link.index].relay_command),
+      link.connector_pid =
+          SpawnProcess({.command = ssh_wrapper_.WrapCommand(plan_.agents[link.index].connector_command),
                         .input = sockets.child_end.get(),
                         .output = sockets.child_end.get(),
                         .error = errors.write_end.get()});
-      link.relay_errors.emplace(loop_, std::move(errors.read_end),
-                                [](std::string_view, bool) { return true; });
+      link.connector_errors.emplace(loop_, std::move(errors.read_end),
+                                    [](std::string_view, bool) { return true; });
       link.stream.emplace(loop_, std::move(sockets.parent_end), AgentStream::Side::kSupervisor,
                           AgentStream::Callbacks{
                               [this, &link](auto type, const auto& body) { HandleMessage(link, type, body); },
@@ -305,18 +305,18 @@ class Supervisor {
   }
 
   void HandleChildExit(pid_t pid, ExitCode exit) {
-    const auto link = std::ranges::find(links_, pid, &AgentLink::relay_pid);
+    const auto link = std::ranges::find(links_, pid, &AgentLink::connector_pid);
     if (link == links_.end()) return;
-    link->relay_pid = 0;
-    link->relay_errors->ReadRemainder();
+    link->connector_pid = 0;
+    link->connector_errors->ReadRemainder();
     if (link->failure.empty()) {
-      link->failure = FindAuthenticationFailure(link->relay_errors->tail());
+      link->failure = FindAuthenticationFailure(link->connector_errors->tail());
       link->is_rejected =
-          !link->failure.empty() || IsSilentSshFailure(exit.status, link->relay_errors->tail());
+          !link->failure.empty() || IsSilentSshFailure(exit.status, link->connector_errors->tail());
     }
-    if (link->failure.empty()) link->failure = GetLastLine(link->relay_errors->tail());
+    if (link->failure.empty()) link->failure = GetLastLine(link->connector_errors->tail());
     if (link->failure.empty()) {
-      link->failure = plan_.agents[link->index].relay_command.front() + " " + exit.Describe();
+      link->failure = plan_.agents[link->index].connector_command.front() + " " + exit.Describe();
     }
   }
 
@@ -332,7 +332,7 @@ class Supervisor {
     if (link.access) RecordSshOutcome(link, now);
     link.has_hello = link.is_attached = link.is_released = link.is_rejected = false;
     link.stream.reset();
-    link.relay_errors.reset();
+    link.connector_errors.reset();
   }
 
   void RecordSshOutcome(AgentLink& link, TimePoint now) {
@@ -399,7 +399,7 @@ class Supervisor {
     }
     if (link.is_retired && !HasRole(agent, ProcessRole::kGateway)) {
       link.is_stopped = true;
-      if (link.relay_pid != 0) kill(-link.relay_pid, SIGKILL);
+      if (link.connector_pid != 0) kill(-link.connector_pid, SIGKILL);
       return;
     }
     if (std::exchange(link.agent_pid, hello.pid) != hello.pid || hello.session != plan_.session)

@@ -17,7 +17,7 @@ std::optional<HolderIndex> FindHolderIndex(const AgentPlan& agent) {
   return replica == agent.ranges.end() ? std::nullopt : std::optional<HolderIndex>(replica->first_index + 1);
 }
 
-CommandLine MakeLocalRelayCommand(const std::string& name, const Path& directory) {
+CommandLine MakeLocalConnectorCommand(const std::string& name, const Path& directory) {
   return {GetExecutablePath(), "agent", "--name", name, "--directory", directory};
 }
 
@@ -32,14 +32,14 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
   if (IsOrigin()) return;
   for (AgentPlan& agent : plan.agents) {
     if (IsOwnAgent(agent)) {
-      agent.relay_command = MakeLocalRelayCommand(agent.name, GetAgentDirectory(directory_));
+      agent.connector_command = MakeLocalConnectorCommand(agent.name, GetAgentDirectory(directory_));
     } else if (agent.placement == AgentPlacement::kSupervisorHost) {
       agent.name += fmt::format("+holder{}", state_.index);
       agent.host = GetHostName();
       agent.is_remote = true;
-      agent.relay_command = MakeLocalRelayCommand(agent.name, GetAgentDirectory(directory_));
+      agent.connector_command = MakeLocalConnectorCommand(agent.name, GetAgentDirectory(directory_));
     } else if (HasRole(agent, ProcessRole::kMaster)) {
-      agent.relay_command = plan.origin_relay_command;
+      agent.connector_command = plan.origin_connector_command;
     }
   }
 }

@@ -79,8 +79,8 @@ class Host(Workspace):
         for client, server in [(self, destination), (destination, self)] if is_cut else []:
             for process in server.find_processes():
                 with contextlib.suppress(psutil.Error, OSError):
-                    is_relay = process.cmdline()[1:3] == ["agent", "--name"]
-                    if is_relay and process.environ().get("HISTORY_SSH_CLIENT") == client.address:
+                    is_connector = process.cmdline()[1:3] == ["agent", "--name"]
+                    if is_connector and process.environ().get("HISTORY_SSH_CLIENT") == client.address:
                         process.kill()
 
 
