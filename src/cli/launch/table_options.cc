@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "base/quantity.h"
 #include "base/system/executable.h"
 #include "cli/launch/saved_result_check.h"
 #include "launcher/supervisor/control.h"
@@ -15,9 +14,9 @@
 #include "table/member/staging/mirrored_inputs.h"
 #include "table/member/staging/named_files.h"
 #include "table/member/staging/stored_inputs.h"
+#include "table/member/table_arguments.h"
 #include "table/member/table_rank.h"
 #include "table/member/table_resume.h"
-#include "table/member/table_setup.h"
 #include "table/output/output_declaration.h"
 #include "wire/directory_layout.h"
 
@@ -27,32 +26,15 @@ namespace {
 constexpr const char* kRankCommand = "table-rank";
 constexpr const char* kProgramFile = "table_program";
 
-struct TableArguments {
-  TableRequest request;
-  std::string delimiter, decimal_mark, timeout;
-  std::array<std::vector<std::string>, 3> outputs;  // By OutputKind.
-  std::vector<std::string> output_abis, checkpoint_patterns;
-  std::string checkpoint_commit, checkpoint_signal;
-  bool may_append = false;
-};
-
-const std::map<std::string, char> kDelimiters = {
-    {"comma", ','}, {"semicolon", ';'}, {"tab", '\t'}, {"space", ' '}, {"bar", '|'}};
-
 [[noreturn]] void RefuseUsage(const std::string& message) {
   throw Error(ErrorCode::kInvalidArgument, message);
 }
 
-void AssignOutputAbis(const std::vector<std::string>& assignments, const Config& config,
-                      MemberDefinition& definition) {
-  for (const std::string& assignment : assignments) {
-    const size_t equals = assignment.find('=');
-    const std::string site_name = assignment.substr(0, equals);
-    if (equals == std::string::npos || std::ranges::count(config.sites, site_name, &SiteConfig::name) == 0) {
-      RefuseUsage(
-          fmt::format("--output-abi {}: expected SITE=ABI with a site of the configuration", assignment));
-    }
-    definition.output_abis[site_name] = assignment.substr(equals + 1);
+void CheckOutputAbis(const MemberDefinition& definition, const Config& config) {
+  for (const auto& [site_name, abi] : definition.output_abis) {
+    if (std::ranges::count(config.sites, site_name, &SiteConfig::name) > 0) continue;
+    RefuseUsage(fmt::format("--output-abi {}={}: expected SITE=ABI with a site of the configuration",
+                            site_name, abi));
   }
   const auto may_be_raw = [](const OutputDeclaration& output) {
     return output.kind == OutputKind::kArray && output.has_declared_type &&
@@ -181,25 +163,16 @@ void ApplyEarlierJob(const RunOptions& options, TableRequest& request) {
   }
 }
 
-void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
-  TableRequest request = arguments.request;
+void ConfigureTableRun(const TableArguments& arguments, bool may_append, RunOptions& options) {
+  TableRequest request = MakeTableRequest(arguments);
   MemberDefinition& definition = request.definition;
-  if (!arguments.delimiter.empty()) request.format.delimiter = kDelimiters.at(arguments.delimiter);
-  if (!arguments.decimal_mark.empty())
-    request.format.decimal_mark = arguments.decimal_mark == "comma" ? ',' : '.';
-  if (!arguments.timeout.empty()) definition.timeout = ParseDuration(arguments.timeout);
-  for (size_t kind = 0; kind < arguments.outputs.size(); ++kind) {
-    for (const std::string& text : arguments.outputs[kind])
-      definition.outputs.push_back({static_cast<OutputKind>(kind), text});
-  }
-  const CheckpointOptions checkpoint = ParseCheckpointOptions(
-      arguments.checkpoint_patterns, arguments.checkpoint_commit, arguments.checkpoint_signal);
+  const CheckpointOptions checkpoint = MakeCheckpointOptions(arguments);
   definition.command = options.program;
   for (const SiteConfig& site : options.config.sites) {
     if (!site.program.empty()) definition.site_programs[site.name] = site.program;
     if (!site.sent_program.empty()) definition.site_programs[site.name] = site.sent_program;
   }
-  AssignOutputAbis(arguments.output_abis, options.config, definition);
+  CheckOutputAbis(definition, options.config);
   ApplyEarlierJob(options, request);
   auto job = std::make_shared<TableJob>(BuildTableJob(request));
   CheckLocalExecutables(*job, options.config);
@@ -208,8 +181,7 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
 
   for (SiteConfig& site : options.config.sites) site.program = site.sent_program = {};
   options.program = MakeRankProgram(*job, checkpoint);
-  options.prepare = [job, checkpoint, may_append = arguments.may_append,
-                     accepts_changes = options.accepts_changes,
+  options.prepare = [job, checkpoint, may_append, accepts_changes = options.accepts_changes,
                      recomputes = options.recomputes](const Path& directory) {
     InstallTableJob(*job, directory,
                     {may_append, accepts_changes, recomputes,
@@ -224,7 +196,27 @@ void ConfigureTableRun(const TableArguments& arguments, RunOptions& options) {
     if (const std::optional<TableJob> stored = LoadTableJob(directory)) IgnoreAddedFiles(*job, *stored);
     return MakeRankProgram(*job, checkpoint);
   };
-  options.join_live_run = std::bind_front(JoinLiveTableRun, job, checkpoint, arguments.may_append);
+  options.join_live_run = std::bind_front(JoinLiveTableRun, job, checkpoint, may_append);
+}
+
+CLI::Option* AddTableOption(CLI::App& command, const TableOption& option) {
+  const std::string name = "--" + option.name;
+  const auto add_option = [&]<typename Value>(Value* value) {
+    if constexpr (std::is_same_v<Value, bool>) {
+      return command.add_flag(name, *value, option.description);
+    } else {
+      return command.add_option(name, *value, option.description)
+          ->type_name(option.type_name)
+          ->allow_extra_args(false);
+    }
+  };
+  CLI::Option* added = std::visit(add_option, option.value);
+  if (std::holds_alternative<std::optional<size_t>*>(option.value))
+    added->check(CLI::Range(1, INT32_MAX).description(""));
+  if (!option.choices.empty()) added->check(CLI::IsMember(option.choices));
+  if (option.name != "table") added->needs("--table");
+  if (!option.required_name.empty()) added->needs("--" + option.required_name);
+  return added;
 }
 
 CommandAction DefineTableRank(CLI::App& command) {
@@ -242,73 +234,16 @@ const CommandRegistration kTableRank(kRankCommand, "Run the master or a worker o
 
 std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
   const auto arguments = std::make_shared<TableArguments>();
-  TableRequest& request = arguments->request;
-  MemberDefinition& definition = request.definition;
+  const auto may_append = std::make_shared<bool>(false);
   const std::string group = "Table runs";
-  CLI::Option* table = command
-                           .add_option("--table", request.table_path,
-                                       "Run the program once per row; {column} in its arguments is replaced")
-                           ->type_name("FILE")
-                           ->group(group);
-  const auto add_option = [&](const char* name, auto& value, const char* type_name, const char* description) {
-    return command.add_option(name, value, description)
-        ->type_name(type_name)
-        ->allow_extra_args(false)
-        ->needs(table)
-        ->group(group);
-  };
-  const auto add_flag = [&](const char* name, bool& value, const char* description) {
-    command.add_flag(name, value, description)->needs(table)->group(group);
-  };
-  add_option("--template", request.templates, "FILE[:TARGET]",
-             "An input file with {column} placeholders, or a PEST template");
-  add_option("--shared-input", request.shared_inputs, "PATH[:TARGET]",
-             "A file or directory that every member reads");
-  add_option("--input", request.member_inputs, "SOURCE[:TARGET]",
-             "One member's file or directory on this host, such as rain/{unit_id}.txt:rain.txt");
-  add_option("--output-file", arguments->outputs[0], "[NAME=]PATH[,size=BYTES]",
-             DescribeOutputOption(OutputKind::kFile).c_str());
-  add_option("--output-array", arguments->outputs[1], "[NAME=]FILE[,...]",
-             DescribeOutputOption(OutputKind::kArray).c_str());
-  add_option("--output-column", arguments->outputs[2], "[NAME=]FILE[,...]",
-             DescribeOutputOption(OutputKind::kColumn).c_str());
-  add_option("--output-abi", arguments->output_abis, "SITE=ABI",
-             "The ABI of a site's binary arrays; default: native");
-  add_flag("--discard-stdout", definition.discards_standard_output, "Do not save the standard output");
-  add_flag("--require-finite", definition.requires_finite_values,
-           "Fail a member whose numbers include NaN or infinity");
-  add_option("--check", definition.check_command, "SCRIPT",
-             "A shell command that must succeed before a member is saved");
-  add_option("--timeout", arguments->timeout, "DURATION",
-             "Kill an attempt after this time, such as 90s or 2h");
-  CLI::Option* checkpoint =
-      add_option("--checkpoint", arguments->checkpoint_patterns, "PATH",
-                 "The model's restart file, or a glob; the next attempt finds its latest version");
-  add_option("--checkpoint-commit", arguments->checkpoint_commit, "PATH",
-             "Of several restart files, the one that the model writes last, or a glob")
-      ->needs(checkpoint);
-  add_option("--checkpoint-signal", arguments->checkpoint_signal, "NAME",
-             "Sent to a member before its host ends, such as USR1")
-      ->needs(checkpoint);
-  add_option("--failure-file", definition.failure_files, "FILE",
-             "Include the end of this file in a failure's message");
-  add_option("--scratch-directory", definition.scratch_directory, "DIR",
-             "Where members run on each host, such as /dev/shm");
-  add_flag("--append", arguments->may_append, "Accept rows that were added to the end of the table");
-  add_option("--delimiter", arguments->delimiter, "", "Of the table; default: detected")
-      ->check(CLI::IsMember({"comma", "semicolon", "tab", "space", "bar"}));
-  add_option("--decimal-mark", arguments->decimal_mark, "", "Of the table; default: detected")
-      ->check(CLI::IsMember({"point", "comma"}));
-  add_option("--header-line", request.format.header_line, "NUMBER",
-             "The line with the column names; default: detected")
-      ->check(CLI::Range(1, INT32_MAX).description(""));
-  add_flag("--round-to-field", request.format.rounds_to_field,
-           "Round a number that is too wide for its field in a template");
-  add_option("--text-column", request.format.text_columns, "NAME",
-             "Pass this column on as written, even if it looks like numbers");
-  add_option("--table-encoding", request.format.encoding, "NAME", "Such as windows-1252; default: UTF-8");
-  return [arguments, table](RunOptions& options) {
-    if (!table->empty()) ConfigureTableRun(*arguments, options);
+  for (const TableOption& option : ListTableOptions(*arguments))
+    AddTableOption(command, option)->group(group);
+  CLI::Option* table = command.get_option("--table");
+  command.add_flag("--append", *may_append, "Accept rows that were added to the end of the table")
+      ->needs(table)
+      ->group(group);
+  return [arguments, may_append, table](RunOptions& options) {
+    if (!table->empty()) ConfigureTableRun(*arguments, *may_append, options);
   };
 }
 

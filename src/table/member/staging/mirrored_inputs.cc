@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/checksum.h"
 #include "base/quantity.h"
@@ -235,6 +236,22 @@ Bytes MemberInputSource::PackInput(uint64_t unit_id) {
   }
   const ByteView input = loaded_inputs_[unit_id - first_unit_id];
   return {input.begin(), input.end()};
+}
+
+Bytes MemberInputSource::PackInputWithRetries(uint64_t unit_id) {
+  constexpr Duration kInputTimeout = 10min;
+  const TimePoint deadline = GetMonotonicTime() + kInputTimeout;
+  for (Duration delay = 100ms;; delay = std::min<Duration>(2 * delay, 5s)) {
+    try {
+      return PackInput(unit_id);
+    } catch (const std::runtime_error& exception) {
+      const auto* error = dynamic_cast<const Error*>(&exception);
+      if ((error != nullptr && error->code() == ErrorCode::kCorruption) || GetMonotonicTime() > deadline)
+        throw;
+      LogMessage(exception.what());
+    }
+    std::this_thread::sleep_for(delay);
+  }
 }
 
 }  // namespace metacomm

@@ -30,6 +30,8 @@ class MemberInputSource {
 
   // See MemberInputReader::PackInput.
   Bytes PackInput(uint64_t unit_id);
+  // A file server may be away for a while. After that, this throws, and the run can be resumed.
+  Bytes PackInputWithRetries(uint64_t unit_id);
 
  private:
   MemberInputReader original_reader_;
