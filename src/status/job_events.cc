@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/quantity.h"
-#include "status/slurm_reason.h"
+#include "status/queue_reason.h"
 #include "status/status_text.h"
 
 namespace metacomm {
@@ -28,11 +28,11 @@ std::vector<JobEvent> DetectEvents(const JobStatus& status, NotifiedConditions& 
     }
   }
   for (const SiteStatus& site : status.sites) {
-    if (!IsBlockingReason(site.slurm_reason)) {
+    if (!site.queue_reason.is_blocking) {
       notified.blocked_sites.erase(site.name);
     } else if (notified.blocked_sites.insert(site.name).second) {
       events.push_back({.event = "allocation_blocked",
-                        .message = DescribePendingAllocation(site.name, site.slurm_reason),
+                        .message = DescribePendingAllocation(site.name, site.queue_reason),
                         .site = site.name});
     }
     if (site.state == SiteState::kUnreachable && notified.unreachable_sites.insert(site.name).second) {

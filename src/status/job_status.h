@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/serialization.h"
 #include "status/takeover_status.h"
 
 namespace metacomm {
@@ -78,6 +79,16 @@ struct WorkerSeconds {
   METACOMM_JSON_FIELDS(WorkerSeconds, saved, discarded, idle)
 };
 
+// Why a batch system has not granted a request.
+struct QueueReason {
+  std::string launcher, system;  // Such as "gridengine" and "Grid Engine".
+  std::string text;              // In the system's words; empty if no request is known to be pending.
+  bool is_blocking = false;      // Waiting does not help: the request, the account or the queue must change.
+  bool operator==(const QueueReason&) const = default;
+  METACOMM_FIELDS(launcher, system, text, is_blocking)
+  METACOMM_JSON_FIELDS(QueueReason, launcher, system, text, is_blocking)
+};
+
 struct SiteStatus {
   std::string name, abi;
   SiteState state = SiteState::kWaiting;
@@ -93,12 +104,13 @@ struct SiteStatus {
   std::optional<double>
       predicted_unit_seconds;  // The mean of the unstarted units, if their inputs predict it.
   std::vector<PeerLinkStatus> links;
-  std::string slurm_reason;  // Why a requested allocation is pending. ReadJobStatus adds it.
+  QueueReason queue_reason;  // ReadJobStatus adds it.
+  std::string slurm_reason;  // Its text, at a Slurm site.
   WorkerSeconds worker_seconds;
   METACOMM_JSON_FIELDS(SiteStatus, worker_seconds, name, abi, state, saved_count, rate, last_contact_at,
                        last_contact_seconds, worker_count, running_count, queued_count, backlog_count,
                        backlog_bytes, shared_input_bytes, received_shared_input_bytes, startable_count,
-                       mean_unit_seconds, predicted_unit_seconds, links, slurm_reason)
+                       mean_unit_seconds, predicted_unit_seconds, links, queue_reason, slurm_reason)
 };
 
 // A configured link, as the connected sites at its ends report it.
@@ -221,7 +233,7 @@ struct RunStatus {
   uint64_t master_incarnation = 0;
   std::optional<double> started_at;
   NotifiedConditions notified;
-  std::map<std::string, std::string> pending_reasons;   // By site; see SiteStatus::slurm_reason.
+  std::map<std::string, QueueReason> queue_reasons;     // By site.
   std::map<std::string, std::string> request_failures;  // See JobMonitor::ListRequestFailures.
   std::map<std::string, uint64_t> lost_sites;           // See LostSites.
   // Set once the run has ended.
@@ -230,7 +242,7 @@ struct RunStatus {
   int rank_exit_status = 0;
   std::string message;
   METACOMM_JSON_FIELDS(RunStatus, version, mode, supervisor, master_incarnation, started_at, notified,
-                       pending_reasons, request_failures, lost_sites, ended_at, exit_status, rank_exit_status,
+                       queue_reasons, request_failures, lost_sites, ended_at, exit_status, rank_exit_status,
                        message)
 };
 

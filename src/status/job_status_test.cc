@@ -165,7 +165,7 @@ TEST_F(JobStatusTest, WarnsOfFailedRequestsUntilTheSiteWaitsOrHasWorkers) {
   EXPECT_THAT(
       DeriveAt(100).warnings,
       testing::ElementsAre(HasSubstr("at site b has failed, and is repeated: it exited with status 1")));
-  run_.pending_reasons = {{"b", "Priority"}};
+  run_.queue_reasons = {{"b", {"slurm", "Slurm", "Priority"}}};
   EXPECT_THAT(DeriveAt(100).warnings, testing::ElementsAre(HasSubstr("site b waits in Slurm's queue")));
 }
 

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/quantity.h"
-#include "status/slurm_reason.h"
+#include "status/queue_reason.h"
 
 namespace metacomm {
 namespace {
@@ -93,7 +93,7 @@ LinkStatus DeriveLink(const std::array<const SiteStatus*, 2>& ends, bool is_know
 void AddRequestFailures(const std::map<std::string, std::string>& failures, JobStatus& status) {
   for (const SiteStatus& site : status.sites) {
     const auto failure = failures.find(site.name);
-    if (failure == failures.end() || site.worker_count > 0 || !site.slurm_reason.empty()) continue;
+    if (failure == failures.end() || site.worker_count > 0 || !site.queue_reason.text.empty()) continue;
     status.warnings.push_back(
         fmt::format("the request for an allocation at site {} has failed, and is repeated{}", site.name,
                     failure->second.empty() ? "" : ": it " + failure->second));
@@ -159,7 +159,7 @@ JobStatus DeriveJobStatus(const JobDescription& job, JobStatus status, const Run
     }
   }
   if (!has_ended) {
-    AddPendingReasons(run.pending_reasons, status);
+    AddPendingReasons(run.queue_reasons, status);
     AddRequestFailures(run.request_failures, status);
   }
   if (status.state == JobState::kRunning) AddLinkWarnings(status);

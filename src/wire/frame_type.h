@@ -39,6 +39,7 @@ enum class FrameType : uint8_t {
   // that continues it.
   kTunnelMove = 28,
   kCheckpoint = 32,  // Between a worker and a gateway: ensemble/protocol/checkpoint_messages.h.
+  kPilot = 60,       // Between a pilot and the agent on its submit host: launcher/agent/pilot_protocol.h.
 };
 
 }  // namespace metacomm

@@ -7,8 +7,8 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/process/child_process.h"
-#include "launcher/slurm/slurm_commands.h"
 #include "launcher/ssh/deployment.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/supervisor/run.h"

@@ -16,7 +16,7 @@
 #include "base/checksum.h"
 #include "launcher/agent/agent_protocol.h"
 #include "launcher/agent/node_agent.h"
-#include "launcher/slurm/allocation_release.h"
+#include "launcher/batch/allocation_release.h"
 #include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
 

@@ -51,7 +51,7 @@ void TaskMessageParser::Parse(std::string_view text, const Handler& handle_messa
     try {
       handle_message(static_cast<AgentMessageType>(type), std::exchange(message, {}));
     } catch (const Error& error) {
-      LogMessage(fmt::format("skipped a message of Slurm task {}: {}", task_index, error.what()));
+      LogMessage(fmt::format("skipped a message of task {}: {}", task_index, error.what()));
     }
   }
 }
@@ -121,7 +121,7 @@ void Allocation::HandleExit() {
     state.pid = 0;
     state.has_ended = true;
     state.exit = {.signal = SIGKILL};
-    state.failure = "was lost with its Slurm allocation";
+    state.failure = "was lost with its allocation";
     UpdateState(std::move(state));
   }
 }

@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "launcher/agent/restart_policy.h"
-#include "launcher/slurm/allocation_release.h"
-#include "launcher/slurm/slurm_commands.h"
+#include "launcher/batch/allocation_release.h"
+#include "launcher/batch/slurm_commands.h"
 
 namespace metacomm {
 namespace {
@@ -34,7 +34,7 @@ AllocationManager::AllocationManager(EventLoop& loop, const AgentPlan& plan, Cal
     Share& share = shares_.emplace_back(loop, range);
     share.state = {.role = range.role, .index = range.first_index, .host = plan.host};
     // An srun that was killed with an earlier agent has left its job behind.
-    share.release.StartCommand(range.allocation.release_command, kSlurmCommandTimeout, [](const auto&) {});
+    share.release.StartCommand(range.allocation.release_command, kBatchCommandTimeout, [](const auto&) {});
   }
   if (shares_.empty()) return;
   loop_.StartPeriodicTimer(kCheckInterval, [this] { CheckShares(); });
@@ -66,13 +66,13 @@ void AllocationManager::CheckShares() {
     for (Request& request : share.requests) {
       CheckRequest(share, request, now);
       if (now < request.start_time.value_or(now) + kWorkerStartTime)
-        expected_worker_count += share.range.allocation.worker_count;
+        expected_worker_count += share.range.allocation.share.worker_count;
     }
   }
   if (!demand_.TakeRequestOpportunity(now)) return;
   for (Share& share : shares_) {
     if (!IsRequestDue(share, now) || !demand_.NeedsWorkers(expected_worker_count)) continue;
-    expected_worker_count += share.range.allocation.worker_count;
+    expected_worker_count += share.range.allocation.share.worker_count;
     StartRequest(share, now);
   }
 }
@@ -103,7 +103,7 @@ void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint n
   };
   if (allocation.worker_hosts().empty() || std::ranges::any_of(allocation.worker_hosts(), is_usable))
     request.usable_time = now;
-  const Duration idle_timeout = share.range.allocation.idle_timeout;
+  const Duration idle_timeout = share.range.allocation.config.idle_timeout;
   if (now - request.needed_time >= idle_timeout)
     ReleaseRequest(share, request, "has had no work for slurm.idle_timeout");
   // Failing health checks do not restart this timeout, but a running one may succeed.
@@ -114,7 +114,7 @@ void AllocationManager::CheckRequest(Share& share, Request& request, TimePoint n
   if (request.start_time) return;
   request.start_time = now;
   share.queue_time = now - request.request_time;
-  if (!std::exchange(share.state.pending_reason, {}).empty()) callbacks_.agent.on_state(share.state);
+  if (!std::exchange(share.state.pending_reason, {}).text.empty()) callbacks_.agent.on_state(share.state);
   // The predecessor finishes its running units.
   if (&request != &share.requests.front()) share.requests.front().allocation.BeginRelease();
 }
@@ -201,12 +201,12 @@ void AllocationManager::FinishRequest(Share& share, std::list<Request>::iterator
   share.requests.erase(request);
   if (!state.has_ended) callbacks_.write_log(state, failure);
   state.pid = share.requests.empty() ? 0 : share.requests.back().pid;
-  if (share.requests.empty() || share.requests.back().start_time) state.pending_reason.clear();
+  if (share.requests.empty() || share.requests.back().start_time) state.pending_reason = {};
   state.failure = failure;
   callbacks_.agent.on_state(state);
   // A killed srun leaves its job behind.
   if (share.requests.empty() && !state.has_ended)
-    share.release.StartCommand(share.range.allocation.release_command, kSlurmCommandTimeout,
+    share.release.StartCommand(share.range.allocation.release_command, kBatchCommandTimeout,
                                [](const auto&) {});
 }
 
@@ -215,10 +215,13 @@ void AllocationManager::QueryPendingReason(Share& share, TimePoint now) {
   const Duration interval = std::clamp((now - request_time) / 2, kMinQueryInterval, kMaxQueryInterval);
   if (query_.is_running() || now < std::max(query_time_, request_time) + interval) return;
   query_time_ = now;
-  query_.StartCommand(share.range.allocation.query_command, kSlurmCommandTimeout,
+  query_.StartCommand(share.range.allocation.query_command, kBatchCommandTimeout,
                       [this, &share](const std::string& output) {
                         if (share.requests.empty() || share.requests.back().start_time) return;
-                        const std::string reason = ParsePendingReason(output);
+                        const std::string text = ParsePendingReason(output);
+                        const BatchSystemKind system = share.range.allocation.config.system;
+                        const QueueReason reason{GetBatchTableName(system), GetBatchSystemName(system), text,
+                                                 IsBlockingReason(text)};
                         if (std::exchange(share.state.pending_reason, reason) != reason)
                           callbacks_.agent.on_state(share.state);
                       });

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "launcher/agent/allocation.h"
-#include "launcher/agent/allocation_policy.h"
+#include "launcher/batch/site_demand.h"
 #include "launcher/process/background_command.h"
 #include "launcher/process/output_pipe.h"
 

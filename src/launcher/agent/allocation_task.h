@@ -1,7 +1,7 @@
 // The process that srun starts on each node of an allocation. It is the agent of that node's workers.
 #pragma once
 
-#include "launcher/slurm/slurm_commands.h"
+#include "launcher/batch/slurm_commands.h"
 
 namespace metacomm {
 

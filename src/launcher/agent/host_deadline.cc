@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "launcher/slurm/slurm_commands.h"
+#include "launcher/batch/slurm_commands.h"
 #include "status/job_status.h"
 
 namespace metacomm {
@@ -35,7 +35,7 @@ std::optional<TimePoint> HostDeadline::GetDeadline() const {
 
 void HostDeadline::QuerySlurm(const std::string& job_id) {
   const TimePoint query_time = GetMonotonicTime();
-  query_.StartCommand(MakeTimeLeftQuery(job_id), kSlurmCommandTimeout, [=, this](const std::string& output) {
+  query_.StartCommand(MakeTimeLeftQuery(job_id), kBatchCommandTimeout, [=, this](const std::string& output) {
     Duration interval = 5 * kMinDeadlineQueryInterval;
     if (const std::optional<Duration> time_left = ParseTimeLeft(output, job_id)) {
       slurm_deadline_ = *time_left == Duration::max() ? std::nullopt : std::optional(query_time + *time_left);

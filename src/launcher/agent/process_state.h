@@ -24,7 +24,7 @@ struct ProcessState {
   bool has_run = false;                      // Some incarnation got past its start.
   uint32_t failure_count = 0;                // Consecutive incarnations that did not.
   bool is_reissued = false;    // A worker of a job with [mpi_reissue]. Any agent may take it over.
-  std::string pending_reason;  // Of an allocation: why Slurm has not granted it.
+  QueueReason pending_reason;  // Of an allocation.
 
   // About the last exit.
   ExitCode exit;

@@ -9,7 +9,6 @@
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/observer.h"
 #include "launcher/agent/recorded_environment.h"
-#include "launcher/slurm/slurm_commands.h"
 #include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
 
@@ -57,7 +56,7 @@ void UsePinnedCode(const NodeAgentOptions& agent, ProcessRole role, SpawnOptions
   const CodePin pin(agent.code_directory /
                     (role == ProcessRole::kMaster ? "master" : "site-" + agent.plan.site));
   if (role == ProcessRole::kAllocation) {
-    pin.PinCommand(GetAllocationRankCommand(options.command), options.working_directory);
+    pin.PinCommand(options.command, options.working_directory);
     options.variables.push_back(fmt::format("{}={}", kCodeDirectoryVariable, agent.code_directory.string()));
   } else if (IsRank(role)) {
     if (options.command.front() != GetExecutablePath())
@@ -71,7 +70,7 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
                               const ProcessRange& range, const ProcessState& state,
                               const HolderSlot* holder_slot) {
   SpawnOptions options{
-      .command = range.command,
+      .command = range.role == ProcessRole::kAllocation ? range.allocation.rank_command : range.command,
       .variables = {"METACOMM_JOB_DIRECTORY=" + agent.job_directory.string(),
                     "METACOMM_RUN=" +
                         FormatRunIdentity(holder_slot != nullptr ? holder_slot->run() : agent.run),
@@ -98,6 +97,7 @@ SpawnOptions MakeSpawnOptions(const NodeAgentOptions& agent, const JobDescriptio
       options.variables.emplace_back("PYTHONHASHSEED=0");
   }
   UsePinnedCode(agent, state.role, options);
+  if (range.role == ProcessRole::kAllocation) options.command = range.command;
   if (IsRank(state.role) && job.observes_units) TraceWrapper(state, options);
   return options;
 }

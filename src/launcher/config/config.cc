@@ -102,7 +102,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     if (table.Contains(key) && !is_allowed)
       table.RejectKey(key, fmt::format("needs launcher = {}", launchers));
   };
-  const bool is_slurm = site.launcher == LauncherKind::kSlurm;
+  const bool is_slurm = site.launcher == LauncherKind::kBatch;
   const bool is_remote = site.launcher == LauncherKind::kSsh || is_slurm;
   require_launcher("hosts", site.launcher != LauncherKind::kLocal && !is_slurm, R"("ssh" or "manual")");
   require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal, R"("ssh", "slurm" or "manual")");
@@ -126,12 +126,12 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   if (site.ssh_command.empty()) table.RejectKey("ssh_command", "must not be empty");
   if (const auto slurm = table.GetTable(
           "slurm", {"submit_host", "nodes", "nodes_per_allocation", "options", "idle_timeout"})) {
-    site.slurm = {.submit_host = ParseHost(*slurm, "submit_host"),
+    site.batch = {.submit_host = ParseHost(*slurm, "submit_host"),
                   .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
                   .nodes_per_allocation =
                       slurm->GetInteger("nodes_per_allocation", kMaximumWorkerCount, 1, kMaximumWorkerCount),
                   .options = ParseSlurmOptions(*slurm),
-                  .idle_timeout = ParseBoundedDuration(*slurm, "idle_timeout", site.slurm.idle_timeout, 1s)};
+                  .idle_timeout = ParseBoundedDuration(*slurm, "idle_timeout", site.batch.idle_timeout, 1s)};
   }
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
@@ -144,7 +144,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   }
   if (candidates.empty()) candidates = site.hosts;
   if (candidates.empty() && is_slurm) {
-    candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};
+    candidates = {site.batch.submit_host.empty() ? GetHostName() : site.batch.submit_host};
   }
   if (candidates.empty() && !site.address.empty()) candidates = {site.address};
   if (candidates.empty()) {
@@ -199,7 +199,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   if (site.has_automatic_workers) {
     if (site.launcher == LauncherKind::kManual && site.hosts.empty())
       table.RejectKey("workers", R"("auto" needs hosts; without them, use `metacomm worker --count auto`)");
-    site.worker_count = site.hosts.empty() ? site.slurm.node_count : site.hosts.size();
+    site.worker_count = site.hosts.empty() ? site.batch.node_count : site.hosts.size();
   }
 
   const HostList public_addresses = ParseHosts(table, "public_addresses");
@@ -322,7 +322,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
   for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < kMaximumReplicaCount; ++host) {
     // A Slurm site's default gateway host has the local name, whatever master_host is.
-    if (*host == master_host || (site.launcher == LauncherKind::kSlurm && *host == GetHostName())) continue;
+    if (*host == master_host || (site.launcher == LauncherKind::kBatch && *host == GetHostName())) continue;
     if (std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
   }
   config.replica_count = root.GetInteger("log_replicas", candidates.size() >= 2 ? 2 : 0, 0, 2);
@@ -335,7 +335,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   }
   // The gateways of a Slurm site would otherwise all be lost with the submit host. `address` and
   // `public_addresses` bind them to it.
-  if (site.launcher == LauncherKind::kSlurm && root.Contains("replica_hosts") && config.replica_count != 0 &&
+  if (site.launcher == LauncherKind::kBatch && root.Contains("replica_hosts") && config.replica_count != 0 &&
       site.gateway_count > 1 && !site_table.Contains("gateway_hosts") && site.address.empty() &&
       site.public_addresses.empty()) {
     site.gateway_hosts.back() = config.replica_hosts.front();
@@ -368,8 +368,8 @@ JobDescription ParseSettings(const ConfigTable& root) {
 // Spares take the other hosts of the site that have fixed addresses, which those of an allocation have not.
 void SelectSpareGatewayHosts(SiteConfig& site, const HostList& replica_hosts) {
   HostList candidates = site.hosts;
-  if (site.launcher == LauncherKind::kSlurm)
-    candidates = {site.slurm.submit_host.empty() ? GetHostName() : site.slurm.submit_host};
+  if (site.launcher == LauncherKind::kBatch)
+    candidates = {site.batch.submit_host.empty() ? GetHostName() : site.batch.submit_host};
   if (site.emulation) candidates = site.emulation->login_hosts;
   candidates.insert(candidates.end(), replica_hosts.begin(), replica_hosts.end());
   for (const std::string& host : candidates) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "launcher/config/batch_config.h"
 #include "testbed/emulator_configuration.h"
 #include "wire/job_description.h"
 
@@ -19,6 +20,7 @@ inline void AppendWords(CommandLine& command, const CommandLine& words) {
 // Offsets from a site's first_port: gateway G listens for other sites on kLinkPortOffset + G, and so on.
 constexpr uint16_t kLinkPortOffset = 0;
 constexpr uint16_t kSitePortOffset = 20;
+constexpr uint16_t kPilotPortOffset = 39;  // On the submit host. Added workers count down from it.
 constexpr uint16_t kReplicaPortOffset = 40;
 constexpr uint16_t kTakeoverPortOffset = 45;
 constexpr uint16_t kPortCountPerSite = 50;
@@ -26,15 +28,7 @@ constexpr uint16_t kPortCountPerSite = 50;
 constexpr uint32_t kMaximumSiteCount = 64;
 constexpr size_t kMaximumReplicaCount = kTakeoverPortOffset - kReplicaPortOffset;
 
-enum class LauncherKind : uint8_t { kLocal, kSsh, kSlurm, kManual };
-
-struct SlurmConfig {
-  std::string submit_host;  // Reached with ssh; empty for the host of `metacomm run`.
-  uint32_t node_count = 1;
-  uint32_t nodes_per_allocation = UINT32_MAX;
-  CommandLine options;  // Passed to srun.
-  Duration idle_timeout = 2min;
-};
+enum class LauncherKind : uint8_t { kLocal, kSsh, kBatch, kManual };
 
 struct EmulatedBatch {
   std::optional<Duration> time_limit;
@@ -81,7 +75,7 @@ struct SiteConfig {
   std::string working_directory;
   std::string metacomm_path;
   CommandLine ssh_command = {"ssh"};
-  SlurmConfig slurm;
+  BatchConfig batch;
   std::optional<SiteEmulation> emulation;
 };
 

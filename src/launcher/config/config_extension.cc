@@ -35,8 +35,8 @@ std::string FindSiteChange(const SiteConfig& current, const SiteConfig& next,
   if (!key.empty()) return "has another " + key;
   if (next.has_automatic_workers != current.has_automatic_workers) return R"(differs in workers = "auto")";
   if (next.worker_count < current.worker_count) return "has fewer workers";
-  if (next.slurm.node_count < current.slurm.node_count) return "has fewer nodes";
-  if (next.slurm.node_count > current.slurm.node_count && next.worker_count == current.worker_count)
+  if (next.batch.node_count < current.batch.node_count) return "has fewer nodes";
+  if (next.batch.node_count > current.batch.node_count && next.worker_count == current.worker_count)
     return "has more slurm.nodes for the same workers; raise workers too";
   const std::set next_hosts(next.hosts.begin(), next.hosts.end());
   for (const std::string& host : current.hosts) {

@@ -20,10 +20,11 @@ void ParseEmulatedBatch(const ConfigTable& table, SiteConfig& site) {
   if (batch.time_limit && *batch.time_limit < 1s) table.RejectKey("time_limit", "must be at least 1s");
   batch.queue_wait = table.GetParsed("queue_wait", Duration(), ParseDuration);
   batch.announces_limit = table.GetBoolean("announces_limit", true);
-  site.launcher = LauncherKind::kSlurm;
-  site.slurm.submit_host = site.emulation->login_hosts.front();
-  site.slurm.node_count = host_count;
-  site.slurm.nodes_per_allocation = table.GetInteger("hosts_per_allocation", 1, 1, host_count);
+  site.launcher = LauncherKind::kBatch;
+  site.batch.system = BatchSystemKind::kEmulated;
+  site.batch.submit_host = site.emulation->login_hosts.front();
+  site.batch.node_count = host_count;
+  site.batch.nodes_per_allocation = table.GetInteger("hosts_per_allocation", 1, 1, host_count);
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 // `allocation`, so there is no controller.
 #pragma once
 
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/emulation/emulated_hosts.h"
-#include "launcher/slurm/slurm_commands.h"
 
 namespace metacomm {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/system/emulated_host.h"
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/config/emulated_site.h"
 #include "launcher/emulation/emulated_batch.h"
-#include "launcher/slurm/slurm_commands.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "wire/directory_layout.h"
 
@@ -17,13 +17,22 @@ namespace {
 constexpr std::string_view kPlanHeader = "metacomm launch plan 4\n";
 // An agent holds three descriptors per worker, so it fits a limit of 1024. Agents also start in parallel.
 constexpr uint32_t kMaximumWorkersPerAgent = 256;
+// Each extension has its own names of agents, and indexes of allocations.
+constexpr uint32_t kIndexesPerExtension = 1'000'000;
+
+// Each extension has an agent of its own on the submit host. 0 selects a free port.
+uint16_t SelectPilotPort(const SiteConfig& site, uint32_t extension_number) {
+  const size_t gateway_count = site.gateway_count + site.spare_gateway_hosts.size();
+  if (site.first_port == 0 || kSitePortOffset + gateway_count + extension_number > kPilotPortOffset) return 0;
+  return site.first_port + kPilotPortOffset - extension_number;
+}
 
 CommandLine GetWorkerCommand(SiteConfig site, const CommandLine& program) {
   if (!site.sent_program.empty()) site.program = site.sent_program;
   return GetRankCommand(site, program);
 }
 
-// Names the run's directories and Slurm jobs on other hosts.
+// Names the run's directories and batch jobs on other hosts.
 uint64_t GetRemoteId(const LaunchRequest& request) {
   return request.run.id ^ request.config.settings.directory_salt;
 }
@@ -39,17 +48,19 @@ CommandLine MakeConnectorCommand(const LaunchRequest& request, const SiteConfig&
   return MakeHostCommand(site, host, arguments);
 }
 
-// Divides `worker_count` workers, from `first_rank`, among slurm.nodes nodes in jobs of
-// slurm.nodes_per_allocation.
+// Divides `worker_count` workers, from `first_rank`, among the site's nodes in jobs of nodes_per_allocation.
 std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t run_id, Rank first_rank,
                                                uint32_t worker_count) {
-  const SlurmConfig& slurm = site.slurm;
+  const BatchConfig& batch = site.batch;
   const SiteDescription workers{.first_rank = first_rank, .worker_count = worker_count};
   std::vector<AllocationShare> shares;
-  for (uint32_t node = 0; node < slurm.node_count; ++node) {
-    const ProcessRange range = DivideWorkers(workers, slurm.node_count, node, {});
-    if (node % slurm.nodes_per_allocation == 0) {
-      shares.push_back({MakeJobName(site, run_id, range.first_index), 0, range.first_index});
+  for (uint32_t node = 0; node < batch.node_count; ++node) {
+    const ProcessRange range = DivideWorkers(workers, batch.node_count, node, {});
+    if (node % batch.nodes_per_allocation == 0) {
+      shares.push_back({.job_name = MakeJobName(site, run_id, range.first_index),
+                        .node_count = 0,
+                        .first_rank = range.first_index,
+                        .has_additional_workers = site.has_automatic_workers});
     }
     ++shares.back().node_count;
     shares.back().worker_count += range.count;
@@ -60,15 +71,19 @@ std::vector<AllocationShare> DivideAllocations(const SiteConfig& site, uint64_t 
 ProcessRange PlanAllocation(const SiteConfig& site, const AllocationShare& share, uint32_t index,
                             const CommandLine& rank_command) {
   ProcessRange range{.role = ProcessRole::kAllocation, .first_index = index};
-  if (site.emulation) {
+  AllocationPlan& plan = range.allocation = {site.batch, share, site.cores_per_worker, rank_command};
+  if (UsesPilotJobs(site.batch.system)) {
+    range.command = MakeSiteCommand(site, /*is_remote=*/true, {});
+    plan.pilot_port = SelectPilotPort(site, index / kIndexesPerExtension);
+  } else if (site.emulation) {
     range.command = MakeEmulatedAllocationCommand(site, share, rank_command);
-    range.allocation = {MakeEmulatedReleaseCommand(site, share), MakeEmulatedReasonQuery()};
+    plan.release_command = MakeEmulatedReleaseCommand(site, share);
+    plan.query_command = MakeEmulatedReasonQuery();
   } else {
     range.command = MakeAllocationCommand(site, share, rank_command);
-    range.allocation = {MakeReleaseCommand(site, share), MakePendingReasonQuery(site, share)};
+    plan.release_command = MakeReleaseCommand(site, share);
+    plan.query_command = MakePendingReasonQuery(site, share);
   }
-  range.allocation.worker_count = share.worker_count;
-  range.allocation.idle_timeout = site.slurm.idle_timeout;
   return range;
 }
 
@@ -99,7 +114,7 @@ class SitePlanner {
       AddRange("", {ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site_, request_.program)});
     }
     const CommandLine command = GetWorkerCommand(site_, request_.program);
-    if (site_.launcher == LauncherKind::kSlurm) {
+    if (site_.launcher == LauncherKind::kBatch) {
       AddAllocation(command, DivideWorkers(job_.sites[index_], 1, 0, {}));
     } else {
       AddWorkers(site_.launcher == LauncherKind::kLocal ? std::vector<std::string>{""} : site_.hosts,
@@ -109,12 +124,11 @@ class SitePlanner {
   }
 
   std::vector<AgentPlan> PlanAddition(const AddedWorkers& workers) {
-    // Each extension has its own names of agents, and indexes of allocations.
-    first_part_ = workers.extension_number * 1'000'000;
+    first_part_ = workers.extension_number * kIndexesPerExtension;
     const CommandLine command = GetWorkerCommand(site_, request_.program);
     Rank first_rank = workers.first_rank;
     for (const auto& [host, count] : workers.counts_by_host) {
-      if (site_.launcher == LauncherKind::kSlurm) {
+      if (site_.launcher == LauncherKind::kBatch) {
         AddAllocation(command, {ProcessRole::kWorker, first_rank, count});
       } else {
         AddWorkerRanges(host, {ProcessRole::kWorker, first_rank, count, command});
@@ -145,7 +159,7 @@ class SitePlanner {
 
   void AddAllocation(const CommandLine& rank_command, const ProcessRange& workers) {
     if (workers.count == 0) return;
-    const std::string& host = site_.slurm.submit_host;
+    const std::string& host = site_.batch.submit_host;
     // An agent of its own lets another host request the allocation after a takeover.
     const bool moves = (host.empty() || host == GetHostName()) && !request_.config.replica_hosts.empty();
     uint32_t index = first_part_;
@@ -159,7 +173,7 @@ class SitePlanner {
 
   AgentPlan& AddRange(std::string host, ProcessRange range, uint32_t part = 0) {
     range.has_additional_workers = range.role == ProcessRole::kWorker && site_.has_automatic_workers;
-    if (site_.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
+    if (site_.launcher == LauncherKind::kBatch && host == GetHostName()) host.clear();
     std::string name = host.empty() ? site_.name : fmt::format("{}@{}", site_.name, host);
     if (first_part_ + part > 0) name += fmt::format("+{}", first_part_ + part);
     const auto [entry, is_new] = agent_indexes_.emplace(name, agents_.size());

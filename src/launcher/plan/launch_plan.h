@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "launcher/batch/allocation_plan.h"
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
 
@@ -17,7 +18,7 @@ enum class ProcessRole : uint8_t {
   kReplica,
   kLinkEmulator,
   kFaultSchedule,
-  kAllocation,  // Keeps one Slurm allocation, which runs some or all of a site's workers.
+  kAllocation,  // Keeps one batch allocation, which runs some or all of a site's workers.
 };
 
 const char* GetRoleName(ProcessRole role);
@@ -28,14 +29,6 @@ inline bool IsRank(ProcessRole role) { return role == ProcessRole::kMaster || ro
 
 // As the first word of a command, stands for the metacomm executable of the agent that runs the command.
 constexpr const char* kMetacommCommand = "metacomm";
-
-// What the agent needs for a Slurm allocation, apart from the srun command.
-struct AllocationPlan {
-  CommandLine release_command, query_command;  // See slurm_commands.h.
-  uint32_t worker_count = 0;
-  Duration idle_timeout{};
-  METACOMM_FIELDS(release_command, query_command, worker_count, idle_timeout)
-};
 
 // Processes that differ only in their rank, or their index as a gateway or replica.
 struct ProcessRange {
@@ -97,11 +90,11 @@ std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDes
 // It has no ranges if the request needs neither a link emulator nor a fault schedule.
 AgentPlan PlanTestbedAgent(const LaunchRequest& request, const std::string& name);
 
-// Workers that join a running site, with agents of their own. At a Slurm site they share its slurm.nodes.
+// Workers that join a running site, with agents of their own. At a batch site they share its nodes.
 struct AddedWorkers {
   uint32_t extension_number = 0;  // From 1.
   Rank first_rank = 0;
-  std::map<std::string, uint32_t> counts_by_host;  // The host is empty at a local or Slurm site.
+  std::map<std::string, uint32_t> counts_by_host;  // The host is empty at a local or batch site.
 };
 std::vector<AgentPlan> PlanAddedWorkers(const LaunchRequest& request, const JobDescription& job,
                                         SiteIndex site, const AddedWorkers& workers);

@@ -4,9 +4,9 @@
 
 #include <utility>
 
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/config/mpi_reissue_table.h"
 #include "launcher/preflight/mpi_trace.h"
-#include "launcher/slurm/slurm_commands.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "mpi/reissue/trial_recorder.h"
@@ -75,7 +75,7 @@ int RunMpiPreflight(RunOptions options, Duration timeout) {
   for (SiteConfig& site : options.config.sites) {
     site.worker_count =
         site.launcher == LauncherKind::kManual ? 0 : std::min(site.worker_count, kWorkersPerSite);
-    site.slurm.node_count = 1;
+    site.batch.node_count = 1;
   }
   const MpiTrial trial =
       RunMpiTrial(options, {.task_tags = {kUnusedTag}}, timeout, [&](const std::string& trace) {

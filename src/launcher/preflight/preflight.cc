@@ -7,9 +7,9 @@
 
 #include "base/quantity.h"
 #include "ensemble/context/value_sample.h"
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/preflight/mpi_preflight.h"
 #include "launcher/preflight/trial_connections.h"
-#include "launcher/slurm/slurm_commands.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/command_queue.h"
@@ -39,7 +39,7 @@ Config ReduceConfig(Config config, SiteIndex trial_site) {
     const size_t limit = &site == &config.sites[trial_site] ? std::max<size_t>(site.hosts.size(), 1) : 0;
     site.worker_count = std::min<size_t>(site.worker_count, limit);
     site.has_automatic_workers &= limit > 0;
-    site.slurm.node_count = 1;
+    site.batch.node_count = 1;
   }
   config.settings.measures_links = true;
   return config;

@@ -202,8 +202,8 @@ class SiteDeployment {
 // Returns none for a site that is not reached with ssh.
 std::vector<std::string> ChooseHosts(const SiteConfig& site) {
   if (site.emulation) return {};
-  const std::string& submit_host = site.slurm.submit_host;
-  if (site.launcher == LauncherKind::kSlurm && !submit_host.empty() && submit_host != GetHostName())
+  const std::string& submit_host = site.batch.submit_host;
+  if (site.launcher == LauncherKind::kBatch && !submit_host.empty() && submit_host != GetHostName())
     return {submit_host};
   if (site.launcher != LauncherKind::kSsh) return {};
   std::vector<std::string> hosts;

@@ -7,7 +7,7 @@
 #include "launcher/agent/restart_policy.h"
 #include "launcher/ownership/output_directory.h"
 #include "launcher/plan/automatic_workers.h"
-#include "status/slurm_reason.h"
+#include "status/queue_reason.h"
 
 namespace metacomm {
 namespace {
@@ -64,7 +64,7 @@ std::string JobMonitor::DescribeFailure(const Entry& entry) {
 
 void JobMonitor::AddWarning(const Entry& entry) {
   if (entry.state.role == ProcessRole::kAllocation && entry.state.failure_count == 0) {
-    warnings_.push_back(fmt::format("a Slurm allocation of site {} has ended", entry.agent->site));
+    warnings_.push_back(fmt::format("an allocation of site {} has ended", entry.agent->site));
   } else if (++warning_counts_[{entry.state.role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
     warnings_.push_back(DescribeFailure(entry) + (entry.state.has_ended ? "" : " (restarting it)"));
   }
@@ -89,7 +89,7 @@ void JobMonitor::UpdateProcess(size_t agent_index, const ProcessState& state) {
   }
   const bool is_new_exit = state.pid == 0 && state.incarnation != 0 &&
                            (entry.state.pid != 0 || entry.state.incarnation != state.incarnation);
-  if (state.pending_reason != entry.state.pending_reason && IsBlockingReason(state.pending_reason) &&
+  if (state.pending_reason != entry.state.pending_reason && state.pending_reason.is_blocking &&
       ++warning_counts_[{role, entry.agent->site}] <= kMaximumWarningsPerGroup) {
     warnings_.push_back(DescribePendingAllocation(entry.agent->site, state.pending_reason));
   }
@@ -313,13 +313,13 @@ std::vector<ProcessStatus> JobMonitor::ListProcesses() const {
   return processes;
 }
 
-std::map<std::string, std::string> JobMonitor::ListPendingReasons() const {
-  std::map<std::string, std::string> reasons;
+std::map<std::string, QueueReason> JobMonitor::ListPendingReasons() const {
+  std::map<std::string, QueueReason> reasons;
   for (const auto& [key, group] : groups_) {
     if (key.first != ProcessRole::kAllocation) continue;
     for (const auto& [index, entry] : group) {
-      const std::string& reason = entry.state.pending_reason;
-      if (!reason.empty() && !IsBlockingReason(reasons[key.second])) reasons[key.second] = reason;
+      const QueueReason& reason = entry.state.pending_reason;
+      if (!reason.text.empty() && !reasons[key.second].is_blocking) reasons[key.second] = reason;
     }
   }
   return reasons;

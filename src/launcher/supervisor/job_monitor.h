@@ -53,8 +53,8 @@ class JobMonitor {
   uint64_t revision() const { return revision_; }
   // The running masters, workers, gateways and replicas, as in `metacomm status --json`.
   std::vector<ProcessStatus> ListProcesses() const;
-  // By site: why Slurm has not granted an allocation.
-  std::map<std::string, std::string> ListPendingReasons() const;
+  // By site: why its batch system has not granted an allocation.
+  std::map<std::string, QueueReason> ListPendingReasons() const;
   // By site whose latest requests for an allocation have failed: the last cause, or "" during another
   // request.
   std::map<std::string, std::string> ListRequestFailures() const;

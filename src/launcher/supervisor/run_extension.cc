@@ -38,7 +38,7 @@ constexpr Duration kModeTimeout = 60s;
 void CheckNewSite(const Path& output_directory, const SiteConfig& site) {
   if (site.launcher == LauncherKind::kManual) return;
   std::string host = site.gateway_hosts.empty() ? "" : site.gateway_hosts.front();
-  if (site.launcher == LauncherKind::kSlurm && host == GetHostName()) host.clear();
+  if (site.launcher == LauncherKind::kBatch && host == GetHostName()) host.clear();
   const CommandResult result =
       RunCommand(SshWrapper().WrapCommand(MakeHostCommand(site, host, {"--version"})), "", 2min);
   if (result.exit.IsSuccess()) return;
@@ -160,8 +160,8 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
                count > 0 && site.launcher != LauncherKind::kManual) {
       // No node gets more workers than a launch with this configuration would give it.
       const uint32_t workers_per_node =
-          (site.worker_count + site.slurm.node_count - 1) / site.slurm.node_count;
-      site.slurm.node_count = std::clamp(site.slurm.node_count - current.sites[index].slurm.node_count,
+          (site.worker_count + site.batch.node_count - 1) / site.batch.node_count;
+      site.batch.node_count = std::clamp(site.batch.node_count - current.sites[index].batch.node_count,
                                          (count + workers_per_node - 1) / workers_per_node, count);
       const AddedWorkers workers{plan.extension_count, FindFreeRank(plan),
                                  DivideAddedWorkers(plan, site, count)};

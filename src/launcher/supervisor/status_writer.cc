@@ -56,7 +56,7 @@ RunStatus StatusWriter::BuildRunStatus(const JobMonitor& monitor) const {
           .master_incarnation = monitor.GetMasterIncarnation(),
           .started_at = started_at_,
           .notified = notified_,
-          .pending_reasons = monitor.ListPendingReasons(),
+          .queue_reasons = monitor.ListPendingReasons(),
           .request_failures = monitor.ListRequestFailures(),
           .lost_sites = monitor.ListLostSites()};
 }

@@ -1,4 +1,4 @@
-// When a Slurm allocation is requested and released. No I/O.
+// The work that waits for a site's allocations. No I/O.
 #pragma once
 
 #include "base/serialization.h"
@@ -6,14 +6,26 @@
 
 namespace metacomm {
 
+// The waiting units that have the same needs, which are per node.
+struct WaitingClass {
+  uint32_t core_count = 0;  // 0 stands for cores_per_worker.
+  uint64_t memory_size = 0;
+  uint32_t gpu_count = 0, node_count = 1;
+  uint64_t unit_count = 0;
+  METACOMM_FIELDS(core_count, memory_size, gpu_count, node_count, unit_count)
+};
+
 // What the supervisor tells the agent that keeps a site's allocations, once a second.
 struct SiteDemand {
   // The units that more workers of the site could start. Unknown while the master or the site is silent.
   std::optional<uint64_t> startable_count;
   bool is_stalled = false;
+  bool is_draining = false;  // Every allocation is released once its running units have ended.
   std::set<std::string> excluded_hosts;
   std::set<uint64_t> quarantined_ranks;
-  METACOMM_FIELDS(startable_count, is_stalled, excluded_hosts, quarantined_ranks)
+  std::vector<WaitingClass> waiting_classes;
+  METACOMM_FIELDS(startable_count, is_stalled, is_draining, excluded_hosts, quarantined_ranks,
+                  waiting_classes)
 };
 
 SiteDemand ComputeSiteDemand(const JobStatus& status, const std::string& site_name);

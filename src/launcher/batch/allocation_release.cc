@@ -1,9 +1,9 @@
-#include "launcher/slurm/allocation_release.h"
+#include "launcher/batch/allocation_release.h"
 
 #include <thread>
 
+#include "launcher/batch/slurm_commands.h"
 #include "launcher/config/host.h"
-#include "launcher/slurm/slurm_commands.h"
 
 namespace metacomm {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kRetryInterval = 5s, kReleaseTimeout = 24h;
 
 ExitCode RunWithArgument(CommandLine command, const std::string& argument) {
   command.push_back(argument);
-  return RunCommand(command, "", kSlurmCommandTimeout).exit;
+  return RunCommand(command, "", kBatchCommandTimeout).exit;
 }
 
 }  // namespace

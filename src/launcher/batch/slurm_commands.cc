@@ -1,4 +1,4 @@
-#include "launcher/slurm/slurm_commands.h"
+#include "launcher/batch/slurm_commands.h"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -46,7 +46,7 @@ CommandLine::iterator FindOptionsEnd(CommandLine& allocation_command) {
 }
 
 CommandLine AddClusterOption(const SiteConfig& site, CommandLine command) {
-  if (const auto clusters = FindOption(site.slurm.options, "-M", "--clusters"))
+  if (const auto clusters = FindOption(site.batch.options, "-M", "--clusters"))
     command.push_back("--clusters=" + *clusters);
   return command;
 }
@@ -76,7 +76,7 @@ std::string FindLine(const std::string& output, const std::string& prefix) {
 
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank) {
   const std::string prefix =
-      FindOption(site.slurm.options, "-J", "--job-name").value_or("metacomm-" + site.name);
+      FindOption(site.batch.options, "-J", "--job-name").value_or("metacomm-" + site.name);
   return fmt::format("{}-{:016x}-{}", prefix, run_id, first_rank);
 }
 
@@ -118,16 +118,16 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
     command.push_back(fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker));
   const CommandLine name_option = {"--job-name=" + share.job_name};
   const CommandLine task_command = MakeTaskCommand(site, share, rank_command);
-  std::vector<CommandLine> parts = {command, site.slurm.options, name_option, task_command};
+  std::vector<CommandLine> parts = {command, site.batch.options, name_option, task_command};
   const bool takes_whole_nodes =
-      site.has_automatic_workers && !FindOption(site.slurm.options, "-c", "--cpus-per-task");
-  if (takes_whole_nodes && site.slurm.submit_host.empty() && std::getenv("SLURM_JOB_ID") != nullptr) {
+      site.has_automatic_workers && !FindOption(site.batch.options, "-c", "--cpus-per-task");
+  if (takes_whole_nodes && site.batch.submit_host.empty() && std::getenv("SLURM_JOB_ID") != nullptr) {
     parts.front().emplace_back("--whole");  // Unlike srun, salloc would request a second job.
   } else if (takes_whole_nodes) {
     // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
     const CommandLine allocation = {"salloc", "--exclusive", "--no-kill",
                                     fmt::format("--nodes={}", share.node_count)};
-    parts = {allocation, site.slurm.options, name_option, command, task_command};
+    parts = {allocation, site.batch.options, name_option, command, task_command};
   }
   command.clear();
   for (const CommandLine& words : parts) AppendWords(command, words);
@@ -179,6 +179,15 @@ std::string ParsePendingReason(const std::string& output) {
   return reason == "None" ? "" : reason;
 }
 
+bool IsBlockingReason(const std::string& reason) {
+  const auto contains = [&](std::string_view part) { return reason.find(part) != std::string::npos; };
+  // A limit on RunMinutes counts only running jobs; any other on minutes is a budget that is used up.
+  constexpr std::array kParts = {"Partition",      "PerJob",         "PerNode",    "QOSMin",
+                                 "BadConstraints", "Invalid",        "NotAllowed", "Held",
+                                 "held",           "NeverSatisfied", "Minutes"};
+  return std::ranges::any_of(kParts, contains) && !contains("RunMinutes");
+}
+
 // The id of an array's last job also selects the array's other jobs, which %A tells apart.
 CommandLine MakeTimeLeftQuery(const std::string& job_id) {
   return RemoveOptionVariables(
@@ -198,12 +207,6 @@ std::optional<Duration> ParseTimeLeft(const std::string& output, const std::stri
       get_number(1) * 24h + get_number(2) * 1h + get_number(3) * 1min + (get_number(4) - 1) * 1s, 0s);
 }
 
-CommandLine GetAllocationRankCommand(const CommandLine& allocation_command) {
-  const auto task_word = std::ranges::find(allocation_command, "allocation-task");
-  return UnescapeRankCommand(
-      {std::find(task_word, allocation_command.end(), "--") + 1, allocation_command.end()});
-}
-
 CommandLine UnescapeRankCommand(CommandLine command) {
   for (std::string& word : command) {
     if (HasOnlyColons(word)) word.pop_back();
@@ -213,8 +216,8 @@ CommandLine UnescapeRankCommand(CommandLine command) {
 
 Path SelectTemporaryRunParent(const Config& config, const Path& shared_path) {
   const bool submits_locally = std::ranges::any_of(config.sites, [](const SiteConfig& site) {
-    return site.launcher == LauncherKind::kSlurm &&
-           (site.slurm.submit_host.empty() || site.slurm.submit_host == GetHostName());
+    return site.launcher == LauncherKind::kBatch &&
+           (site.batch.submit_host.empty() || site.batch.submit_host == GetHostName());
   });
   if (submits_locally) {
     if (Path parent = FindExistingAncestor(shared_path); access(parent.c_str(), W_OK) == 0) return parent;

@@ -1,4 +1,4 @@
-#include "launcher/slurm/slurm_commands.h"
+#include "launcher/batch/slurm_commands.h"
 
 #include <gmock/gmock.h>
 
@@ -28,7 +28,7 @@ TEST(SlurmCommandsTest, ParsesThePendingReason) {
 }
 
 CommandLine MakeCommandWithOptions(const CommandLine& options) {
-  return MakeAllocationCommand({.slurm = {.options = options}}, {.job_name = "job"},
+  return MakeAllocationCommand({.batch = {.options = options}}, {.job_name = "job"},
                                {"model", "-xy", "--export=Z"});
 }
 

@@ -1,13 +1,13 @@
-#include "launcher/agent/allocation_policy.h"
+#include "launcher/batch/site_demand.h"
 
 #include <gtest/gtest.h>
 
 namespace metacomm {
 namespace {
 
-class AllocationPolicyTest : public testing::Test {
+class SiteDemandTest : public testing::Test {
  protected:
-  AllocationPolicyTest() {
+  SiteDemandTest() {
     status_.state = JobState::kRunning;
     status_.mode = JobMode::kEnsemble;
     status_.sites.push_back({.name = "batch", .state = SiteState::kConnected});
@@ -19,7 +19,7 @@ class AllocationPolicyTest : public testing::Test {
   TimePoint now_ = TimePoint(1h);
 };
 
-TEST_F(AllocationPolicyTest, RequestsOnlyAsManyWorkersAsCanStartUnits) {
+TEST_F(SiteDemandTest, RequestsOnlyAsManyWorkersAsCanStartUnits) {
   EXPECT_TRUE(tracker_.NeedsWorkers(1000));
   status_.sites[0].startable_count = 5;
   SendDemand();
@@ -28,7 +28,7 @@ TEST_F(AllocationPolicyTest, RequestsOnlyAsManyWorkersAsCanStartUnits) {
   EXPECT_FALSE(tracker_.IsSiteIdle(now_));
 }
 
-TEST_F(AllocationPolicyTest, PausedJobNeedsNoAllocationThroughAnOutage) {
+TEST_F(SiteDemandTest, PausedJobNeedsNoAllocationThroughAnOutage) {
   status_.sites[0].startable_count = 5;
   status_.state = JobState::kPaused;
   SendDemand();
@@ -38,7 +38,7 @@ TEST_F(AllocationPolicyTest, PausedJobNeedsNoAllocationThroughAnOutage) {
   EXPECT_FALSE(tracker_.NeedsWorkers(0));
 }
 
-TEST_F(AllocationPolicyTest, RequestWaitsForTheNextDemand) {
+TEST_F(SiteDemandTest, RequestWaitsForTheNextDemand) {
   EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_));
   SendDemand();
   EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_));
@@ -46,7 +46,7 @@ TEST_F(AllocationPolicyTest, RequestWaitsForTheNextDemand) {
   EXPECT_TRUE(tracker_.TakeRequestOpportunity(now_ + 1min));
 }
 
-TEST_F(AllocationPolicyTest, OutageOrStallReleasesNothing) {
+TEST_F(SiteDemandTest, OutageOrStallReleasesNothing) {
   SendDemand();
   EXPECT_TRUE(tracker_.IsSiteIdle(now_));
   EXPECT_FALSE(tracker_.IsSiteIdle(now_ + 1min));
@@ -64,7 +64,7 @@ TEST_F(AllocationPolicyTest, OutageOrStallReleasesNothing) {
   }
 }
 
-TEST_F(AllocationPolicyTest, ExcludedAndQuarantinedWorkersAreUnusableUntilTheDemandExpires) {
+TEST_F(SiteDemandTest, ExcludedAndQuarantinedWorkersAreUnusableUntilTheDemandExpires) {
   status_.excluded_hosts = {"n1"};
   status_.quarantined_workers = {{.rank = 2, .site = "batch"}};
   SendDemand();

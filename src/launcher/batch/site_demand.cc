@@ -1,4 +1,4 @@
-#include "launcher/agent/allocation_policy.h"
+#include "launcher/batch/site_demand.h"
 
 #include <algorithm>
 

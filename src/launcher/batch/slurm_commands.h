@@ -3,26 +3,14 @@
 
 #include <set>
 
+#include "launcher/batch/allocation_plan.h"
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
 
 namespace metacomm {
 
-// The part of a site that one Slurm job runs.
-struct AllocationShare {
-  std::string job_name;  // Unique to the run and the share, since jobs are released by name.
-  uint32_t node_count = 1;
-  Rank first_rank = 0;
-  uint32_t worker_count = 0;
-  // Only a task reads these.
-  bool has_additional_workers = false;
-  std::string working_directory;
-};
-
 std::string MakeJobName(const SiteConfig& site, uint64_t run_id, Rank first_rank);
 
-// For scancel and squeue, which wait while the controller is busy.
-constexpr Duration kSlurmCommandTimeout = 1min;
 // For the environment of srun. With the cluster's OOMKillStep, one member that exhausts its memory would end
 // every worker of the allocation. Versions before 24.11 refuse the equivalent option, and ignore this.
 constexpr const char* kNoStepKillAssignment = "SLURM_OOM_KILL_STEP=0";
@@ -43,11 +31,11 @@ CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& sh
 // ParsePendingReason returns why a job of `share` is pending, in Slurm's words, or an empty string.
 CommandLine MakePendingReasonQuery(const SiteConfig& site, const AllocationShare& share);
 std::string ParsePendingReason(const std::string& output);
+// Whether waiting does not help. squeue(1) lists the reasons under JOB REASON CODES.
+bool IsBlockingReason(const std::string& reason);
 // ParseTimeLeft returns a lower bound, Duration::max() for an unlimited job, or nullopt without an answer.
 CommandLine MakeTimeLeftQuery(const std::string& job_id);
 std::optional<Duration> ParseTimeLeft(const std::string& output, const std::string& job_id);
-// Returns the `rank_command` of a result of MakeAllocationCommand.
-CommandLine GetAllocationRankCommand(const CommandLine& allocation_command);
 // Restores `rank_command` from the arguments that a task receives.
 CommandLine UnescapeRankCommand(CommandLine command);
 
