@@ -146,20 +146,6 @@ ElementStatistics ComputeStatistics(RunResults& results, const NetcdfVariable& v
 
 }  // namespace
 
-std::vector<double> ConvertPercentiles(const std::vector<double>& percentiles) {
-  const auto is_fraction = [](double value) { return value > 0 && value < 1; };
-  const auto is_valid = [](double value) { return value >= 0 && value <= 100; };
-  if (!std::ranges::all_of(percentiles, is_valid) ||
-      (std::ranges::any_of(percentiles, is_fraction) && std::ranges::max(percentiles) <= 1)) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("the quantiles are {}; expected percentages such as 5,50,95, with one above 1",
-                            fmt::join(percentiles, ",")));
-  }
-  std::vector<double> probabilities = percentiles;
-  for (double& probability : probabilities) probability /= 100;
-  return probabilities;
-}
-
 bool IsNumeric(const ResultVariable& variable) { return !variable.is_text && !variable.format.is_byte(); }
 
 size_t FindNumericVariable(const RunResults& results, const std::string& name) {

@@ -3,6 +3,7 @@
 #include "export/run_results.h"
 #include "summary/element_statistics.h"
 #include "summary/missing_values.h"
+#include "summary/summary_definition.h"
 
 namespace metacomm {
 
@@ -34,9 +35,6 @@ struct FieldSummary {
   // `options` are those of SummarizeField. A variable may have an axis without values.
   std::vector<SummaryVariable> ListVariables(const SummaryOptions& options) const;
 };
-
-// Throws kInvalidArgument unless each is from 0 to 100. Returns them as probabilities.
-std::vector<double> ConvertPercentiles(const std::vector<double>& percentiles);
 
 // Returns the index of the variable. Throws kInvalidArgument unless it exists and has numbers.
 size_t FindNumericVariable(const RunResults& results, const std::string& name);
