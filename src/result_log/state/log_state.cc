@@ -8,12 +8,14 @@ namespace metacomm {
 namespace {
 
 auto TiePositionalFields(auto& state) {
-  return std::tie(state.run_id, state.end_position, state.chained_hash, state.epochs, state.job, state.types,
-                  state.saved_units, state.failed_units, state.saved_size, state.attempts,
-                  state.partial_results, state.generations, state.holder_set, state.gap_count,
-                  state.fingerprints, state.inputs, state.site_saved_counts, state.observation_position,
-                  state.dependent_units, state.withdrawn_units, state.contexts, state.steering,
-                  state.addition_position, state.site_saved_microseconds, state.launch_epoch);
+  return std::tuple_cat(
+      std::tie(state.run_id, state.end_position, state.chained_hash, state.epochs, state.job, state.types,
+               state.saved_units, state.failed_units, state.saved_size, state.attempts, state.partial_results,
+               state.generations, state.holder_set, state.gap_count, state.fingerprints, state.inputs,
+               state.site_saved_counts, state.observation_position, state.dependent_units,
+               state.withdrawn_units, state.contexts),
+      SteeringState::TiePositionalFields(state.steering),
+      std::tie(state.addition_position, state.site_saved_microseconds, state.launch_epoch));
 }
 
 }  // namespace

@@ -158,6 +158,7 @@ struct LogState {
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kGeneration, state.discard_position);
+    visit(RecordType::kDrainedSites, state.steering.drained_sites);
     visit(RecordType::kEnvironment, state.environments);
     visit(RecordType::kFenceEpoch, state.fence_epochs);
   }

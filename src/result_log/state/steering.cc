@@ -46,6 +46,15 @@ void SteeringState::Apply(const SteeringCommand& command) {
     case kEnd:
       end = command.end;
       break;
+    case kDrain:
+      drained_sites.emplace(static_cast<SiteIndex>(command.value), SiteDrain::kDraining);
+      break;
+    case kAbandon:
+      drained_sites[static_cast<SiteIndex>(command.value)] = SiteDrain::kAbandoned;
+      break;
+    case kUndrain:
+      drained_sites.erase(static_cast<SiteIndex>(command.value));
+      break;
     case kAdopt:
       break;
     default:

@@ -50,6 +50,10 @@ struct SteeringCommand {
     kEnd = 10,      // Sets `end`. It is never queued.
     kLimit = 11,    // Only the units below `value` are needed, or all if it is 0.
     kAdopt = 12,    // While it is queued, a launch takes the latest log despite a conflict of lineages.
+    // For these three, `value` is the index of a site.
+    kDrain = 20,    // It starts no unit. An abandoned site stays so.
+    kAbandon = 21,  // Likewise, and nothing waits for what only it has.
+    kUndrain = 22,  // Undoes either.
   };
 
   Kind kind = Kind::kPause;
@@ -63,6 +67,8 @@ struct SteeringCommand {
   bool operator==(const SteeringCommand&) const = default;
   METACOMM_FIELDS(kind, id, value, hosts, retry, file_digests, end, recomputes)
 };
+
+enum class SiteDrain : uint8_t { kDraining, kAbandoned };
 
 struct SteeringState {
   std::set<uint64_t> command_ids;  // A command may reach several masters, and applies once.
@@ -78,11 +84,24 @@ struct SteeringState {
   uint64_t unit_limit = 0;
   uint64_t appended_row_count = 0;  // In the latest launch.
   bool recomputes = false;          // The latest launch keeps no outcome of an earlier revision.
+  std::map<SiteIndex, SiteDrain> drained_sites;
   bool operator==(const SteeringState&) const = default;
-  METACOMM_FIELDS(command_ids, is_paused, is_cancelled, excluded_hosts, pending_retries, acceptance_id,
-                  is_recovery_requested, accepts_loss, file_digests, end, unit_limit, appended_row_count,
-                  recomputes)
 
+  // Those that a snapshot stores by position. It has a tagged section for each later one.
+  static auto TiePositionalFields(auto& state) {
+    return std::tie(state.command_ids, state.is_paused, state.is_cancelled, state.excluded_hosts,
+                    state.pending_retries, state.acceptance_id, state.is_recovery_requested,
+                    state.accepts_loss, state.file_digests, state.end, state.unit_limit,
+                    state.appended_row_count, state.recomputes);
+  }
+  auto GetFields() { return std::tuple_cat(TiePositionalFields(*this), std::tie(drained_sites)); }
+  auto GetFields() const { return std::tuple_cat(TiePositionalFields(*this), std::tie(drained_sites)); }
+
+  // Also true for an abandoned site.
+  bool IsSiteDraining(SiteIndex site) const { return drained_sites.contains(site); }
+  bool IsSiteAbandoned(SiteIndex site) const {
+    return IsSiteDraining(site) && drained_sites.at(site) == SiteDrain::kAbandoned;
+  }
   bool Contains(const SteeringCommand& command) const { return command_ids.contains(command.id); }
   uint64_t GetUnitLimit() const { return unit_limit == 0 ? INT64_MAX : unit_limit; }
   // Throws kProtocol for an unknown kind.

@@ -10,7 +10,9 @@ namespace metacomm {
 
 namespace {
 
-bool IsWaiting(const SiteRecord& site) { return site.contact == SiteContact::kWaiting && !site.is_retired; }
+bool IsWaiting(const SiteRecord& site) {
+  return site.contact == SiteContact::kWaiting && !site.is_retired && !site.is_abandoned;
+}
 
 // A new revision accepts no result of an earlier one.
 void SetCurrentGeneration(EnsembleDescription& ensemble, const GenerationHistory& history) {
@@ -149,6 +151,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
     site.catch_up_time = now + timings_.heartbeat_interval + site.load.round_trip_time;
   site.contact = SiteContact::kConnected;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
+  if (site.is_draining) site.load.usable_count = site.load.idle_count = 0;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
   DispatcherCounters& counters = site.counters[{site.session->incarnation, site.term}];
   counters.reissue_count = site.load.reissue_count;
@@ -350,7 +353,10 @@ void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, Rang
 
 void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
   const Duration silence = now - site.contact_time - 2 * site.load.round_trip_time;
-  const bool have_leases_expired = silence > std::max(job_.site_autonomy, timings_.restart_time);
+  const Duration lease_time =
+      site.is_abandoned ? timings_.silence_timeout : std::max(job_.site_autonomy, timings_.restart_time);
+  const bool have_leases_expired =
+      silence > lease_time || (site.is_abandoned && site.contact == SiteContact::kWaiting);
   if (site.contact == SiteContact::kConnected && (silence > timings_.silence_timeout || have_leases_expired))
     site.contact = SiteContact::kUnreachable;
   if (!have_leases_expired || site.leases.units().empty()) return;
@@ -383,12 +389,13 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
 
   SiteDirective& directive = site.directive;
   const DurationDirective durations = planner_.DescribeDurations(index);
+  const bool is_paused = is_paused_ || site.is_draining;
   // The order must be right before the next units start.
   const bool is_urgent =
       !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
       durations.due_seconds < 0.8 * directive.durations.due_seconds ||
       durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
-      directive.is_paused != is_paused_ || directive.confirms_failures != outages_.confirms_failures() ||
+      directive.is_paused != is_paused || directive.confirms_failures != outages_.confirms_failures() ||
       directive.has_side_effects != has_side_effects_ || directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
@@ -403,7 +410,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                FromSeconds(costs.seconds),
                static_cast<uint64_t>(costs.result_size),
                site.input_path.GetRate(),
-               is_paused_,
+               is_paused,
                outages_.confirms_failures(),
                excluded_hosts_,
                has_side_effects_,
@@ -422,6 +429,7 @@ void LeaseScheduler::ProvideCanaries(TimePoint now) {
   bool has_canary = false;
   for (SiteRecord& site : sites_) {
     if (has_side_effects_) break;
+    if (site.is_draining) continue;
     OutageDetector::CanaryPlan plan = outages_.PlanCanary(site, now);
     has_canary = has_canary || plan.has_canary;
     if (plan.units.empty()) continue;
@@ -508,7 +516,8 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
   std::vector<RangeSet> health_check_units;
   health_check_units.reserve(sites_.size());
   for (const SiteRecord& site : sites_) {
-    OutageDetector::HealthCheckPlan plan = outages_.PlanHealthChecks(site, leasable_units);
+    OutageDetector::HealthCheckPlan plan = site.is_draining ? OutageDetector::HealthCheckPlan()
+                                                            : outages_.PlanHealthChecks(site, leasable_units);
     leasable_units.Erase(plan.leased_units);
     sites_[plan.donor].RecallUnits(plan.recalled_units);
     health_check_units.push_back(std::move(plan.leased_units));
@@ -538,7 +547,11 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   } else {
     stalls_.UpdateDuration(interval, outages_.progress_time(), now);
   }
-  for (SiteRecord& site : sites_) CheckSilence(site, now);
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    sites_[index].is_draining = log_.steering.IsSiteDraining(index);
+    sites_[index].is_abandoned = log_.steering.IsSiteAbandoned(index);
+    CheckSilence(sites_[index], now);
+  }
   if (is_starting_) EndStartupIfDue(now);
   recent_outcomes_.erase(recent_outcomes_.begin(),
                          recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
@@ -553,6 +566,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     SiteRecord& site = sites_[index];
     LeasePlanner::SitePlan& plan = plans[index];
     if (!site.IsActive()) continue;
+    if (site.is_draining) plan = {.recalled_units = site.leases[kQueued]};
     site.RecallUnits(plan.recalled_units);
     SendDirective(index, now);
     if (plan.leased_units.empty()) continue;

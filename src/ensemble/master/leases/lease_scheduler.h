@@ -83,7 +83,7 @@ class LeaseScheduler {
   bool HasStallTimedOut() const { return stalls_.HasTimedOut(); }
   std::vector<std::string> ListWarnings() const { return stalls_.ListWarnings(); }
   uint64_t CountStartableUnits(SiteIndex site) const {
-    return is_paused_ ? 0 : stalls_.CountStartableUnits(site);
+    return is_paused_ || sites_[site].is_draining ? 0 : stalls_.CountStartableUnits(site);
   }
   // Until each open unit has an outcome, with the workers and links that the sites have now.
   std::optional<double> EstimateRemainingSeconds() const;

@@ -47,6 +47,7 @@ struct SiteRecord {
   bool is_remote = true;  // False for the master's site.
   SiteContact contact = SiteContact::kWaiting;
   bool is_retired = false;  // It was removed from the configuration, so it holds no lease.
+  bool is_draining = false, is_abandoned = false;  // As in SteeringState.
   TimePoint contact_time;
   TimePoint catch_up_time;  // After a silence, reports until then may have been sent before it.
   std::optional<SessionId> session;
