@@ -1,5 +1,5 @@
 # Each directory depends only on those listed before it (docs/architecture.md).
-set(rank_directories base datatype wire liveness status channel transport result_log spool upgrade ensemble
+set(rank_directories base datatype wire liveness status channel transport result_log spool upgrade store ensemble
                      messaging mpi bindings)
 set(host_directories codec gateway table export summary study testbed launcher)
 

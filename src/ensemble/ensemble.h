@@ -13,7 +13,9 @@
 
 namespace metacomm {
 
+class BlobReader;
 struct LogState;
+class MasterStore;
 class UnitSource;
 struct UnitSourceMaster;
 
@@ -133,8 +135,14 @@ struct EnsembleDefinition {
   // stored.
   std::function<std::unique_ptr<UnitSource>(UnitSourceMaster master)> make_unit_source;
   std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
+  // Optional. Called on the progress thread, before make_unit_source; the store lasts as long as that thread.
+  // The program must then release its `temporary` fields itself. Otherwise that follows their commit.
+  std::function<void(MasterStore& store)> accept_store;
 
   // Worker.
+  // Optional. Called first. The reader is for the thread of compute_result, and lasts until the process
+  // exits.
+  std::function<void(BlobReader& reader)> accept_blob_reader;
   std::function<void(SharedFileReader reader)> accept_shared_file_reader;  // Optional. Called first.
   // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;

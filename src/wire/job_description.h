@@ -60,6 +60,8 @@ struct SiteDescription {
   std::vector<std::string>
       gateway_hosts;  // One per gateway; empty at a local site, and before release 0.4.0.
   UnobservedFiles unobserved;
+  std::string store_directory;  // Empty for the default.
+  uint64_t store_size = 0;      // 0 for the free space of its disk.
 
   // The configuration no longer has this site. It keeps its index, which saved results name.
   bool IsRetired() const { return gateways.empty(); }
