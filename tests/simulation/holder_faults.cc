@@ -138,6 +138,7 @@ void HolderFaults::LoseDisk(HolderIndex index) {
   hosts_.CrashHost(index);
   node.disk.CopyFrom(rolls_back_disk_ ? snapshot_.value().second : SimulatedFileSystem(), true);
   has_rolled_back_disk_ = rolls_back_disk_;
+  if (rolls_back_disk_ && index == kOriginHolder) world_.origin_rollback = OriginRollback::kUnnoticed;
   ScheduleUndo([this, index] { hosts_.RestoreHost(index); });
 }
 

@@ -179,6 +179,10 @@ void HolderHosts::StartAgent(HolderIndex index) {
   GetDirectory(index).RemoveCommands(
       [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kCancel; });
   if (index == kOriginHolder && std::exchange(is_launch_pending_, false)) {
+    if (world.origin_rollback >= OriginRollback::kRefused) {
+      world.origin_rollback = OriginRollback::kAdopting;
+      world.QueueCommand(GetLogNode(index), {SteeringCommand::Kind::kAdopt});
+    }
     world.QueueCommand(GetLogNode(index), {.kind = SteeringCommand::Kind::kLaunch,
                                            .value = world.program_version > 1 ? session_ : 0,
                                            .recomputes = recomputes_});

@@ -10,6 +10,7 @@ constexpr size_t kMasterNode = SimulatedLogCluster::kMasterNode;
 // The callback thread wakes after this time, and takes a bounded number of steps in each round.
 constexpr Duration kCallbackDelay = 200us;
 constexpr int kCallbackStepCount = 200;
+constexpr uint32_t kEnvironmentId = 0x87654321;
 
 }  // namespace
 
@@ -19,7 +20,7 @@ class MasterProcess::Core : public MasterCore {
   explicit Core(MasterProcess& process)
       : MasterCore(process.context, process.ensemble_,
                    {process.world_.log_cluster.GetNode(process.log_node_).disk, process,
-                    [&process] { return process.now().time_since_epoch(); }},
+                    [&process] { return process.now().time_since_epoch(); }, kEnvironmentId},
                    *process.record),
         process_(process) {}
 
@@ -166,6 +167,16 @@ void MasterProcess::HandleFailure(const std::exception_ptr& failure) {
     const bool has_lost_files =
         world_.has_takeover &&
         context.incarnation <= world_.removal_incarnations[SimulatedLogCluster::kHolderIndexes.at(log_node_)];
+    // An origin whose disk is from before the latest revision is a restored backup. The user must adopt the
+    // replicas' log, and the launch that does so must not be refused.
+    if (log_node_ == kMasterNode &&
+        (world_.origin_rollback == OriginRollback::kUnnoticed ||
+         world_.origin_rollback == OriginRollback::kRefused) &&
+        world_.program_version > 1 &&
+        std::string_view(error.what()).find("later revision") != std::string_view::npos) {
+      world_.origin_rollback = OriginRollback::kRefused;
+      return Exit(kExitFailure);
+    }
     // A holder refuses a changed program if the launch that accepts it has not been committed.
     const bool is_expected =
         is_stop ? exit_state.final_state == JobState::kCancelled ||

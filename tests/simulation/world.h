@@ -121,6 +121,9 @@ class GatewayProcess : public Process {
   std::optional<EnsembleService> service_;
 };
 
+// Whether the origin's disk was rolled back, and how far the user has got with its recovery.
+enum class OriginRollback : uint8_t { kNone, kUnnoticed, kRefused, kAdopting };
+
 class World {
  public:
   World(uint64_t seed, JobDescription job, const Workload& workload);
@@ -159,6 +162,7 @@ class World {
   bool checks_disks = true;      // False once a fault may have destroyed synced data.
   // By holder: the latest process that had started when its log files were removed.
   std::map<size_t, Incarnation> removal_incarnations;
+  OriginRollback origin_rollback = OriginRollback::kNone;
   uint32_t workers_per_host = 2;
   std::vector<std::unique_ptr<Process>> processes;
 

@@ -22,6 +22,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
       log_(log),
       log_directory_(host.file_system, context.data_directory),
       scheduler_(host.scheduler),
+      environment_id_(host.environment_id),
       description_hash_(description.GetContentHash()),
       revisions_(context.job, log, log.state().steering.acceptance_id,
                  std::bind_front(&ExperimentGuard::BeginGeneration, this)),
@@ -96,7 +97,7 @@ ResumePlan ExperimentGuard::PlanResume() const {
 bool ExperimentGuard::IsNewRecomputation() const {
   const LogState& state = log_.state();
   return state.job && state.steering.recomputes && revisions_.accepts_master_changes() &&
-         !revisions_.IsRecomputedRevision(ComputeMasterEnvironmentId(context_));
+         !revisions_.IsRecomputedRevision(environment_id_);
 }
 
 std::string ExperimentGuard::GetResumeWarning() {
@@ -170,10 +171,10 @@ void ExperimentGuard::ResolveSavedResults() {
   const LogState& state = log_.state();
   if (const std::optional<RetryRequest> retry = upgrade::MakeRewriteRetry(state))
     BeginGeneration(PlanRetry(state, *retry).generation);
-  DisputeInterruptedChecks(log_, ComputeMasterEnvironmentId(context_));
+  DisputeInterruptedChecks(log_, environment_id_);
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (state.steering.acceptance_id != 0) {
-    if (HasFailedResume(state.contexts, ComputeMasterEnvironmentId(context_))) revisions_.BeginRevision();
+    if (HasFailedResume(state.contexts, environment_id_)) revisions_.BeginRevision();
     if (RangeSet units = SelectResultsOfFailedResumes(state.contexts);
         !units.empty() && revisions_.accepts_master_changes())
       BeginGeneration(PlanDiscard(state, std::move(units)));
@@ -193,7 +194,7 @@ void ExperimentGuard::ResolveSavedResults() {
     units.Erase(state.generations.SelectUnitsOfRevision(units, state.generations.GetRevision()));
     units.Insert(AssessCompleteness(state).disputed_units);
     if (!units.empty()) BeginGeneration(PlanDiscard(state, std::move(units)));
-    revisions_.RecordRecomputation(ComputeMasterEnvironmentId(context_));
+    revisions_.RecordRecomputation(environment_id_);
   }
   for (const SiteDescription& site : context_.job.sites) {
     if (!IsSiteRetried(state.contexts, site.name)) continue;
@@ -203,8 +204,8 @@ void ExperimentGuard::ResolveSavedResults() {
 }
 
 void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
-  contexts_.emplace(context_, log_, node, environment, scheduler_, files_.monitor(), files_.site_files(),
-                    std::bind_front(&ExperimentGuard::RunWhenDurable, this),
+  contexts_.emplace(context_, environment_id_, log_, node, environment, scheduler_, files_.monitor(),
+                    files_.site_files(), std::bind_front(&ExperimentGuard::RunWhenDurable, this),
                     std::bind_front(&ExperimentGuard::BeginGeneration, this), ensemble_.decode_file);
   node_ = &node;
   environment_ = &environment;

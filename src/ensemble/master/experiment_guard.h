@@ -98,6 +98,7 @@ class ExperimentGuard {
   ResultLog& log_;
   const LogDirectory log_directory_;
   EventScheduler& scheduler_;
+  const uint32_t environment_id_;
   const Abi hash_abi_ = FindHashAbi(log_.state(), context_.job, *ensemble_.input_type);
   InputHasher hasher_{ensemble_.input_type, hash_abi_, ensemble_.select_hashed_input};
   const uint64_t description_hash_;  // Without the generation.

@@ -10,6 +10,7 @@ struct MasterHost {
   FileSystem& file_system;  // Of the log.
   EventScheduler& scheduler;
   std::function<Duration()> get_unix_time;
+  uint32_t environment_id = 0;  // Identifies the variables and the operating system of the process.
 };
 
 }  // namespace metacomm

@@ -5,6 +5,7 @@
 #include "base/files/process_lock.h"
 #include "base/system/allocator_tuning.h"
 #include "base/system/task_thread.h"
+#include "ensemble/context/environment.h"
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_server.h"
@@ -31,7 +32,9 @@ Duration GetTimeSinceEpoch() { return std::chrono::system_clock::now().time_sinc
 class MasterProcess : private MasterResources, private MasterCore {
  public:
   MasterProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
-      : MasterCore(context, ensemble, {GetPosixFileSystem(), loop, GetTimeSinceEpoch},
+      : MasterCore(context, ensemble,
+                   {GetPosixFileSystem(), loop, GetTimeSinceEpoch,
+                    ComputeContextId("", DescribeEnvironment(context.host))},
                    ProcessRecord::Attach()),
         status_(context) {}
 

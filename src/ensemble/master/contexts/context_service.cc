@@ -5,10 +5,6 @@
 
 namespace metacomm {
 
-uint32_t ComputeMasterEnvironmentId(const ProcessContext& context) {
-  return ComputeContextId("", DescribeEnvironment(context.host));
-}
-
 std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
                                          const ResultFileDecoder& decode_file) {
   std::optional<CheckedUnit> reference;
@@ -24,8 +20,8 @@ std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& u
   return reference;
 }
 
-ContextService::ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
-                               MasterEnvironment& environment, EventScheduler& loop,
+ContextService::ContextService(const ProcessContext& context, uint32_t environment_id, ResultLog& log,
+                               MasterNode& node, MasterEnvironment& environment, EventScheduler& loop,
                                const InputFileMonitor& files, const SiteFileComparator& site_files,
                                DurableRunner run_when_durable, GenerationStarter begin_generation,
                                const ResultFileDecoder& decode_file)
@@ -38,7 +34,7 @@ ContextService::ContextService(const ProcessContext& context, ResultLog& log, Ma
       run_when_durable_(std::move(run_when_durable)),
       begin_generation_(std::move(begin_generation)),
       decode_file_(decode_file),
-      checker_(context.job, log, *this, site_files, ComputeMasterEnvironmentId(context), decode_file) {}
+      checker_(context.job, log, *this, site_files, environment_id, decode_file) {}
 
 CheckEnvironment::SiteView ContextService::GetSiteView(SiteIndex site) const {
   const SiteRecord& record = node_.scheduler().sites().at(site);

@@ -16,7 +16,7 @@ class ContextService : private CheckEnvironment {
   using DurableRunner = std::function<void(std::function<void()> action)>;
   using GenerationStarter = std::function<void(const GenerationRecord&)>;
 
-  ContextService(const ProcessContext& context, ResultLog& log, MasterNode& node,
+  ContextService(const ProcessContext& context, uint32_t environment_id, ResultLog& log, MasterNode& node,
                  MasterEnvironment& environment, EventScheduler& loop, const InputFileMonitor& files,
                  const SiteFileComparator& site_files, DurableRunner run_when_durable,
                  GenerationStarter begin_generation, const ResultFileDecoder& decode_file);
@@ -61,9 +61,6 @@ class ContextService : private CheckEnvironment {
   std::optional<TaskThread> reader_thread_;
   RangeSet task_units_;  // This master has sent a task for each.
 };
-
-// Identifies the environment of this process.
-uint32_t ComputeMasterEnvironmentId(const ProcessContext& context);
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
 // not set. Units that were continued from a checkpoint are left out.
