@@ -1,7 +1,7 @@
 # Each directory depends only on those listed before it (docs/architecture.md).
 set(rank_directories base datatype wire liveness status channel transport result_log spool upgrade store ensemble
                      messaging mpi bindings)
-set(host_directories codec gateway table export summary study testbed launcher)
+set(host_directories codec gateway table export summary testbed launcher study)
 
 # Sets `output` to the sources of the given directories, without tests, fuzz targets and other executables.
 function(find_sources output)

@@ -44,6 +44,11 @@ std::string ConfigTable::GetString(std::string_view key, const std::string& fall
   return *value;
 }
 
+std::string ConfigTable::GetStringOrInteger(std::string_view key) const {
+  const auto value = table_[key].value_exact<int64_t>();
+  return value ? std::to_string(*value) : GetString(key);
+}
+
 std::string ConfigTable::GetChoice(std::string_view key, const std::vector<std::string>& choices) const {
   std::string value = GetString(key, choices.front());
   if (std::ranges::count(choices, value) == 0) {
@@ -81,7 +86,8 @@ std::vector<std::string> ConfigTable::GetStrings(std::string_view key,
   if (array == nullptr) RejectType(key, "an array of strings");
   std::vector<std::string> values;
   for (const toml::node& element : *array) {
-    if (!element.is_string()) RejectType(key, "an array of strings");
+    if (!element.is_string() || element.as_string()->get().find('\0') != std::string::npos)
+      RejectType(key, "an array of strings");
     values.push_back(element.as_string()->get());
   }
   return values;
@@ -95,6 +101,17 @@ std::vector<int> ConfigTable::GetNonNegativeIntegers(std::string_view key) const
   for (const toml::node& element : *array) {
     values.push_back(element.is_integer() ? element.value_or(-1) : -1);
     if (values.back() < 0) RejectKey(key, "expected integers from 0 to 2147483647");
+  }
+  return values;
+}
+
+std::map<std::string, std::string> ConfigTable::GetStringsByKey(std::string_view key) const {
+  std::map<std::string, std::string> values;
+  if (!Contains(key)) return values;
+  if (!ContainsTable(key)) RejectType(key, R"(a table such as { name = "value" })");
+  for (const auto& [name, value] : *table_[key].as_table()) {
+    if (!value.is_string()) RejectKey(key, fmt::format("expected a string in quotes for {}", name.str()));
+    values.emplace(name.str(), value.as_string()->get());
   }
   return values;
 }

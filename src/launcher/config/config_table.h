@@ -1,6 +1,7 @@
 // Typed access to one table of a TOML file. Every error names the file, line and key.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,19 +21,22 @@ class ConfigTable {
   // Throws kInvalidArgument with the line of `key`, or of the table if it lacks the key.
   [[noreturn]] void RejectKey(std::string_view key, const std::string& reason) const;
 
+  const toml::table& table() const { return table_; }
   bool Contains(std::string_view key) const { return table_.contains(key); }
   bool ContainsTable(std::string_view key) const { return table_[key].is_table(); }
   bool ContainsString(std::string_view key) const { return table_[key].is_string(); }
 
   // These return `fallback` if the key is absent.
   std::string GetString(std::string_view key, const std::string& fallback = "") const;
+  std::string GetStringOrInteger(std::string_view key) const;  // Or an empty string.
   std::string GetChoice(std::string_view key,
                         const std::vector<std::string>& choices) const;  // Or the first.
   uint32_t GetInteger(std::string_view key, uint32_t fallback, uint32_t minimum, uint32_t maximum) const;
   double GetNonNegativeNumber(std::string_view key, double fallback) const;
   bool GetBoolean(std::string_view key, bool fallback) const;
   std::vector<std::string> GetStrings(std::string_view key, std::vector<std::string> fallback = {}) const;
-  std::vector<int> GetNonNegativeIntegers(std::string_view key) const;  // Or none.
+  std::vector<int> GetNonNegativeIntegers(std::string_view key) const;             // Or none.
+  std::map<std::string, std::string> GetStringsByKey(std::string_view key) const;  // Of a table, or none.
   // Applies `parse` to a string value.
   template <typename Value, typename Parser>
   Value GetParsed(std::string_view key, Value fallback, Parser parse) const {

@@ -1,5 +1,5 @@
-// A study in its output directory. It is stored as table.bin, so the launcher mirrors it, and appends to it, as
-// it does for a table run.
+// A study in its output directory. It is stored as table.bin, so the launcher mirrors it, and appends to it,
+// as it does for a table run.
 #pragma once
 
 #include "study/definition/study_definition.h"
@@ -21,6 +21,9 @@ bool AreStudyAttributes(const std::string& attributes);
 // that need another output directory: other stages or another order of them, and fewer units.
 std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,
                                                 const std::string& stored_attributes);
+
+// Returns the first stage that has more rows than `stored_attributes` describe.
+std::optional<uint32_t> FindExtendedStage(const StudyDefinition& study, const std::string& stored_attributes);
 
 // Whether `study` is `stored`, apart from rows at the end of its tables.
 bool IsExtendedStudy(const StudyDefinition& study, const StudyDefinition& stored);

@@ -5,9 +5,8 @@
 // apply to rows. What users see as a unit id is the index of a unit within its stage.
 #pragma once
 
-#include <memory>
-
 #include "export/comparison.h"
+#include "summary/summary_definition.h"
 #include "table/input/table_job.h"
 #include "table/member/checkpoint_options.h"
 
@@ -70,9 +69,10 @@ struct StageReference {
   std::optional<FieldId> field;
   uint32_t column_index = 0;  // Into StageDefinition::rows, if there is no `field`.
   bool is_optional = false;
-  bool is_per_row = false;  // Only with group_by: it has a value for each row that takes part.
-  bool is_argument = false;  // The command, a template or a resource has it, and not only `input`.
-  std::vector<std::string> targets;  // Of `input`; they may have placeholders. An empty one is the file's name.
+  bool is_per_row = false;   // Only with group_by: it has a value for each row that takes part.
+  bool is_argument = false;  // The command or a template has it.
+  std::vector<std::string>
+      targets;  // Of `input`; they may have placeholders. An empty one is the file's name.
   METACOMM_FIELDS(name, field, column_index, is_optional, is_per_row, is_argument, targets)
 };
 
@@ -106,6 +106,9 @@ struct StageDefinition {
   std::vector<StudyCondition> conditions;  // `where`
   std::optional<StageSelection> selection;
   std::map<uint32_t, std::string> join_columns;  // By the index of the upstream stage.
+  std::vector<uint32_t> used_columns;  // Of job.members, in ascending order: those that the members get.
+  std::vector<uint64_t>
+      row_file_checksums;  // With group_by: of the files that each row's cells name, or none.
   // Of everything in the stage's keys and input files that determines results, apart from rows and code.
   uint64_t checksum = 0;
 
@@ -125,9 +128,9 @@ struct StageDefinition {
   }
   // Returns the stages that references, conditions and the selection read, in ascending order.
   std::vector<uint32_t> ListUpstreamStages() const;
-  // Covers everything that determines the unit's result, apart from code and upstream results: `checksum`, its
-  // cells, and the files that they or `input` name. With group_by, `row_indices` are the rows that take part.
-  // A saved result with another checksum must be computed again.
+  // Covers everything that determines the unit's result, apart from code and upstream results: `checksum`,
+  // its cells, and the files that they or `input` name. With group_by, `row_indices` are the rows that take
+  // part. A saved result with another checksum must be computed again.
   uint64_t ComputeUnitChecksum(uint64_t unit_index, std::span<const uint32_t> row_indices = {}) const;
 };
 
@@ -141,7 +144,8 @@ struct StudySummary {
   // Into job.members of the stage. Weights pass ParseNumber<double>, are finite, at least 0, and equal within
   // each group of `maximum_by`.
   std::optional<uint32_t> maximum_by_column, weight_column;
-  METACOMM_FIELDS(name, field, conditions, maximum_by_column, weight_column)
+  SummaryDefinition definition;
+  METACOMM_FIELDS(name, field, conditions, maximum_by_column, weight_column, definition)
 };
 
 struct StudyDefinition {

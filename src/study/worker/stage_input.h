@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "study/definition/study_definition.h"
+#include "table/input/text_template.h"
 
 namespace metacomm {
 
@@ -15,19 +16,16 @@ enum class StudyInputKind : uint8_t { kMember, kFold };
 
 // The value of a StageReference for one row. All members are empty for a skipped field.
 struct UpstreamValue {
-  std::string text;  // A cell, the digits of a scalar, or the name of a file.
+  std::string text;  // A cell, the digits of a scalar, or the path of an output.
   // Of a file: a record with only that field of the upstream result, which has its bytes or their reference.
   SharedBytes type_description, packed_record;
-  std::optional<ScalarFormat> element_format;  // Of an array, as its producer wrote it.
-
-  void Write(ByteWriter& writer) const;
-  static UpstreamValue Read(ByteReader& reader);
+  METACOMM_FIELDS(text, type_description, packed_record)
 };
 
 struct StageInput {
   uint32_t stage_index = 0;
   uint64_t unit_index = 0;   // Within the stage.
-  SharedBytes member_input;  // From MemberInputReader::PackInput.
+  SharedBytes member_input;  // From SerializeMemberInput. Cells that the stage does not use are empty.
   // By reference. One value, or with is_per_row one for each row that takes part.
   std::vector<std::vector<UpstreamValue>> values;
   METACOMM_FIELDS(stage_index, unit_index, member_input, values)
@@ -38,7 +36,8 @@ struct UpstreamResult {
   SharedBytes bytes;
 };
 // Returns the committed result of a unit, or nullopt if the unit is skipped.
-using UpstreamReader = std::function<std::optional<UpstreamResult>(uint32_t stage_index, uint64_t unit_index)>;
+using UpstreamReader =
+    std::function<std::optional<UpstreamResult>(uint32_t stage_index, uint64_t unit_index)>;
 
 // Makes the members' inputs at the master. It is not thread-safe.
 class StageInputBuilder {
@@ -54,18 +53,24 @@ class StageInputBuilder {
                         const UpstreamReader& read_upstream);
 
  private:
+  UpstreamValue ReadFieldValue(FieldId id, uint64_t upstream_unit, const UpstreamResult& result) const;
+
   const StudyDefinition& study_;
   std::vector<std::unique_ptr<MemberInputSource>> sources_;  // By stage.
+  std::vector<std::vector<TextTemplate>> output_paths_;      // By stage, then by field.
 };
 
-// Returns the unit's cells, followed by the text of each reference's first value: one cell for each of
-// job.definition.column_names. It reads no file, so the master can fill placeholders in resources with it.
-std::vector<std::string> ListStageCells(const StudyDefinition& study, uint32_t stage_index, uint64_t unit_index,
-                                        std::span<const uint32_t> row_indices,
+// Returns the unit's cells, followed by the text of each reference that is one scalar, and else an empty one:
+// one cell for each of job.definition.column_names. It reads no file, so the master can fill placeholders in
+// resources with it.
+std::vector<std::string> ListStageCells(const StudyDefinition& study, uint32_t stage_index,
+                                        uint64_t unit_index, std::span<const uint32_t> row_indices,
                                         const UpstreamReader& read_upstream);
 
 // Both append what EnsembleDefinition::make_input must append.
 void PackStageInput(const StageInput& input, Bytes& output);
 void PackFoldInput(ByteView serialized_fold_input, Bytes& output);
+// The inverse, or nullopt for a fold. The result refers to `packed`.
+std::optional<StageInput> UnpackStageInput(ByteView packed);
 
 }  // namespace metacomm

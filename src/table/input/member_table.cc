@@ -7,13 +7,14 @@ namespace metacomm {
 
 void MemberTable::AppendRow(std::span<const std::string_view> cells) {
   METACOMM_CHECK(cells.size() == column_names_.size());
-  for (const std::string_view cell : cells) packed_rows_.append(cell).push_back('\0');
-  row_offsets_.push_back(packed_rows_.size());
+  if (rows_.use_count() > 1) rows_ = std::make_shared<Rows>(*rows_);
+  for (const std::string_view cell : cells) rows_->packed.append(cell).push_back('\0');
+  rows_->offsets.push_back(rows_->packed.size());
 }
 
 std::string_view MemberTable::GetPackedRow(uint64_t row_index) const {
-  const uint64_t end = row_offsets_.at(row_index + 1);
-  return std::string_view(packed_rows_).substr(row_offsets_[row_index], end - row_offsets_[row_index]);
+  const uint64_t end = rows_->offsets.at(row_index + 1);
+  return std::string_view(rows_->packed).substr(rows_->offsets[row_index], end - rows_->offsets[row_index]);
 }
 
 std::string_view MemberTable::GetCell(uint64_t row_index, size_t column_index) const {
@@ -23,7 +24,15 @@ std::string_view MemberTable::GetCell(uint64_t row_index, size_t column_index) c
 }
 
 uint64_t MemberTable::ComputeRowChecksum(uint64_t row_count) const {
-  return ComputeChecksum(AsBytes(packed_rows_).first(row_offsets_.at(row_count)));
+  return ComputeChecksum(AsBytes(rows_->packed).first(rows_->offsets.at(row_count)));
+}
+
+void MemberTable::ShareRows(const MemberTable& other) {
+  if (*rows_ == *other.rows_) rows_ = other.rows_;
+}
+
+bool MemberTable::IsSharedWith(const MemberTable& other) const {
+  return rows_ == other.rows_ && column_names_ == other.column_names_ && text_columns_ == other.text_columns_;
 }
 
 void MemberTable::Write(ByteWriter& writer) const {
@@ -32,16 +41,16 @@ void MemberTable::Write(ByteWriter& writer) const {
   for (uint64_t row_index = 0; row_index < row_count(); ++row_index) {
     writer.WriteVarint(GetPackedRow(row_index).size());
   }
-  writer.WriteRaw(AsBytes(packed_rows_));
+  writer.WriteRaw(AsBytes(rows_->packed));
 }
 
 MemberTable MemberTable::Read(ByteReader& reader) {
   MemberTable table;
   ReadValue(reader, {}, table.column_names_);
   for (uint64_t count = reader.ReadVarint(reader.remaining().size()); count > 0; --count) {
-    table.row_offsets_.push_back(table.row_offsets_.back() + reader.ReadVarint(UINT32_MAX));
+    table.rows_->offsets.push_back(table.rows_->offsets.back() + reader.ReadVarint(UINT32_MAX));
   }
-  table.packed_rows_ = AsText(reader.ReadRaw(table.row_offsets_.back()));
+  table.rows_->packed = AsText(reader.ReadRaw(table.rows_->offsets.back()));
   return table;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -8,7 +9,8 @@
 
 namespace metacomm {
 
-// The parameter table of a run: one row of text cells per member. The row index is the unit id.
+// The parameter table of a run: one row of text cells per member. The row index is the unit id. Copies
+// share their cells until one of them gets another row.
 class MemberTable {
  public:
   MemberTable() = default;
@@ -23,21 +25,30 @@ class MemberTable {
 
   const std::vector<std::string>& column_names() const { return column_names_; }
   const std::set<uint64_t>& text_columns() const { return text_columns_; }
-  uint64_t row_count() const { return row_offsets_.size() - 1; }
+  uint64_t row_count() const { return rows_->offsets.size() - 1; }
   // A packed row is its cells, each followed by a NUL byte.
   std::string_view GetPackedRow(uint64_t row_index) const;
   std::string_view GetCell(uint64_t row_index, size_t column_index) const;
   // Identifies the first `row_count` rows.
   uint64_t ComputeRowChecksum(uint64_t row_count) const;
 
+  // Frees the memory of the cells if `other` has the same ones.
+  void ShareRows(const MemberTable& other);
+  bool IsSharedWith(const MemberTable& other) const;
+
   void Write(ByteWriter& writer) const;
   static MemberTable Read(ByteReader& reader);
 
  private:
+  struct Rows {
+    std::string packed;
+    std::vector<uint64_t> offsets = {0};
+    bool operator==(const Rows&) const = default;
+  };
+
   std::vector<std::string> column_names_;
   std::set<uint64_t> text_columns_;
-  std::string packed_rows_;
-  std::vector<uint64_t> row_offsets_ = {0};
+  std::shared_ptr<Rows> rows_ = std::make_shared<Rows>();
 };
 
 // Replaces the contents of `cells` with views into `packed_row`.

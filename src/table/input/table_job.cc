@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/files/file_system.h"
@@ -16,6 +17,7 @@ namespace {
 
 // The file is this signature, the serialized TableJob, and the checksum of both (8 bytes).
 constexpr std::string_view kSignature = "metacomm table 4\n";
+constexpr std::string_view kStudySignature = "metacomm table S\n";
 constexpr std::string_view kVersion3Signature = "metacomm table 3\n";
 constexpr std::string_view kVersion2Signature = "metacomm table 2\n";
 constexpr std::string_view kVersion1Signature = "metacomm table 1\n";
@@ -76,6 +78,68 @@ TableJob ParseVersion1Job(const SharedBytes& bytes) {
        definition.requires_finite_values, definition.discards_standard_output, definition.scratch_directory,
        job.members);
   return job;
+}
+
+void WriteJob(ByteWriter& writer, const TableJob& job) {
+  WriteValue(writer, job);
+  WriteValue(writer, job.members.text_columns());
+  VisitMetadata(job.definition, [&](const auto& field) { WriteValue(writer, field); });
+  WriteValue(writer, job.cell_content_checksums);
+  WriteValue(writer, job.has_time_stamps);
+  WriteValue(writer, job.keeps_input_links);
+}
+
+void ReadTextColumns(ByteReader& reader, MemberTable& table) {
+  std::set<uint64_t> text_columns;
+  ReadValue(reader, {}, text_columns);
+  for (const uint64_t column : text_columns) table.DeclareTextColumn(column);
+}
+
+TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view signature) {
+  const auto read = [&](auto& field) { ReadValue(reader, body, field); };
+  TableJob job{.has_time_stamps = true};
+  read(job);
+  job.definition.counts_empty_footer_lines = false;
+  if (signature == kVersion2Signature) return job;
+  ReadTextColumns(reader, job.members);
+  if (signature == kVersion3Signature) return job;
+  VisitMetadata(job.definition, read);
+  read(job.cell_content_checksums);
+  read(job.has_time_stamps);
+  read(job.keeps_input_links);
+  job.definition.counts_empty_footer_lines = job.keeps_input_links;
+  return job;
+}
+
+StoredJobs ParseStudyJobs(const SharedBytes& body) {
+  ByteReader reader(body);
+  // The contents of files refer to their part, which then does not keep the rows in memory twice.
+  StoredJobs stored{.study = SharedBytes::Copy(reader.ReadBlob())};
+  std::vector<MemberTable> tables;
+  const auto read_table = [&] {
+    if (const uint64_t index = reader.ReadVarint(tables.size()); index < tables.size()) return tables[index];
+    ReadTextColumns(reader, tables.emplace_back(MemberTable::Read(reader)));
+    return tables.back();
+  };
+  while (!reader.remaining().empty()) {
+    const SharedBytes part = SharedBytes::Copy(reader.ReadBlob());
+    ByteReader job_reader(part);
+    stored.jobs.push_back(ReadJob(job_reader, part, kSignature));
+    stored.jobs.back().members = read_table();
+    stored.tables.push_back(read_table());
+  }
+  return stored;
+}
+
+void WriteTableFile(ByteWriter& writer, std::filesystem::perms permissions,
+                    const std::string& output_directory) {
+  namespace fs = std::filesystem;
+  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  const std::string path = GetTableJobPath(output_directory);
+  const bool is_private = (permissions & fs::perms::others_read) == fs::perms::none;
+  ReplaceFile(path, AsText(writer.bytes()), {.is_private = is_private});
+  if (std::error_code error; is_private)
+    fs::permissions(path, permissions & fs::perms::group_read, fs::perm_options::add, error);
 }
 
 Json ListDigests(const std::vector<InputFile>& files) {
@@ -151,20 +215,34 @@ template CommandFiles DeserializeWithMetadata(const SharedBytes&);
 void StoreTableJob(const TableJob& job, const std::string& output_directory) {
   ByteWriter writer;
   writer.WriteRaw(AsBytes(kSignature));
-  WriteValue(writer, job);
-  WriteValue(writer, job.members.text_columns());
-  VisitMetadata(job.definition, [&](const auto& field) { WriteValue(writer, field); });
-  WriteValue(writer, job.cell_content_checksums);
-  WriteValue(writer, job.has_time_stamps);
-  WriteValue(writer, job.keeps_input_links);
-  writer.WriteFixed(ComputeChecksum(writer.bytes()));
-  namespace fs = std::filesystem;
-  const std::string path = GetTableJobPath(output_directory);
-  const fs::perms permissions = IntersectPermissions(job.definition);
-  const bool is_private = (permissions & fs::perms::others_read) == fs::perms::none;
-  ReplaceFile(path, AsText(writer.bytes()), {.is_private = is_private});
-  if (std::error_code error; is_private)
-    fs::permissions(path, permissions & fs::perms::group_read, fs::perm_options::add, error);
+  WriteJob(writer, job);
+  WriteTableFile(writer, IntersectPermissions(job.definition), output_directory);
+}
+
+void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory) {
+  ByteWriter writer;
+  writer.WriteRaw(AsBytes(kStudySignature));
+  writer.WriteBlob(stored.study);
+  std::vector<MemberTable> tables;
+  const auto write_table = [&](const MemberTable& table) {
+    const auto known = std::ranges::find_if(tables, std::bind_front(&MemberTable::IsSharedWith, &table));
+    writer.WriteVarint(known - tables.begin());
+    if (known != tables.end()) return;
+    WriteValue(writer, tables.emplace_back(table));
+    WriteValue(writer, table.text_columns());
+  };
+  auto permissions = std::filesystem::perms::all;
+  for (size_t index = 0; index < stored.jobs.size(); ++index) {
+    TableJob job = stored.jobs[index];
+    const MemberTable members = std::exchange(job.members, {});
+    ByteWriter job_writer;
+    WriteJob(job_writer, job);
+    writer.WriteBlob(job_writer.bytes());
+    write_table(members);
+    write_table(stored.tables[index]);
+    permissions &= IntersectPermissions(job.definition);
+  }
+  WriteTableFile(writer, permissions, output_directory);
 }
 
 bool HasTableJob(const std::string& directory) {
@@ -178,6 +256,12 @@ bool HasTableJob(const std::string& directory) {
 }
 
 std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
+  std::optional<StoredJobs> stored = LoadTableJobs(output_directory);
+  if (!stored || !stored->study.empty()) return std::nullopt;
+  return std::move(stored->jobs[0]);
+}
+
+std::optional<StoredJobs> LoadTableJobs(const std::string& output_directory) {
   const std::string path = GetTableJobPath(output_directory);
   std::optional<std::string> contents = ReadFileIfExists(path);
   if (!contents) return std::nullopt;
@@ -187,30 +271,19 @@ std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   const bool is_version_1 = owner->starts_with(kVersion1Signature);
   if (bytes.size() < kSignature.size() + sizeof(uint64_t) ||
       !(is_version_1 || owner->starts_with(kVersion2Signature) || owner->starts_with(kVersion3Signature) ||
-        owner->starts_with(kSignature)) ||
+        owner->starts_with(kSignature) || owner->starts_with(kStudySignature)) ||
       ComputeChecksum(bytes.first(checksum_offset)) != LoadBigEndian<uint64_t>(&bytes[checksum_offset])) {
     throw Error(
         ErrorCode::kCorruption,
         path + " is damaged or of another format version; repeat the `metacomm run` command to rewrite it");
   }
   const SharedBytes body(owner, bytes.first(checksum_offset).subspan(kSignature.size()));
-  if (is_version_1) return ParseVersion1Job(body);
+  if (owner->starts_with(kStudySignature)) return ParseStudyJobs(body);
   ByteReader reader(body);
-  const auto read = [&](auto& field) { ReadValue(reader, body, field); };
-  TableJob job{.has_time_stamps = true};
-  read(job);
-  job.definition.counts_empty_footer_lines = false;
-  if (owner->starts_with(kVersion2Signature)) return job;
-  std::set<uint64_t> text_columns;
-  read(text_columns);
-  for (const uint64_t column : text_columns) job.members.DeclareTextColumn(column);
-  if (owner->starts_with(kVersion3Signature)) return job;
-  VisitMetadata(job.definition, read);
-  read(job.cell_content_checksums);
-  read(job.has_time_stamps);
-  read(job.keeps_input_links);
-  job.definition.counts_empty_footer_lines = job.keeps_input_links;
-  return job;
+  StoredJobs stored;
+  stored.jobs.push_back(is_version_1 ? ParseVersion1Job(body)
+                                     : ReadJob(reader, body, AsText(bytes.first(kSignature.size()))));
+  return stored;
 }
 
 std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row_count) {

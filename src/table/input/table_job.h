@@ -13,6 +13,9 @@
 
 namespace metacomm {
 
+// In a study, the result field with this prefix has the file of an array that a later stage reads.
+constexpr std::string_view kKeptFilePrefix = "metacomm_file_";
+
 // What a copy keeps of its source besides the contents. It is no part of a job's identity, since `cp -r`
 // changes it, and so only the functions named ...WithMetadata serialize it.
 struct FileMetadata {
@@ -153,8 +156,20 @@ T DeserializeWithMetadata(const SharedBytes& bytes);
 void StoreTableJob(const TableJob& job, const std::string& output_directory);
 // Whether `directory` has a table.bin of any version. A model may have a file of that name too.
 bool HasTableJob(const std::string& directory);
-// Returns nullopt if the file does not exist. Throws kCorruption if it is damaged or of a later version.
+// Returns nullopt if the file does not exist, or has a study. Throws kCorruption if it is damaged or of a
+// later version.
 std::optional<TableJob> LoadTableJob(const std::string& output_directory);
+
+// The table.bin of a table run has one job. That of a study has one for each stage.
+struct StoredJobs {
+  std::vector<TableJob> jobs;
+  // Only a study has these: the table from which each job has its rows, and the rest of its definition.
+  std::vector<MemberTable> tables;
+  SharedBytes study;
+};
+// They are like StoreTableJob and LoadTableJob. Tables that share their rows are stored once.
+void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory);
+std::optional<StoredJobs> LoadTableJobs(const std::string& output_directory);
 
 // The job attributes for the result log: JSON with everything that determines the results.
 // With `row_count`, those of the job before the later rows were appended.

@@ -288,6 +288,13 @@ std::vector<FixedField> TextTemplate::ListFixedFields() const {
   return fields;
 }
 
+std::optional<size_t> TextTemplate::FindSoleColumn() const {
+  if (placeholders_.size() != 1 || !suffix_.empty()) return std::nullopt;
+  const auto& [kind, field, prefix] = placeholders_[0];
+  if (kind != Placeholder::Kind::kColumn || field.width > 0 || !prefix.empty()) return std::nullopt;
+  return field.column_index;
+}
+
 std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_view> cells) const {
   for (const Placeholder& placeholder : placeholders_) {
     if (placeholder.kind != Placeholder::Kind::kColumn) continue;

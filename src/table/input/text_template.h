@@ -49,6 +49,8 @@ class TextTemplate {
 
   std::vector<FixedField> ListFixedFields() const;
   bool has_placeholders() const { return !placeholders_.empty(); }
+  // Returns the column if the text is only its placeholder, without a width.
+  std::optional<size_t> FindSoleColumn() const;
   // The text before the first placeholder.
   const std::string& prefix() const { return has_placeholders() ? placeholders_[0].prefix : suffix_; }
 

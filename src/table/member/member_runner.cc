@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <mutex>
+#include <utility>
 
 #include "base/files/process_lock.h"
 #include "ensemble/observer/observer.h"
@@ -12,6 +14,7 @@
 #include "table/member/input_use.h"
 #include "table/member/table_resume.h"
 #include "table/output/file_set.h"
+#include "table/output/producer_abi.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -56,11 +59,7 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
         directories_.ReleaseSharedDirectories();
       }) {
   ApplyDirectories();
-  std::vector<std::string> private_directories;
-  for (const fs::path directory : {directories_.private_path(), directories_.temporary_path()})
-    private_directories.insert(private_directories.end(),
-                               {directory / "", fs::weakly_canonical(directory) / ""});
-  Observer::GetInstance().SetPrivateDirectories(private_directories);
+  DeclarePrivateDirectories();
   command_.timeout = definition_.timeout;
   command_.output_size_limit = collector_.NeedsStandardOutput() ? kMaxResultSize : 0;
   command_.overflow_path = directories_.private_path() + "/standard_output";
@@ -69,6 +68,17 @@ MemberRunner::MemberRunner(MemberDefinition definition, Options options)
     return std::min(storage_monitor_.GetSampleInterval(),
                     checkpoints_ ? checkpoints_->GetPollInterval() : Duration::max());
   };
+}
+
+void MemberRunner::DeclarePrivateDirectories() {
+  static std::mutex mutex;
+  static std::string declared_path;
+  const std::scoped_lock lock(mutex);
+  if (std::exchange(declared_path, directories_.private_path()) == directories_.private_path()) return;
+  std::vector<std::string> paths;
+  for (const fs::path directory : {directories_.private_path(), directories_.temporary_root()})
+    paths.insert(paths.end(), {directory / "", fs::weakly_canonical(directory) / ""});
+  Observer::GetInstance().SetPrivateDirectories(paths);
 }
 
 void MemberRunner::ApplyDirectories() {
@@ -133,15 +143,19 @@ void MemberRunner::PrepareHost() {
 }
 
 ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, ByteView input, Bytes& output) {
+  return RunMember(unit_id, UnpackMemberInput(definition_, input), output);
+}
+
+ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, const LinkedMemberInput& input, Bytes& output) {
   const size_t initial_size = output.size();
-  const LinkedMemberInput member_input = UnpackMemberInput(definition_, input);
-  if (!member_input.withholding_reason.empty()) return {Kind::kFailure, member_input.withholding_reason};
+  if (!input.withholding_reason.empty()) return {Kind::kFailure, input.withholding_reason};
+  DeclarePrivateDirectories();
   std::optional<ExecutionOutcome> result;
   for (int count = 0; !result && count < kMaxRepetitionCount; ++count) {
     Observer::GetInstance().BeginAttempt(unit_id);
     report_ = {};
     try {
-      result = RunAttempt(unit_id, member_input, output);
+      result = RunAttempt(input.row_index.value_or(unit_id), input, output);
     } catch (const ModifiedFileError& error) {
       // A failure would count against the worker, and the canary's file may be modified too.
       result = {Kind::kRefusal, error.what()};
@@ -305,17 +319,38 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
       result = {Kind::kRefusal, DescribeModifiedCellFile(target)};
   }
   Observer::GetInstance().AppendFullDigests(report_.files, observed_count);
+  for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
+    for (const InputFile& file : *files)
+      report_file(file.target, DescribeStagedFile(file, files == &definition_.shared_inputs));
+  }
+  // A member may list its directory, or test for a file.
+  if (const ObservedFile names = DescribeStagedListing(); names.digest != 0) report_.files.push_back(names);
+}
+
+ObservedFile MemberRunner::DescribeStagedListing() const {
   ObservedFile names{
       Observer::GetInstance().is_active() ? ObservedFile::Kind::kListing : ObservedFile::Kind::kStaged,
       kStagedListingPath};
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
     for (const InputFile& file : *files) {
       if (file.target.find("__pycache__/") == std::string::npos) names.digest += ComputePathKey(file.target);
-      report_file(file.target, DescribeStagedFile(file, files == &definition_.shared_inputs));
     }
   }
-  // A member may list its directory, or test for a file.
-  if (names.digest != 0) report_.files.push_back(names);
+  return names;
+}
+
+Abi MemberRunner::FindCommandAbi() const {
+  if (const auto abi = definition_.output_abis.find(options_.site_name); abi != definition_.output_abis.end())
+    return ParseAbi(abi->second);
+  // The program may be a shared input, which the working directory lacks.
+  const auto get_path = [&](const std::string& word) {
+    const InputFile* file = definition_.FindInputFile(word);
+    return file != nullptr && options_.cache ? options_.cache->StoreFile(*file) : word;
+  };
+  std::vector<std::string> arguments;
+  std::ranges::transform(command_files().program, std::back_inserter(arguments), get_path);
+  std::ranges::transform(std::span(definition_.command).subspan(1), std::back_inserter(arguments), get_path);
+  return FindProducerAbi(options_.working_directory, get_path(command_files().executable), arguments);
 }
 
 std::optional<ExecutionOutcome> MemberRunner::FindStorageFault() {

@@ -38,6 +38,12 @@ class MemberRunner {
 
   // `input` comes from MemberInputReader::PackInput. On success, appends the packed result to `output`.
   ExecutionOutcome RunMember(uint64_t unit_id, ByteView input, Bytes& output);
+  ExecutionOutcome RunMember(uint64_t unit_id, const LinkedMemberInput& input, Bytes& output);
+
+  // Returns the ABI in which the command reads and writes raw numbers. Throws as FindProducerAbi does.
+  Abi FindCommandAbi() const;
+  // Stands for the names of the files that all members get.
+  ObservedFile DescribeStagedListing() const;
 
   // The arguments and the outcome of the command of the latest attempt.
   const std::vector<std::string>& latest_arguments() const { return command_.process.arguments; }
@@ -58,6 +64,8 @@ class MemberRunner {
   // Call when the member is staged. `scratch` must outlive the command.
   void WatchCheckpoints(const ScratchDirectory& scratch, const MemberStager::CommandLine& line);
   bool ShouldAbortCommand();
+  // Tells the observer the directories of this runner, of which a worker may have several.
+  void DeclarePrivateDirectories();
   // Passes the current paths of directories_ to the commands.
   void ApplyDirectories();
   // Returns the declared outputs that symbolic links put outside the scratch directory.

@@ -188,17 +188,24 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
   }
 
   CommandLine command{files.executable, files.program};
+  const auto replace_word = [&](std::string& word) {
+    if (const auto entry = files.replaced_words.find(word); entry != files.replaced_words.end())
+      word = entry->second;
+  };
+  std::ranges::for_each(command.arguments, replace_word);
   for (const TextTemplate& argument : argument_templates_) {
-    const std::string& word = command.arguments.emplace_back(argument.Render(unit_id, cells));
-    if (argument.has_placeholders() && !scratch.HasTarget(word)) StageCellFiles(word, scratch, command);
+    const auto list = input.argument_lists.find(argument.FindSoleColumn().value_or(SIZE_MAX));
+    for (std::string word :
+         list != input.argument_lists.end() ? list->second : std::vector{argument.Render(unit_id, cells)}) {
+      if (!argument.has_placeholders()) {
+        replace_word(word);
+      } else if (!scratch.HasTarget(word)) {
+        StageCellFiles(word, scratch, command);
+      }
+      command.arguments.push_back(std::move(word));
+    }
   }
   scratch.DateOwnFiles(ranked_targets);
-  for (size_t index = 0; index < command.arguments.size(); ++index) {
-    if (index >= files.program.size() && argument_templates_[index - files.program.size()].has_placeholders())
-      continue;
-    const auto replacement = files.replaced_words.find(command.arguments[index]);
-    if (replacement != files.replaced_words.end()) command.arguments[index] = replacement->second;
-  }
   command.executable_digest = FindExecutableDigest();
   return command;
 }

@@ -20,8 +20,6 @@
 namespace metacomm {
 namespace {
 
-constexpr std::string_view kSharedInputPrefix = "shared input ";
-
 // A start repairs a damaged table.bin.
 std::optional<StoredTable> LoadPreviousTable(const std::string& output_directory,
                                              const std::optional<LogState>& state) {

@@ -11,6 +11,9 @@
 
 namespace metacomm {
 
+// Starts the name of a shared input as an ObservedFile.
+constexpr std::string_view kSharedInputPrefix = "shared input ";
+
 // The master's fingerprint: what determines the results, apart from the job attributes.
 Fingerprint DescribeTableCode(const TableJob& job);
 

@@ -83,6 +83,12 @@ ParsedTable ReadTable(std::string_view contents, const TableRequest& request, co
 }  // namespace
 
 TableJob BuildTableJob(const TableRequest& request) {
+  TableJob job = ReadTableJob(request);
+  DescribeJobFiles(job);
+  return job;
+}
+
+TableJob ReadTableJob(const TableRequest& request) {
   TableJob job{.table_path = request.table_path,
                .working_directory = fs::current_path(),
                .definition = request.definition,
@@ -105,11 +111,18 @@ TableJob BuildTableJob(const TableRequest& request) {
     for (const std::string* path : {&input.source, &input.target})
       uses.paths.push_back({"--input " + *path, *path});
   }
+  for (const std::string& path : request.other_paths) uses.paths.push_back({"--input " + path, path});
+  uses.field_names = request.field_names;
   uses.literals = ListLiteralOptions(definition);
   ParsedTable table = ReadTable(contents, request, uses, job);
   definition.column_names = table.members.column_names();
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
+  return job;
+}
+
+void DescribeJobFiles(TableJob& job) {
+  MemberDefinition& definition = job.definition;
   definition.command_files = DescribeCommandFiles(definition, "", job.working_directory);
   if (!definition.member_inputs.empty()) {
     const MemberInputReader reader(job);
@@ -117,7 +130,6 @@ TableJob BuildTableJob(const TableRequest& request) {
     definition.repeated_inputs = reader.FindRepeatedInputs();
   }
   ComputeCellFileChecksums(job);
-  return job;
 }
 
 }  // namespace metacomm

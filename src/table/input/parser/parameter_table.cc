@@ -21,6 +21,7 @@ std::vector<std::string> ListUsedNames(const ParameterUses& uses) {
   for (const std::string& argument : uses.command) add_names(argument, Syntax::kBraces);
   for (const ParameterUses::Text& file : uses.templates) add_names(file.text, Syntax::kFile);
   for (const ParameterUses::Text& path : uses.paths) add_names(path.text, Syntax::kBraces);
+  for (const std::string& name : uses.field_names) names.erase(name);
   return {names.begin(), names.end()};
 }
 
@@ -57,7 +58,7 @@ void FitCellsToFields(const std::vector<TextTemplate>& templates, bool rounds, c
   std::vector<bool> has_plain_field(column_count), has_real_cell(column_count);
   for (const TextTemplate& text_template : templates) {
     for (const FixedField& field : text_template.ListFixedFields()) {
-      if (members.IsTextColumn(field.column_index)) continue;
+      if (field.column_index >= column_count || members.IsTextColumn(field.column_index)) continue;
       std::optional<FixedField>& narrowest = narrowest_fields[field.column_index];
       if (!narrowest || field.width < narrowest->width) narrowest = field;
       if (!field.is_real && !field.is_integer) has_plain_field[field.column_index] = true;
@@ -101,8 +102,10 @@ bool IsZeroPadded(std::string_view cell) {
 
 // A field tells numbers from identifiers by the cell alone. Refuses a cell that its column shows to be the
 // other.
-void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& table) {
+void CheckFieldKinds(std::vector<FixedField> fields, const ParsedTable& table) {
   const MemberTable& members = table.members;
+  std::erase_if(fields,
+                [&](const FixedField& field) { return field.column_index >= members.column_names().size(); });
   struct FieldProfile {
     std::optional<uint64_t> padded_row;
     bool has_real = false, has_text = false;
@@ -145,10 +148,11 @@ void CheckFieldKinds(const std::vector<FixedField>& fields, const ParsedTable& t
   }
 }
 
-void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& table) {
+void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& table, size_t name_count) {
   std::vector<std::string_view> cells;
   for (uint64_t row = 0; row < table.members.row_count(); ++row) {
     SplitPackedRow(table.members.GetPackedRow(row), cells);
+    cells.resize(name_count);
     for (const TextTemplate& text_template : templates) {
       if (const auto problem = text_template.CheckCells(cells))
         table.RefuseCell(row, problem->column_index, problem->description);
@@ -162,10 +166,12 @@ ParsedTable ReadParameterTable(std::string_view contents, const std::string& fil
                                const TableFormat& format, const ParameterUses& uses,
                                const MemberTable* stored) {
   ParsedTable table = ParseTable(contents, file_name, format, ListUsedNames(uses));
-  const std::vector<TextTemplate> templates = ParseTemplates(uses, NameIndex(table.members.column_names()));
+  std::vector<std::string> names = table.members.column_names();
+  names.insert(names.end(), uses.field_names.begin(), uses.field_names.end());
+  const std::vector<TextTemplate> templates = ParseTemplates(uses, NameIndex(names));
   FitCellsToFields(templates, format.rounds_to_field, stored, table.members);
   for (const TextTemplate& text_template : templates) CheckFieldKinds(text_template.ListFixedFields(), table);
-  CheckRows(templates, table);
+  CheckRows(templates, table, names.size());
   return table;
 }
 

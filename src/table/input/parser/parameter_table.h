@@ -13,9 +13,10 @@ struct ParameterUses {
     std::string_view text;
   };
   std::vector<std::string> command;
-  std::vector<Text> templates;  // The contents of --template files.
-  std::vector<Text> paths;      // Paths in options, which need not have a placeholder.
-  std::vector<Text> literals;   // Values of options in which placeholders are not replaced.
+  std::vector<Text> templates;           // The contents of --template files.
+  std::vector<Text> paths;               // Paths in options, which need not have a placeholder.
+  std::vector<Text> literals;            // Values of options in which placeholders are not replaced.
+  std::vector<std::string> field_names;  // Further placeholders, whose values are known only later.
 };
 
 // Parses the table, and checks every row against `uses`. With format.rounds_to_field, replaces each number

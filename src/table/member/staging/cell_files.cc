@@ -65,6 +65,7 @@ void ComputeCellFileChecksums(TableJob& job) {
   std::vector<std::string_view> cells;
   const auto compute_checksum = [&](const TextTemplate& argument, uint64_t row) {
     SplitPackedRow(job.members.GetPackedRow(row), cells);
+    cells.resize(job.definition.column_names.size());  // A stage's upstream fields are not known yet.
     std::string word = argument.Render(row, cells);
     if (!MayNameFile(word, entry_names)) return PathChecksums();
     const auto [entry, is_new] = checksums_by_word.try_emplace(std::move(word));

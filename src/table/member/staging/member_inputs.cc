@@ -76,24 +76,6 @@ uint64_t StampFiles(uint64_t unit_id, const FileSelection& selection, bool has_t
   return ComputeChecksum(writer.bytes());
 }
 
-Bytes SerializeInput(const LinkedMemberInput& input) {
-  Bytes bytes = Serialize(input);
-  if (!input.links.empty() || !input.time_ranks.empty())
-    std::ranges::copy(Serialize(input.links), std::back_inserter(bytes));
-  if (!input.time_ranks.empty()) std::ranges::copy(Serialize(input.time_ranks), std::back_inserter(bytes));
-  return bytes;
-}
-
-LinkedMemberInput DeserializeInput(ByteView packed) {
-  const SharedBytes bytes(nullptr, packed);
-  ByteReader reader(bytes);
-  LinkedMemberInput input;
-  ReadValue(reader, bytes, input);
-  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.links);
-  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.time_ranks);
-  return input;
-}
-
 // Returns no ranks if all times are equal.
 std::vector<uint32_t> RankModificationTimes(const FileSelection& selection) {
   std::map<Duration, std::vector<size_t>> indexes;
@@ -112,6 +94,24 @@ std::vector<uint32_t> RankModificationTimes(const FileSelection& selection) {
 
 }  // namespace
 
+Bytes SerializeMemberInput(const LinkedMemberInput& input) {
+  Bytes bytes = Serialize(input);
+  if (!input.links.empty() || !input.time_ranks.empty())
+    std::ranges::copy(Serialize(input.links), std::back_inserter(bytes));
+  if (!input.time_ranks.empty()) std::ranges::copy(Serialize(input.time_ranks), std::back_inserter(bytes));
+  return bytes;
+}
+
+LinkedMemberInput DeserializeMemberInput(ByteView packed) {
+  const SharedBytes bytes(nullptr, packed);
+  ByteReader reader(bytes);
+  LinkedMemberInput input;
+  ReadValue(reader, bytes, input);
+  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.links);
+  if (!reader.remaining().empty()) ReadValue(reader, bytes, input.time_ranks);
+  return input;
+}
+
 MemberInputOption ParseMemberInputOption(const std::string& text) {
   int brace_depth = 0;
   for (size_t index = text.size(); index-- > 0;) {
@@ -129,27 +129,34 @@ fs::path GetDefaultTarget(const fs::path& source) {
 
 LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed) {
   if (definition.member_inputs.empty()) return {{SharedBytes(nullptr, packed)}};
-  return DeserializeInput(packed);
+  return DeserializeMemberInput(packed);
 }
 
 Bytes RemoveTimeRanks(ByteView packed) {
-  LinkedMemberInput input = DeserializeInput(packed);
+  LinkedMemberInput input = DeserializeMemberInput(packed);
   input.time_ranks.clear();
-  return SerializeInput(input);
+  return SerializeMemberInput(input);
+}
+
+std::string ScaleCell(std::string_view cell, double factor) {
+  const double value = ParseNumber<double>(cell).value_or(0);
+  const bool is_float = std::isnormal(value) && cell.find_first_of(".eE") != std::string_view::npos;
+  return is_float ? fmt::format("{:.12g}", value * factor) : std::string(cell);
+}
+
+std::string ScalePackedRow(std::string_view packed_row, double factor) {
+  std::vector<std::string_view> cells;
+  SplitPackedRow(packed_row, cells);
+  std::string row;
+  for (const std::string_view cell : cells) row.append(ScaleCell(cell, factor)).push_back('\0');
+  return row;
 }
 
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor) {
   LinkedMemberInput input = UnpackMemberInput(definition, packed);
-  std::vector<std::string_view> cells;
-  SplitPackedRow(AsText(input.packed_row), cells);
-  std::string row;
-  for (const std::string_view cell : cells) {
-    const double value = ParseNumber<double>(cell).value_or(0);
-    const bool is_float = std::isnormal(value) && cell.find_first_of(".eE") != std::string_view::npos;
-    row.append(is_float ? fmt::format("{:.12g}", value * factor) : cell).push_back('\0');
-  }
+  const std::string row = ScalePackedRow(AsText(input.packed_row), factor);
   input.packed_row = SharedBytes::Copy(AsBytes(row));
-  return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : SerializeInput(input);
+  return definition.member_inputs.empty() ? Bytes(row.begin(), row.end()) : SerializeMemberInput(input);
 }
 
 uint64_t ComputeInputVersion(const TableJob& job, std::optional<uint64_t> row_count) {
@@ -292,7 +299,7 @@ Bytes MemberInputReader::PackInput(uint64_t unit_id) const {
               .withholding_reason =
                   fmt::format("--input {} was modified after the run started", fmt::join(sources, " or "))}};
   }
-  return SerializeInput(input);
+  return SerializeMemberInput(input);
 }
 
 }  // namespace metacomm

@@ -17,7 +17,16 @@ struct LinkedMemberInput : MemberInput {
   InputLinks links;
   // For each of `files`, how many distinct modification times among them precede its own.
   std::vector<uint32_t> time_ranks;
+
+  // The worker of a study sets these. They are not serialized.
+  std::optional<uint64_t> row_index;  // What the member gets as its unit id.
+  // By column. An argument that is only its placeholder becomes these arguments.
+  std::map<size_t, std::vector<std::string>> argument_lists;
 };
+
+// Whether or not the member has files. The result of the second refers to `packed`.
+Bytes SerializeMemberInput(const LinkedMemberInput& input);
+LinkedMemberInput DeserializeMemberInput(ByteView packed);
 
 // The result refers to `packed`.
 LinkedMemberInput UnpackMemberInput(const MemberDefinition& definition, ByteView packed);
@@ -27,6 +36,8 @@ Bytes RemoveTimeRanks(ByteView packed);
 
 // Multiplies the cells that are numbers with a decimal point or an exponent.
 Bytes ScaleMemberInput(const MemberDefinition& definition, ByteView packed, double factor);
+std::string ScalePackedRow(std::string_view packed_row, double factor);
+std::string ScaleCell(std::string_view cell, double factor);
 
 // Returns a nonzero number that differs for other rows or other files of --input. Only the first `row_count`
 // rows count.

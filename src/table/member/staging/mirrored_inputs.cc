@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <thread>
 
 #include "base/checksum.h"
@@ -20,13 +21,15 @@ namespace fs = std::filesystem;
 constexpr uint64_t kReplySize = uint64_t{1} << 20;
 constexpr std::string_view kBatchExtension = ".inputs";
 constexpr std::string_view kOriginalsMarker = "has-originals";
+constexpr std::string_view kStagePrefix = "stage-";
 
 // For a piece of the shared file `sha256` or, without that, for a batch of members' inputs.
 struct InputRequest {
   std::string sha256;
   uint64_t first_index = 0;  // A byte offset or a unit id.
   uint64_t row_count = 0;    // A batch ends there at the latest.
-  METACOMM_FIELDS(sha256, first_index, row_count)
+  uint64_t job_index = 0;
+  METACOMM_FIELDS(sha256, first_index, row_count, job_index)
 };
 
 // The inputs of consecutive units. Its file is named by the unit id after the last.
@@ -42,30 +45,49 @@ struct InputBatch {
   }
 };
 
-TableJob LoadRequiredJob(const fs::path& directory) {
-  std::optional<TableJob> job = LoadTableJob(directory);
-  if (!job) throw Error(ErrorCode::kNotFound, "table.bin is missing");
-  return std::move(*job);
+using TableJobs = std::vector<TableJob>;
+
+TableJobs LoadRequiredJobs(const fs::path& directory) {
+  std::optional<StoredJobs> stored = LoadTableJobs(directory);
+  if (!stored) throw Error(ErrorCode::kNotFound, "table.bin is missing");
+  return std::move(stored->jobs);
 }
 
-// Returns the job of kAppendedTableFile if it has the rows of `job` and further ones.
-std::optional<TableJob> LoadAppendedJob(const TableJob& job, const fs::path& directory) {
-  std::optional<TableJob> appended = LoadTableJob((directory / kAppendedTableFile).parent_path());
-  const uint64_t row_count = job.members.row_count();
-  if (!appended || appended->members.row_count() <= row_count ||
-      ComputeInputVersion(*appended, row_count) != ComputeInputVersion(job))
+// Returns the jobs of kAppendedTableFile if they have the rows of `jobs` and further ones.
+std::optional<TableJobs> LoadAppendedJobs(const TableJobs& jobs, const fs::path& directory) {
+  std::optional<StoredJobs> appended = LoadTableJobs((directory / kAppendedTableFile).parent_path());
+  bool has_more_rows = false;
+  const auto is_extended = [&](const TableJob& appended_job, const TableJob& job) {
+    const uint64_t row_count = job.members.row_count();
+    has_more_rows |= appended_job.members.row_count() > row_count;
+    return appended_job.members.row_count() >= row_count &&
+           ComputeInputVersion(appended_job, row_count) == ComputeInputVersion(job);
+  };
+  if (!appended || !std::ranges::equal(appended->jobs, jobs, is_extended) || !has_more_rows)
     return std::nullopt;
-  return appended;
+  return std::move(appended->jobs);
 }
 
-TableJob LoadLongestJob(const fs::path& directory) {
-  const TableJob job = LoadRequiredJob(directory);
-  return LoadAppendedJob(job, directory).value_or(job);
+TableJobs LoadLongestJobs(const fs::path& directory) {
+  const TableJobs jobs = LoadRequiredJobs(directory);
+  return LoadAppendedJobs(jobs, directory).value_or(jobs);
 }
 
-fs::path GetCopyDirectory(const TableJob& job, const fs::path& directory,
+MemberDefinition MergeStoredFiles(const TableJobs& jobs) {
+  MemberDefinition files;
+  for (const TableJob& job : jobs) AddStoredFiles(job.definition, files);
+  return files;
+}
+
+// The parent of the copies of one job's inputs. Those of later stages lie in that of the first.
+fs::path GetCopyRoot(const fs::path& directory, size_t job_index) {
+  const fs::path root = directory / "member-inputs";
+  return job_index == 0 ? root : root / fmt::format("{}{}", kStagePrefix, job_index);
+}
+
+fs::path GetCopyDirectory(const TableJob& job, const fs::path& root,
                           std::optional<uint64_t> row_count = std::nullopt) {
-  return directory / "member-inputs" / fmt::format("{:016x}", ComputeInputVersion(job, row_count));
+  return root / fmt::format("{:016x}", ComputeInputVersion(job, row_count));
 }
 
 std::set<uint64_t> ListBatchEnds(const fs::path& copy_directory) {
@@ -82,13 +104,14 @@ void CheckFreeSpace(const fs::path& directory, double missing_size) {
                   FormatSize(missing_size), FormatSize(available_size)));
 }
 
-void MirrorSharedFiles(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
+void MirrorSharedFiles(const MemberDefinition& files, const fs::path& directory,
+                       const InputRequestHandler& fetch) {
   const auto read_from_master = [&](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
     for (; offset < file.size; offset += kReplySize)
       consume(fetch(Serialize(InputRequest{file.sha256, offset})));
   };
-  CheckFreeSpace(directory, static_cast<double>(GetUnstoredSize(job.definition, directory)));
-  StoreInputFiles(job.definition, directory, read_from_master);
+  CheckFreeSpace(directory, static_cast<double>(GetUnstoredSize(files, directory)));
+  StoreInputFiles(files, directory, read_from_master);
 }
 
 // A host that has once seen every file as it was at the start shares the files with the origin. One that is
@@ -106,24 +129,27 @@ bool HasOriginalInputs(const TableJob& job, const fs::path& copy_directory) {
 }
 
 // Returns the complete copy of the inputs as they were before rows were appended, if there is one.
-std::optional<fs::path> FindCopyOfEarlierRows(const TableJob& job, const fs::path& directory) {
+std::optional<fs::path> FindCopyOfEarlierRows(const TableJob& job, const fs::path& root) {
   std::error_code ignored;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory / "member-inputs", ignored)) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(root, ignored)) {
     const std::set<uint64_t> ends = ListBatchEnds(entry.path());
     if (!ends.empty() && *ends.rbegin() < job.members.row_count() &&
-        GetCopyDirectory(job, directory, *ends.rbegin()) == entry.path())
+        GetCopyDirectory(job, root, *ends.rbegin()) == entry.path())
       return entry.path();
   }
   return std::nullopt;
 }
 
-void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const InputRequestHandler& fetch) {
-  const fs::path copy_directory = GetCopyDirectory(job, directory);
-  if (const auto earlier_copy =
-          fs::exists(copy_directory) ? std::nullopt : FindCopyOfEarlierRows(job, directory))
+void MirrorMemberInputs(const TableJob& job, size_t job_index, const fs::path& directory,
+                        const InputRequestHandler& fetch) {
+  const fs::path root = GetCopyRoot(directory, job_index), copy_directory = GetCopyDirectory(job, root);
+  if (const auto earlier_copy = fs::exists(copy_directory) ? std::nullopt : FindCopyOfEarlierRows(job, root))
     fs::rename(*earlier_copy, copy_directory);
   if (!fs::exists(copy_directory)) {
-    fs::remove_all(copy_directory.parent_path());
+    std::error_code is_missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(root, is_missing)) {
+      if (!entry.path().filename().native().starts_with(kStagePrefix)) fs::remove_all(entry.path());
+    }
     GetPosixFileSystem().CreateDirectories(copy_directory);
   }
   const std::set<uint64_t> batch_ends = ListBatchEnds(copy_directory);
@@ -132,7 +158,7 @@ void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const In
   const uint64_t first_unit_id = batch_ends.empty() ? 0 : *batch_ends.rbegin();
   double copied_size = 0;
   for (uint64_t end = first_unit_id; end < row_count;) {
-    const SharedBytes reply = fetch(Serialize(InputRequest{"", end, row_count}));
+    const SharedBytes reply = fetch(Serialize(InputRequest{"", end, row_count, job_index}));
     end += Deserialize<InputBatch>(reply).inputs.size();
     copied_size += static_cast<double>(reply.size());
     const double mean_size = copied_size / static_cast<double>(end - first_unit_id);
@@ -145,24 +171,25 @@ void MirrorMemberInputs(const TableJob& job, const fs::path& directory, const In
 class InputServer {
  public:
   explicit InputServer(const fs::path& directory)
-      : job_(LoadLongestJob(directory)),
-        shared_files_(ListSharedFiles(job_.definition, directory)),
-        member_inputs_(job_, directory) {}
+      : jobs_(LoadLongestJobs(directory)),
+        shared_files_(ListSharedFiles(MergeStoredFiles(jobs_), directory)) {
+    for (const TableJob& job : jobs_) member_inputs_.emplace_back(job, directory, member_inputs_.size());
+  }
 
   Bytes HandleRequest(const InputRequest& request) {
-    return request.sha256.empty() ? PackBatch(request.first_index,
-                                              std::min<uint64_t>(request.row_count, job_.members.row_count()))
-                                  : ReadPiece(shared_files_.at(request.sha256), request.first_index);
+    if (!request.sha256.empty()) return ReadPiece(shared_files_.at(request.sha256), request.first_index);
+    return PackBatch(member_inputs_.at(request.job_index), request.first_index,
+                     std::min(request.row_count, jobs_[request.job_index].members.row_count()));
   }
 
  private:
-  Bytes PackBatch(uint64_t unit_id, uint64_t row_count) {
+  static Bytes PackBatch(MemberInputSource& source, uint64_t unit_id, uint64_t row_count) {
     // The caller then makes a new server, which has the appended rows.
     if (unit_id >= row_count)
       throw Error(ErrorCode::kNotFound, "the input files of the appended rows are not served yet");
     InputBatch batch;
     for (uint64_t size = 0; size < kReplySize && unit_id < row_count; ++unit_id)
-      size += batch.inputs.emplace_back(member_inputs_.PackInput(unit_id)).size();
+      size += batch.inputs.emplace_back(source.PackInput(unit_id)).size();
     batch.checksum = batch.ComputeInputChecksum();
     return Serialize(batch);
   }
@@ -176,37 +203,47 @@ class InputServer {
     return piece;
   }
 
-  const TableJob job_;
+  const TableJobs jobs_;
   const std::map<std::string, SharedFile> shared_files_;
-  MemberInputSource member_inputs_;
+  std::deque<MemberInputSource> member_inputs_;
 };
 
 }  // namespace
 
 void MirrorInputFiles(const fs::path& directory, const InputRequestHandler& fetch) {
-  const TableJob job = LoadRequiredJob(directory);
-  MirrorSharedFiles(job, directory, fetch);
-  if (!job.definition.member_inputs.empty()) MirrorMemberInputs(job, directory, fetch);
-  if (LoadAppendedJob(job, directory)) return;
+  const TableJobs jobs = LoadRequiredJobs(directory);
+  const MemberDefinition files = MergeStoredFiles(jobs);
+  MirrorSharedFiles(files, directory, fetch);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (!jobs[index].definition.member_inputs.empty())
+      MirrorMemberInputs(jobs[index], index, directory, fetch);
+  }
+  if (LoadAppendedJobs(jobs, directory)) return;
   // Otherwise the master of this directory does that, once it has committed the table.
-  if (!fs::exists(directory / kPreviousTableDirectory)) RemoveOtherInputFiles(job.definition, directory);
-  while (const auto earlier_copy = FindCopyOfEarlierRows(job, directory)) fs::remove_all(*earlier_copy);
+  if (!fs::exists(directory / kPreviousTableDirectory)) RemoveOtherInputFiles(files, directory);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    while (const auto earlier_copy = FindCopyOfEarlierRows(jobs[index], GetCopyRoot(directory, index)))
+      fs::remove_all(*earlier_copy);
+  }
 }
 
 void MirrorAppendedInputFiles(const fs::path& directory, const InputRequestHandler& fetch) {
-  const TableJob job = LoadRequiredJob(directory);
-  const std::optional<TableJob> appended = LoadAppendedJob(job, directory);
+  const TableJobs jobs = LoadRequiredJobs(directory);
+  const std::optional<TableJobs> appended = LoadAppendedJobs(jobs, directory);
   if (!appended) return;
-  MirrorSharedFiles(*appended, directory, fetch);
-  const fs::path current_copy = GetCopyDirectory(job, directory),
-                 next_copy = GetCopyDirectory(*appended, directory);
-  if (fs::create_directories(next_copy)) {
-    for (const uint64_t end : ListBatchEnds(current_copy)) {
-      const std::string name = FormatSegmentName(end, kBatchExtension);
-      fs::create_hard_link(current_copy / name, next_copy / name);
+  MirrorSharedFiles(MergeStoredFiles(*appended), directory, fetch);
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    if (jobs[index].definition.member_inputs.empty()) continue;
+    const fs::path root = GetCopyRoot(directory, index), current_copy = GetCopyDirectory(jobs[index], root),
+                   next_copy = GetCopyDirectory((*appended)[index], root);
+    if (fs::create_directories(next_copy)) {
+      for (const uint64_t end : ListBatchEnds(current_copy)) {
+        const std::string name = FormatSegmentName(end, kBatchExtension);
+        fs::create_hard_link(current_copy / name, next_copy / name);
+      }
     }
+    MirrorMemberInputs((*appended)[index], index, directory, fetch);
   }
-  MirrorMemberInputs(*appended, directory, fetch);
 }
 
 InputRequestHandler MakeInputServer(const fs::path& directory) {
@@ -215,9 +252,10 @@ InputRequestHandler MakeInputServer(const fs::path& directory) {
   };
 }
 
-MemberInputSource::MemberInputSource(const TableJob& job, const fs::path& directory) : original_reader_(job) {
+MemberInputSource::MemberInputSource(const TableJob& job, const fs::path& directory, size_t job_index)
+    : original_reader_(job) {
   if (job.definition.member_inputs.empty()) return;
-  copy_directory_ = GetCopyDirectory(job, directory);
+  copy_directory_ = GetCopyDirectory(job, GetCopyRoot(directory, job_index));
   batch_ends_ = ListBatchEnds(copy_directory_);
   if (!batch_ends_.contains(job.members.row_count())) batch_ends_.clear();
 }

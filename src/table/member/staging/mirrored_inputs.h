@@ -25,8 +25,8 @@ InputRequestHandler MakeInputServer(const std::filesystem::path& directory);
 // originals.
 class MemberInputSource {
  public:
-  // `job` must outlive this object.
-  MemberInputSource(const TableJob& job, const std::filesystem::path& directory);
+  // `job` must outlive this object. `job_index` is that of its stage, or 0.
+  MemberInputSource(const TableJob& job, const std::filesystem::path& directory, size_t job_index = 0);
 
   // See MemberInputReader::PackInput.
   Bytes PackInput(uint64_t unit_id);

@@ -32,6 +32,11 @@ std::map<std::string, LargeFile> ListLargeFiles(const MemberDefinition& definiti
 
 }  // namespace
 
+void AddStoredFiles(const MemberDefinition& definition, MemberDefinition& files) {
+  for (const auto& [digest, large] : ListLargeFiles(definition))
+    (large.is_shared_input ? files.shared_inputs : files.command_files.staged).push_back(*large.file);
+}
+
 std::map<std::string, SharedFile> ListSharedFiles(const MemberDefinition& definition,
                                                   const std::string& output_directory) {
   std::map<std::string, SharedFile> shared_files;

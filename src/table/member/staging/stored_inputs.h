@@ -6,6 +6,9 @@
 
 namespace metacomm {
 
+// Adds the large files of `definition` to `files`, which then stands for several jobs in the functions below.
+void AddStoredFiles(const MemberDefinition& definition, MemberDefinition& files);
+
 // Copies the large shared inputs and files of the command. Throws kSystem.
 void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory,
                      const FileCache::Source& remote_source = {});

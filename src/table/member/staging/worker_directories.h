@@ -43,6 +43,8 @@ class WorkerDirectories {
   const std::string& scratch_path() const { return scratch_path_; }
   // For TMPDIR. It is not below private_path(), which may be too long for the name of a socket.
   const std::string& temporary_path() const { return temporary_path_; }
+  // Every temporary_path() is at or below it.
+  const std::string& temporary_root() const { return temporary_root_; }
 
  private:
   bool IsUnused(const std::string& path) const;

@@ -1,0 +1,42 @@
+// Runs the members of one stage: turns upstream values into cells and files, and passes those to the
+// MemberRunner of a table run.
+#pragma once
+
+#include "store/blob_reference.h"
+#include "study/worker/stage_description.h"
+#include "study/worker/stage_input.h"
+#include "table/member/member_runner.h"
+
+namespace metacomm {
+
+class StageRunner {
+ public:
+  // `runner` has the stage's member definition, and must outlive this object.
+  StageRunner(StageDescription description, MemberRunner& runner);
+
+  // `unit_id` is that of the job. On success, appends the packed result to `output`. Throws BlobUnavailable.
+  ExecutionOutcome RunMember(uint64_t unit_id, const StageInput& input, BlobReader& blobs, Bytes& output);
+
+  const std::string& name() const { return description_.name; }
+  const MemberRunner& runner() const { return runner_; }
+
+ private:
+  // An upstream field's files. `name` is that of its file or directory, or empty for the matches of a glob.
+  struct UpstreamFiles {
+    std::string name;
+    std::vector<std::pair<std::string, SharedBytes>>
+        files;  // By path below the name; a single file has none.
+  };
+
+  UpstreamFiles ReadUpstreamFiles(const StageDescription::Reference& reference, const UpstreamValue& value,
+                                  BlobReader& blobs) const;
+  // Throws kInvalidArgument, and kConversion.
+  LinkedMemberInput ExpandInput(const StageInput& input, BlobReader& blobs) const;
+
+  const StageDescription description_;
+  MemberRunner& runner_;
+  const NameIndex columns_;
+  std::vector<TextTemplate> templates_;  // All that may have a reference, other than lists of arguments.
+};
+
+}  // namespace metacomm

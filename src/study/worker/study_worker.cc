@@ -1,0 +1,70 @@
+#include "study/worker/study_worker.h"
+
+#include <algorithm>
+
+#include "study/worker/stage_runner.h"
+#include "table/member/member_worker.h"
+
+namespace metacomm {
+namespace {
+
+// The master expects one list of staged files at a site.
+void MergeStagedListings(const std::deque<StageRunner>& stages, AttemptReport& report) {
+  const auto listing = std::ranges::find(report.files, kStagedListingPath, &ObservedFile::path);
+  if (listing == report.files.end()) report.files.push_back(stages[0].runner().DescribeStagedListing());
+  ObservedFile& merged = *std::ranges::find(report.files, kStagedListingPath, &ObservedFile::path);
+  merged.digest = 0;
+  for (const StageRunner& stage : stages) merged.digest += stage.runner().DescribeStagedListing().digest;
+}
+
+// Varies the numbers of a member's input, for the check of a site.
+void ScaleStageInput(Bytes& packed, double factor) {
+  std::optional<StageInput> input = UnpackStageInput(packed);
+  if (!input) return;
+  LinkedMemberInput member = DeserializeMemberInput(input->member_input);
+  member.packed_row = SharedBytes::Copy(AsBytes(ScalePackedRow(AsText(member.packed_row), factor)));
+  input->member_input = SerializeMemberInput(member);
+  for (std::vector<UpstreamValue>& values : input->values) {
+    for (UpstreamValue& value : values) {
+      if (value.type_description.empty()) value.text = ScaleCell(value.text, factor);
+    }
+  }
+  Bytes scaled;
+  PackStageInput(*input, scaled);
+  packed = std::move(scaled);
+}
+
+}  // namespace
+
+int RunStudyWorker(const ProcessContext& context) {
+  static MemberWorker worker(context);
+  std::deque<StageRunner> stages;
+  BlobReader* blobs = nullptr;
+  EnsembleDefinition ensemble = worker.DefineEnsemble();
+  ensemble.accept_blob_reader = [&](BlobReader& reader) { blobs = &reader; };
+  ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
+    for (StageDescription& stage :
+         Deserialize<std::vector<StageDescription>>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)))) {
+      MemberRunner& runner = worker.AddRunner(stage.member_definition, stage.checkpoint);
+      stages.emplace_back(std::move(stage), runner);
+    }
+  };
+  ensemble.describe_code = [&] {
+    Fingerprint fingerprint;
+    for (const StageRunner& stage : stages)
+      AddStageComponents(stage.name(), worker.DescribeCode(stage.runner()), fingerprint);
+    return fingerprint;
+  };
+  ensemble.scale_input = [](const Type&, Bytes& input, double factor) { ScaleStageInput(input, factor); };
+  ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView packed, Bytes& output) {
+    const std::optional<StageInput> input = UnpackStageInput(packed);
+    if (!input) return ExecutionOutcome{ExecutionOutcome::Kind::kFailure, "this build cannot run folds"};
+    ExecutionOutcome outcome = stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output);
+    if (outcome.kind == ExecutionOutcome::Kind::kSuccess) MergeStagedListings(stages, *outcome.observation);
+    worker.LogSiteProblem(outcome);
+    return outcome;
+  };
+  return static_cast<int>(RunEnsemble(ensemble));
+}
+
+}  // namespace metacomm
