@@ -4,6 +4,7 @@
 #include "base/system/processor_count.h"
 #include "cli/command.h"
 #include "cli/launch/manual_options.h"
+#include "cli/launch/study_options.h"
 #include "cli/launch/table_options.h"
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
@@ -62,7 +63,8 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
   AddRevisionOptions(command, options.accepts_changes, options.recomputes);
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
-  return [arguments, is_trial, apply_table_options = AddTableOptions(command)] {
+  auto apply_table_options = AddTableOptions(command);
+  return [arguments, is_trial, apply_table_options, apply_study_option = AddStudyOption(command)] {
     RunOptions& options = arguments->options;
     std::string config_path = arguments->config_path;
     if (!arguments->job_path.empty()) {
@@ -85,6 +87,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
         throw Error(ErrorCode::kInvalidArgument,
                     "--unit-timeout must be at least " + FormatDuration(kMinUnitTimeout));
     }
+    if (apply_study_option(options)) return options;
     DeployToSites(options.config, options.program,
                   {std::bind_front(ListEarlierCommandWords, options.output_directory), is_trial});
     apply_table_options(options);

@@ -9,10 +9,10 @@
 #include "launcher/supervisor/control.h"
 #include "launcher/supervisor/row_append.h"
 #include "launcher/supervisor/supervisor.h"
+#include "launcher/takeover/holder_directory.h"
 #include "study/definition/stored_study.h"
 #include "study/definition/study_file.h"
 #include "study/definition/study_installation.h"
-#include "study/master/study_master.h"
 #include "study/worker/study_ensemble.h"
 #include "study/worker/study_worker.h"
 #include "table/member/live_files.h"
@@ -42,7 +42,8 @@ CommandLine MatchRunningStudy(StudyDefinition study, const StudyDefinition& runn
 }
 
 // Leaves any difference other than appended rows to RunJob.
-void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may_append, RunOptions& options) {
+void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may_append,
+                   RunOptions& options) {
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<StudyDefinition> stored = FindLivePlan(directory) ? LoadStudy(directory) : std::nullopt;
   if (!stored) return;
@@ -59,11 +60,12 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may
   }
   if (!is_extended) {
     if (!may_append) return;
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("--append: the job that is running in {0} has other keys, rows or versions of its "
-                            "files; restore them, or end the job with `metacomm cancel {0}` and repeat this "
-                            "command with --accept-changes",
-                            directory.string()));
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--append: the job that is running in {0} has other keys, rows or versions of its "
+                    "files; restore them, or end the job with `metacomm cancel {0}` and repeat this "
+                    "command with --accept-changes",
+                    directory.string()));
   }
   if (!may_append) RefuseAppendedStageRows(*study, stored_attributes, directory);
   const auto store_study = [&](const Path& table_directory) {
@@ -86,22 +88,26 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may
 
 void ConfigureStudy(const std::string& path, bool may_append, RunOptions& options) {
   const std::optional<StudyDefinition> earlier = LoadIntactStudy(options.output_directory);
-  StudyFileOptions file_options{.earlier_study = earlier ? &*earlier : nullptr, .recomputes = options.recomputes};
+  StudyFileOptions file_options{.earlier_study = earlier ? &*earlier : nullptr,
+                                .recomputes = options.recomputes};
   const Path study_directory = std::filesystem::canonical(std::filesystem::absolute(path).parent_path());
   for (SiteConfig& site : options.config.sites) {
     if (!site.program.empty() || site.sends_program) {
-      throw Error(ErrorCode::kInvalidArgument,
-                  fmt::format("the site {0} has `program` or `send_program`, but a study has a program for each "
-                              "stage; write program = {{ {0} = [\"PATH\"] }} in the stage, or name the program in "
-                              "its shared_input",
-                              site.name));
+      throw Error(
+          ErrorCode::kInvalidArgument,
+          fmt::format("the site {0} has `program` or `send_program`, but a study has a program for each "
+                      "stage; write program = {{ {0} = [\"PATH\"] }} in the stage, or name the program in "
+                      "its shared_input",
+                      site.name));
     }
     file_options.site_names.push_back(site.name);
-    site.working_directory = site.working_directory.empty() ? study_directory.string() : site.working_directory;
+    site.working_directory =
+        site.working_directory.empty() ? study_directory.string() : site.working_directory;
   }
   // The study is read in its own directory.
   Config local_config = options.config;
-  for (SiteConfig& site : local_config.sites) site.working_directory = std::filesystem::absolute(site.working_directory);
+  for (SiteConfig& site : local_config.sites)
+    site.working_directory = std::filesystem::absolute(site.working_directory);
   file_options.check_job = [&](const TableJob& job) {
     CheckOutputAbis(job.definition, local_config);
     CheckLocalExecutables(job, local_config);
@@ -112,11 +118,12 @@ void ConfigureStudy(const std::string& path, bool may_append, RunOptions& option
 
   options.program = MakeStudyProgram(*study);
   DeployToSites(options.config, options.program);
-  options.prepare = [study, resume = StudyResumeOptions{may_append, options.accepts_changes}](const Path& directory) {
-    InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
-    StoreInputFiles(MergeStageFiles(*study), directory);
-    StoreRankProgram(MakeStudyProgram(*study), directory);
-  };
+  options.prepare =
+      [study, resume = StudyResumeOptions{may_append, options.accepts_changes}](const Path& directory) {
+        InstallStudy(*study, DescribeStudyCode(*study), directory, resume);
+        StoreInputFiles(MergeStageFiles(*study), directory);
+        StoreRankProgram(MakeStudyProgram(*study), directory);
+      };
   options.match_live_program = [study](const Path& directory) {
     const std::optional<StudyDefinition> stored = LoadStudy(directory);
     return stored ? MatchRunningStudy(*study, *stored) : MakeStudyProgram(*study);
@@ -129,11 +136,14 @@ CommandAction DefineStudyRank(CLI::App& command) {
   command.add_option("checksum")->required();
   return [] {
     const ProcessContext context = LoadProcessContext();
-    return context.rank == kMasterRank ? RunStudyMaster(context) : RunStudyWorker(context);
+    if (context.rank == kMasterRank)
+      throw Error(ErrorCode::kInvalidArgument, "this build has no master for studies");
+    return RunStudyWorker(context);
   };
 }
 
-const CommandRegistration kStudyRank(kStudyRankCommand, "Run the master or a worker of a study", DefineStudyRank);
+const CommandRegistration kStudyRank(kStudyRankCommand, "Run the master or a worker of a study",
+                                     DefineStudyRank);
 
 }  // namespace
 
@@ -145,7 +155,7 @@ std::function<bool(RunOptions& options)> AddStudyOption(CLI::App& command) {
   const CLI::Option* study =
       command.add_option("--study", *path, "Run the stages of this file as one job, in place of a program")
           ->type_name("FILE")
-          ->check(CLI::ExistingFile.description(""))
+          ->check(CLI::Validator(CLI::ExistingFile).description(""))
           ->excludes(table, program)
           ->each([=](const std::string&) {
             program->required(false);

@@ -30,43 +30,6 @@ constexpr const char* kProgramFile = "table_program";
   throw Error(ErrorCode::kInvalidArgument, message);
 }
 
-void CheckOutputAbis(const MemberDefinition& definition, const Config& config) {
-  for (const auto& [site_name, abi] : definition.output_abis) {
-    if (std::ranges::count(config.sites, site_name, &SiteConfig::name) > 0) continue;
-    RefuseUsage(fmt::format("--output-abi {}={}: expected SITE=ABI with a site of the configuration",
-                            site_name, abi));
-  }
-  const auto may_be_raw = [](const OutputDeclaration& output) {
-    return output.kind == OutputKind::kArray && output.has_declared_type &&
-           output.format.value_or(ArrayFormat::kRaw) == ArrayFormat::kRaw;
-  };
-  if (std::ranges::none_of(ParseOutputDeclarations(definition.outputs), may_be_raw)) return;
-  // Such a site may run a native program that writes another format, which its ELF header would not show.
-  for (const SiteConfig& site : config.sites) {
-    if (site.program.empty() || ParseAbi(site.abi) == GetNativeAbi() ||
-        definition.output_abis.contains(site.name))
-      continue;
-    RefuseUsage(
-        fmt::format("site {0} has its own program and the ABI {1}; state the format of its arrays with "
-                    "--output-abi {0}={1} or --output-abi {0}=native",
-                    site.name, site.abi));
-  }
-}
-
-void CheckLocalExecutables(const TableJob& job, const Config& config) {
-  for (const SiteConfig& site : config.sites) {
-    if (site.launcher != LauncherKind::kLocal || !site.command_prefix.empty() || site.worker_count == 0)
-      continue;
-    const std::string& name = site.program.empty() ? job.definition.command[0] : site.program[0];
-    const InputFile* file = job.definition.FindInputFile(name);
-    const auto directory =
-        std::filesystem::absolute(site.working_directory.empty() ? "." : site.working_directory);
-    if (file ? !file->is_executable : !FindExecutable(name, directory)) {
-      RefuseUsage(fmt::format("cannot execute {} at site {}: no such executable file", name, site.name));
-    }
-  }
-}
-
 CommandLine MakeRankProgram(const TableJob& job, const CheckpointOptions& checkpoint) {
   return {"metacomm", kRankCommand, FormatTableRankArgument(job, checkpoint)};
 }
@@ -188,9 +151,7 @@ void ConfigureTableRun(const TableArguments& arguments, bool may_append, RunOpti
                      std::bind_front(CheckSavedResults, std::cref(job->definition), directory.string(),
                                      !accepts_changes)});
     StoreInputFiles(job->definition, directory);
-    // For workers that are started by hand.
-    ReplaceFile(directory / kProgramFile,
-                fmt::format("{}\n", fmt::join(MakeRankProgram(*job, checkpoint), " ")));
+    StoreRankProgram(MakeRankProgram(*job, checkpoint), directory);
   };
   options.match_live_program = [job, checkpoint](const Path& directory) {
     if (const std::optional<TableJob> stored = LoadTableJob(directory)) IgnoreAddedFiles(*job, *stored);
@@ -231,6 +192,50 @@ const CommandRegistration kTableRank(kRankCommand, "Run the master or a worker o
                                      DefineTableRank);
 
 }  // namespace
+
+void CheckOutputAbis(const MemberDefinition& definition, const Config& config) {
+  for (const auto& [site_name, abi] : definition.output_abis) {
+    if (std::ranges::count(config.sites, site_name, &SiteConfig::name) > 0) continue;
+    RefuseUsage(fmt::format("--output-abi {}={}: expected SITE=ABI with a site of the configuration",
+                            site_name, abi));
+  }
+  const auto may_be_raw = [](const OutputDeclaration& output) {
+    return output.kind == OutputKind::kArray && output.has_declared_type &&
+           output.format.value_or(ArrayFormat::kRaw) == ArrayFormat::kRaw;
+  };
+  if (std::ranges::none_of(ParseOutputDeclarations(definition.outputs), may_be_raw)) return;
+  // Such a site may run a native program that writes another format, which its ELF header would not show.
+  for (const SiteConfig& site : config.sites) {
+    const bool has_stage_program = !site.sends_program && definition.site_programs.contains(site.name);
+    if ((site.program.empty() && !has_stage_program) || ParseAbi(site.abi) == GetNativeAbi() ||
+        definition.output_abis.contains(site.name))
+      continue;
+    RefuseUsage(
+        fmt::format("site {0} has its own program and the ABI {1}; state the format of its arrays with "
+                    "--output-abi {0}={1} or --output-abi {0}=native",
+                    site.name, site.abi));
+  }
+}
+
+void CheckLocalExecutables(const TableJob& job, const Config& config) {
+  for (const SiteConfig& site : config.sites) {
+    if (site.launcher != LauncherKind::kLocal || !site.command_prefix.empty() || site.worker_count == 0)
+      continue;
+    const auto program = job.definition.site_programs.find(site.name);
+    const std::string& name =
+        program == job.definition.site_programs.end() ? job.definition.command[0] : program->second[0];
+    const InputFile* file = job.definition.FindInputFile(name);
+    const auto directory =
+        std::filesystem::absolute(site.working_directory.empty() ? "." : site.working_directory);
+    if (file ? !file->is_executable : !FindExecutable(name, directory)) {
+      RefuseUsage(fmt::format("cannot execute {} at site {}: no such executable file", name, site.name));
+    }
+  }
+}
+
+void StoreRankProgram(const CommandLine& program, const Path& output_directory) {
+  ReplaceFile(output_directory / kProgramFile, fmt::format("{}\n", fmt::join(program, " ")));
+}
 
 std::function<void(RunOptions& options)> AddTableOptions(CLI::App& command) {
   const auto arguments = std::make_shared<TableArguments>();

@@ -45,7 +45,8 @@ void CopyAppendedInputs(const Path& directory, const std::function<void()>& stor
 }
 
 void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_count,
-                const std::function<void(LaunchPlan plan)>& store_rows) {
+                const std::function<void(LaunchPlan plan)>& store_rows,
+                const std::function<bool()>& has_rows) {
   const Path directory = ResolveRunDirectory(options.output_directory);
   const std::optional<LaunchPlan> plan = FindLivePlan(directory);
   if (!plan) return;
@@ -70,7 +71,7 @@ void AppendRows(RunOptions& options, const std::string& file_name, uint64_t row_
       command.file_digests[name] = ComputeChecksum(AsBytes(ReadFile(directory / name)));
     SubmitCommand(directory, command);
   }
-  while (FindLivePlan(directory) && !HasRows(directory, row_count))
+  while (FindLivePlan(directory) && !(has_rows ? has_rows() : HasRows(directory, row_count)))
     std::this_thread::sleep_for(kPollInterval);
   options.additional_lock_name = fmt::format("append-{}", row_count);
   if (!options.is_quiet)

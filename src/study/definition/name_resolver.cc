@@ -1,10 +1,9 @@
 #include "study/definition/name_resolver.h"
 
 #include <fmt/format.h>
-
-#include <algorithm>
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "table/input/text.h"

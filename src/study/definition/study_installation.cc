@@ -23,10 +23,11 @@ void RefuseAppendedStageRows(const StudyDefinition& study, const std::string& st
   const std::optional<uint32_t> index = FindExtendedStage(study, stored_attributes);
   if (!index) return;
   const StageDefinition& stage = study.stages[*index];
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("{} has {} rows, which is more than the stage {} has in {}; add --append to run the new "
-                          "rows too",
-                          stage.job.table_path, stage.row_count(), stage.name, output_directory));
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("{} has {} rows, which is more than the stage {} has in {}; add --append to run the new "
+                  "rows too",
+                  stage.job.table_path, stage.row_count(), stage.name, output_directory));
 }
 
 void InstallStudy(const StudyDefinition& study, const Fingerprint& fingerprint,
@@ -35,14 +36,17 @@ void InstallStudy(const StudyDefinition& study, const Fingerprint& fingerprint,
     const std::string& attributes = state->job->attributes;
     std::vector<std::string> differences = CompareStudyAttributes(study, attributes);
     if (const auto master = state->fingerprints.find(""); master != state->fingerprints.end())
-      std::ranges::move(ListDifferences(master->second.components, fingerprint), std::back_inserter(differences));
+      std::ranges::move(ListDifferences(master->second.components, fingerprint),
+                        std::back_inserter(differences));
     if (!options.accepts_changes) {
       if (!differences.empty())
-        throw Error(ErrorCode::kInvalidArgument, FormatRefusal(differences, state->generations.GetRevision()));
+        throw Error(ErrorCode::kInvalidArgument,
+                    FormatRefusal(differences, state->generations.GetRevision()));
       if (!options.may_append) RefuseAppendedStageRows(study, attributes, output_directory);
     }
     // Readers need the study of the log until a master has accepted the new one.
-    if (const auto stored = LoadIntactStudy(output_directory); stored && FormatStudyAttributes(*stored) == attributes)
+    if (const auto stored = LoadIntactStudy(output_directory);
+        stored && FormatStudyAttributes(*stored) == attributes)
       KeepPreviousTable(output_directory);
     StoreTableUpdate({}, output_directory);
   }
