@@ -14,6 +14,7 @@
 #include "ensemble/protocol/duration_index.h"
 #include "ensemble/protocol/fence_messages.h"
 #include "ensemble/protocol/input_store.h"
+#include "ensemble/protocol/resource_messages.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
 #include "wire/identity.h"
@@ -70,7 +71,9 @@ struct WorkerAttach {
   RangeSet saved_units;      // The latest whose results were acknowledged.
   Duration running_time{};   // Of the running unit.
   uint64_t generation = 0;   // In which that has started, or else of the description.
-  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation)
+  HostDescription host;
+  std::optional<ResourceNeeds> needs;  // Of `units`, or of the unit of another host that it serves.
+  METACOMM_FIELDS(ensemble_hash, units, delivered_units, saved_units, running_time, generation, host, needs)
 };
 
 struct CheckpointReport {
@@ -125,10 +128,19 @@ struct Assignment {
   uint32_t earlier_attempt_count = 0;  // Of the first unit, which have failed or were killed.
   bool presumes_side_effects = false;  // Units have had any.
   uint64_t launch_epoch = 0;           // As in SiteDirective, or 0 before the dispatcher has had one.
-  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects, launch_epoch)
+  std::optional<ResourceNeeds> needs;  // Of each unit. Absent while no unit of the site has had a class.
+  METACOMM_FIELDS(is_urgent, inputs, earlier_attempt_count, presumes_side_effects, launch_epoch, needs)
 };
 
-enum class ReturnReason : uint8_t { kUnstarted, kFailure, kRefusal, kHostFault, kInterruption, kPreemption };
+enum class ReturnReason : uint8_t {
+  kUnstarted,
+  kFailure,
+  kRefusal,
+  kHostFault,
+  kInterruption,
+  kPreemption,
+  kOutOfMemory
+};
 
 // From a worker: units that it will not deliver.
 struct UnitReturn {
@@ -136,7 +148,8 @@ struct UnitReturn {
   ReturnReason reason = ReturnReason::kUnstarted;
   std::string message;
   uint64_t generation = 0;  // In which the units ran. If they were discarded since, the reason is kUnstarted.
-  METACOMM_FIELDS(units, reason, message, generation)
+  uint64_t memory_size = 0;  // With kOutOfMemory: what has not sufficed.
+  METACOMM_FIELDS(units, reason, message, generation, memory_size)
 };
 
 // What a worker needs before its first unit. From the master through the dispatcher. An input is valid only
@@ -247,11 +260,12 @@ struct SiteLoad {
   Duration time_limit{};  // The longest among its hosts, or its latest hosts. Zero before the first.
   std::string warning;
   bool has_unobserved_workers = false;
+  SiteResources resources;
   METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
                   backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
                   input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
                   has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
-                  has_unobserved_workers)
+                  has_unobserved_workers, resources)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -304,10 +318,11 @@ struct SiteReport {
   std::optional<std::vector<LinkReport>> links;
   Duration overdue_time{};  // What the overdue copies among executed_count would have taken.
   std::vector<FenceRequest> fence_requests;
+  std::map<uint64_t, uint64_t> exceeded_memory_sizes;  // By unit, which is returned.
   METACOMM_FIELDS(load, totals, claimed_units, queued_units, dequeued_units, returned_units, generation,
                   failed_units, avoided_units, outlasting_units, refused_units, refusal_messages, attempts,
                   executed_count, execution_time, failure_time, executions, ended_executions, unit_times,
-                  quarantined_workers, links, overdue_time, fence_requests)
+                  quarantined_workers, links, overdue_time, fence_requests, exceeded_memory_sizes)
 };
 
 // From a site that has not heard the master lately, and so sends no reports. Asks for a SiteDirective.
@@ -337,7 +352,8 @@ struct Lease {
   AttemptMap attempts;
   double window_scale = 1;  // The part of its slack that a path's window keeps, as the round's end nears.
   DurationClasses durations;
-  METACOMM_FIELDS(kind, inputs, attempts, window_scale, durations)
+  UnitClasses classes;  // Empty while no unit of the job has had a class.
+  METACOMM_FIELDS(kind, inputs, attempts, window_scale, durations, classes)
 
   // The size that counts toward the window of leases in transit.
   uint64_t GetSize() const;
@@ -370,9 +386,11 @@ struct SiteDirective {
   DurationClasses changed_durations;
   RangeSet unsaved_units;     // Those of finished_units that are withdrawn or have failed.
   uint64_t launch_epoch = 0;  // As in LogState.
+  UnitClasses changed_classes;
+  bool has_classes = false;  // Any unit of the job has had one.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
-                  unsaved_units, launch_epoch)
+                  unsaved_units, launch_epoch, changed_classes, has_classes)
 };
 
 // The master does not know this session.
@@ -435,8 +453,9 @@ struct LeaseMirror {
   std::vector<ProcessId> ended_workers;
   DeathCounter deaths;                   // Its id is 0 if it has not changed.
   std::optional<SiteSteering> steering;  // If it has changed.
+  UnitClasses classes;                   // Those that have changed.
   METACOMM_FIELDS(is_snapshot, changed_units, units_by_state, inputs, attempts, ensemble_hash, ended_workers,
-                  deaths, steering)
+                  deaths, steering, classes)
 };
 
 // From a gateway to its site's dispatcher. One InputCopy answers it, with the first few of `units`, or none.
@@ -492,14 +511,15 @@ struct EnsembleEnd {
 };
 
 // The index of an alternative is its tag on the wire: append only.
-using Message = std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement,
-                             CommitCheck, WorkerAttach, WorkerProgress, Assignment, UnitReturn,
-                             EnsembleDescription, SiteHello, SiteReport, WorkerStop, DirectiveRequest, Lease,
-                             SiteDirective, SessionRejection, SiteEnvelope, GatewayState, LeaseMirror,
-                             BacklogUpdate, EnsembleEnd, MasterCheck, MasterEpoch, AdmissionRequest,
-                             AdmissionVerdict, InputCopyRequest, InputCopy, SharedChunkRequest, SharedChunk,
-                             CommitNotice, CheckpointQuery, CheckpointOffer, CheckpointDiscard,
-                             ContextAnnouncement, ContextTask, ContextResult, ProgressRequest, FenceGrant>;
+using Message =
+    std::variant<TypeDefinition, Results, CreditRequest, CreditGrant, BatchAcknowledgement, CommitCheck,
+                 WorkerAttach, WorkerProgress, Assignment, UnitReturn, EnsembleDescription, SiteHello,
+                 SiteReport, WorkerStop, DirectiveRequest, Lease, SiteDirective, SessionRejection,
+                 SiteEnvelope, GatewayState, LeaseMirror, BacklogUpdate, EnsembleEnd, MasterCheck,
+                 MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
+                 SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
+                 CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest,
+                 FenceGrant, NodeInvitation>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/checksum.h"
+
 namespace metacomm {
 namespace {
 
@@ -54,6 +56,7 @@ SiteDispatcher::SiteDispatcher(const ProcessContext& context, uint64_t term, Sit
   if (steering.is_paused) resume_time_ = TimePoint::max();
   directive_.excluded_hosts = steering.excluded_hosts;
   directive_.has_side_effects = steering.has_side_effects;
+  state_.IndexQueue();
   state_.SetState(state_.GetHeldUnits(), kStarted);
   state_.SetState(state_.leases()[kUnaccounted], kStarted);
   state_.SetState(state_.leases()[kUnconfirmed], kRetry);
@@ -65,20 +68,39 @@ void SiteDispatcher::HandleWorkerMessage(uint64_t connection, const ClientIdenti
                                          const Message& message, TimePoint now) {
   // Without a record, the message was meant for an earlier dispatcher on this gateway.
   Worker* worker = pool_.FindWorker(connection);
+  is_pass_due_ = true;
   if (const auto* attach = std::get_if<WorkerAttach>(&message)) {
     HandleAttach(pool_.AttachWorker(connection, identity), *attach, now);
   } else if (const auto* progress = std::get_if<WorkerProgress>(&message)) {
     if (worker != nullptr) HandleProgress(*worker, *progress, now);
   } else if (const auto* unit_return = std::get_if<UnitReturn>(&message)) {
     if (worker != nullptr) HandleReturn(*worker, *unit_return, now);
+  } else if (const auto* invitation = std::get_if<NodeInvitation>(&message)) {
+    if (worker != nullptr) ForwardInvitation(*worker, *invitation);
   } else {
     ThrowUnexpectedMessage(message, "a worker");
+  }
+}
+
+void SiteDispatcher::ForwardInvitation(const Worker& leader, const NodeInvitation& invitation) {
+  for (auto& [id, worker] : pool_.workers()) {
+    if (worker.leader != leader.id || worker.assignment_time != leader.assignment_time ||
+        !worker.connection || std::exchange(worker.is_invited, true))
+      continue;
+    worker.requested_count = 0;
+    environment_.Send(*worker.connection, TrafficClass::kBulk, invitation);
   }
 }
 
 // The workers know what they have done since this gateway's mirror was last current.
 void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, TimePoint now) {
   worker.units = attach.units;
+  worker.host_description = attach.host;
+  if (attach.host.id == 0) worker.host_description.id = ComputeChecksum(AsBytes(worker.host));
+  worker.needs = attach.needs;
+  worker.is_invited = attach.needs && attach.units.empty();
+  worker.leader = worker.is_invited ? std::optional(ProcessId()) : std::nullopt;
+  have_hosts_changed_ = true;
   worker.discarded_units = state_.ensemble().SelectDiscardedUnits(attach.units, attach.generation);
   // It ignores a WorkerStop while it follows another dispatcher. If it drains, it reports that again.
   worker.is_draining = false;
@@ -117,6 +139,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
     if (progress.executed_count == 1 && report.unit_times.size() < kMaxUnitTimeCount)
       report.unit_times[progress.latest_unit] = progress.execution_time;
     failures_.RecordSuccess(worker);
+    packer_.RecordSuccesses(worker, progress.executed_count, progress.execution_time);
     worker.is_running_canary = false;
     // A short canary answers sooner.
     if (state_.inputs().units().Contains(progress.latest_unit) &&
@@ -136,6 +159,7 @@ void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progre
   for (const CheckpointReport& checkpoint : progress.checkpoints)
     failures_.HandleCheckpoint(worker, checkpoint, now);
   if (failures_.has_checkpoints()) selector_.RecordCheckpoints();
+  if (progress.requested_count > 0 && std::exchange(worker.is_invited, false)) worker.leader.reset();
   pool_.AddRequest(worker, progress.requested_count);
   is_check_due_ = is_check_due_ || (worker.units.empty() && state_.leases()[kQueued].empty());
 }
@@ -160,6 +184,11 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
       state_.SetState(units.Intersect(worker.copied_units).Intersect(state_.GetWaitingUnits()), kCopy);
   } else if (unit_return.reason == ReturnReason::kPreemption) {
     failures_.RecordPreemption(worker, units.front(), now);
+  } else if (unit_return.reason == ReturnReason::kOutOfMemory) {
+    // The master knows the largest host.
+    if (worker.is_running_canary) state_.SetCanary(std::nullopt);
+    state_.SetState(state_.SelectUnfinished(units), kReturning);
+    session_.pending_report().exceeded_memory_sizes[units.front()] = unit_return.memory_size;
   } else if (unit_return.reason == ReturnReason::kRefusal) {
     if (worker.is_running_canary) state_.SetCanary(std::nullopt);
     state_.SetState(state_.SelectUnfinished(units), kRefused);
@@ -174,6 +203,7 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
 void SiteDispatcher::HandleWorkerDeath(const ProcessId& id, const std::optional<ExitNotice>& notice,
                                        TimePoint now) {
   Worker* worker = pool_.FindWorker(id);
+  is_pass_due_ = true;
   const bool is_announced = notice && (notice->is_requested || notice->is_finished);
   if (worker == nullptr) {
     // It died with an earlier dispatcher, or while that was silent. ReissueUnaccountedUnits finds its units.
@@ -234,6 +264,7 @@ void SiteDispatcher::ClaimUnits(const RangeSet& units) {
 }
 
 void SiteDispatcher::HandleBacklogUpdate(const BacklogUpdate& update) {
+  is_pass_due_ = true;
   window_.RecordDelivery(update.removed_size);
   session_.totals().duplicate_count += static_cast<int64_t>(update.duplicate_count);
   ClaimUnits(update.added_units.Subtract(update.removed_units));
@@ -324,6 +355,7 @@ void SiteDispatcher::ResetSession(bool has_path, TimePoint now) {
 void SiteDispatcher::HandleMasterMessage(const SessionId& session, Message message, TimePoint now) {
   is_check_due_ = is_check_due_ || !session_.IsMasterResponsive(now);
   if (!session_.AcceptMessage(session, now)) return;
+  is_pass_due_ = true;
   std::visit(Overloaded{
                  [&](EnsembleDescription& ensemble) { HandleDescription(std::move(ensemble), now); },
                  [&](const Lease& lease) { HandleLease(lease); },
@@ -369,6 +401,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   const RangeSet units = GetUnits(lease.inputs);
   window_.SetScale(lease.window_scale);
   state_.AddInputs(lease.inputs);
+  if (!lease.classes.empty()) state_.SetClasses(lease.classes);
   if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
   selector_.SetDurations(lease.durations);
   const RangeSet new_units = units.Subtract(state_.leases().units());
@@ -395,6 +428,8 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
     unsaved_units_ = unsaved_units_.Intersect(pool_.GetAssignedUnits());
   }
   state_.RemoveLease(directive.finished_units);
+  is_check_due_ = is_check_due_ || directive.has_classes > state_.has_classes();
+  if (directive.has_classes) state_.SetClasses(std::exchange(directive.changed_classes, {}));
   // A dead worker's unit does not cross a link, which may be cut, while a restarted worker can take it. The
   // master repeats the recall.
   if (now < reissue_time_ + timings_.restart_time) {
@@ -432,6 +467,24 @@ uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   return window_.CountStartableUnits(load_, state_.GetBacklogSize(), session_.round_trip_time());
 }
 
+TimePoint SiteDispatcher::ServeWorkers(bool is_check, TimePoint now) {
+  if (!state_.has_classes()) {
+    if (now >= resume_time_)
+      pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
+    return TimePoint::max();
+  }
+  pool_.ClearRequestOrder();
+  if (!is_check && (!is_pass_due_ || now < next_pass_time_))
+    return is_pass_due_ ? next_pass_time_ : TimePoint::max();
+  is_pass_due_ = false;
+  if (now < resume_time_) {
+    if (is_check) packer_.SurveyHosts();
+  } else {
+    next_pass_time_ = now + packer_.PlaceUnits(CountStartableUnits(now), now >= prefetch_deadline_, now);
+  }
+  return TimePoint::max();
+}
+
 // Returns whether units remain to be assigned.
 bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const auto& leases = state_.leases();
@@ -439,7 +492,11 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
   const uint64_t startable_count =
       leases[state].empty() || (state == kCopy && now < prefetch_deadline_) ? 0 : CountStartableUnits(now);
   if (startable_count == 0 && leases[kReissued].empty() && leases[kRetry].empty()) return false;
-  if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker) || AssignRetry(worker, now)) return true;
+  if (!pool_.IsAvailable(worker) || pool_.IsOpen(*worker.breaker)) return true;
+  if (const std::optional<uint64_t> unit_id = selector_.SelectRetry(worker, now)) {
+    AssignRetry(worker, *unit_id, now);
+    return true;
+  }
   // A copy may take as long as its late original, so the canary confirms the worker's failures first. The
   // units that it still has may also fail.
   if (state == kCopy && leases[kReissued].empty() && state_.canary() &&
@@ -449,42 +506,53 @@ bool SiteDispatcher::AssignNextUnits(Worker& worker, TimePoint now) {
     // Near the end of the queue, no worker takes more than its share.
     const uint64_t count =
         std::clamp<uint64_t>(leases[source].size() / pool_.workers().size(), 1, worker.requested_count);
-    const RangeSet units = environment_.LimitInputSize(selector_.SelectUnits(
-        worker, source, source == kReissued ? count : std::min(count, startable_count), now));
+    RangeSet units = selector_.SelectUnits(
+        worker, source, source == kReissued ? count : std::min(count, startable_count), now);
     if (units.empty()) continue;
-    AssignUnits(worker, units, source == kReissued, now);
-    if (source != kCopy && worker.units.size() > 1)
-      prefetch_deadline_ = now + timings_.GetPrefetchReturnTime();
-    if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
-      worker.copied_units = units;
-    is_check_due_ = is_check_due_ || leases[kQueued].empty();
+    StartUnits(worker, std::move(units), source, now);
     return true;
   }
   if (startable_count > 0 && worker.units.empty()) ReleaseWorker(worker);
   return true;
 }
 
-// Returns whether the worker has got a unit, or is restarted for one.
-bool SiteDispatcher::AssignRetry(Worker& worker, TimePoint now) {
-  const std::optional<uint64_t> unit_id = selector_.SelectRetry(worker, now);
-  if (!unit_id) return false;
-  const AttemptRecord& record = state_.GetAttempts(*unit_id);
+// With the source kStarted, the unit is a health check.
+uint64_t SiteDispatcher::StartUnits(Worker& worker, RangeSet units, UnitState source, TimePoint now) {
+  if (source == kCopy && state_.canary() && !worker.breaker->unconfirmed_failures.empty()) return 0;
+  if (source == kRetry) {
+    AssignRetry(worker, units.front(), now);
+  } else if (source == kStarted) {
+    AssignUnits(worker, units, false, now);
+  } else {
+    units = environment_.LimitInputSize(std::move(units));
+    AssignUnits(worker, units, source == kReissued, now);
+    if (source != kCopy && worker.units.size() > 1)
+      prefetch_deadline_ = now + timings_.GetPrefetchReturnTime();
+    if (source == kCopy && state_.GetAttempts(units.front()).preemption_count < kInterruptionsPerMove)
+      worker.copied_units = units;
+    is_check_due_ = is_check_due_ || state_.leases()[kQueued].empty();
+  }
+  return worker.requested_count == 0 ? units.size() : 0;
+}
+
+// The worker gets the unit, or is restarted for it.
+void SiteDispatcher::AssignRetry(Worker& worker, uint64_t unit_id, TimePoint now) {
+  const AttemptRecord& record = state_.GetAttempts(unit_id);
   // The last attempt needs another process, unless a health check has shown that bad units are common.
-  if (worker.failed_units.Contains(*unit_id) && record.failure_count > 0 &&
+  if (worker.failed_units.Contains(unit_id) && record.failure_count > 0 &&
       record.failure_count + 1 == context_.job.max_attempts && directive_.confirms_failures &&
       worker.breaker->threshold == kBreakerThreshold) {
     StopWorker(worker);
   } else {
-    AssignUnits(worker, RangeSet::Of(*unit_id), true, now);
+    AssignUnits(worker, RangeSet::Of(unit_id), true, now);
   }
-  return true;
 }
 
 // An idle worker runs a health check if its breaker is open, or if failures await its success.
 void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
   const CircuitBreaker& breaker = *worker.breaker;
   const bool is_open = pool_.IsOpen(breaker);
-  if (worker.requested_count == 0 || (!is_open && breaker.unconfirmed_failures.empty())) return;
+  if (!worker.IsIdle() || (!is_open && breaker.unconfirmed_failures.empty())) return;
   if (now < std::max(resume_time_, breaker.next_check_time)) return;
   std::optional<RangeSet> units =
       is_open ? selector_.SelectHealthCheck(breaker, session_.IsMasterResponsive(now), now) : RangeSet();
@@ -495,7 +563,9 @@ void SiteDispatcher::AssignHealthCheck(Worker& worker, TimePoint now) {
     // Already now, so that the master hears of it before it counts the result.
     --session_.totals().duplicate_count;
   }
-  if (!units->empty()) AssignUnits(worker, *units, false, now);
+  if (units->empty()) return;
+  if (!state_.has_classes()) return AssignUnits(worker, *units, false, now);
+  if (!packer_.PlaceHealthCheck(worker, units->front(), now)) EndCanaryWithoutResult(worker);
 }
 
 void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now) {
@@ -520,9 +590,12 @@ void SiteDispatcher::AssignUnits(Worker& worker, const RangeSet& units, bool is_
   load_.assigned_count += units.size();
   state_.SetState(units.Intersect(state_.leases().units()), kStarted);
   const AttemptRecord& attempts = state_.GetAttempts(units.front());
-  Assignment assignment{is_urgent, state_.inputs().Select(units),
-                        attempts.failure_count + attempts.loss_count, directive_.has_side_effects,
-                        directive_.launch_epoch};
+  Assignment assignment{is_urgent,
+                        state_.inputs().Select(units),
+                        attempts.failure_count + attempts.loss_count,
+                        directive_.has_side_effects,
+                        directive_.launch_epoch,
+                        worker.needs};
   if (is_urgent && std::ranges::any_of(assignment.inputs, [](const InputBlock& block) {
         return block.is_placeholder || block.payload.size() > kMaxPromptInputSize;
       }))
@@ -581,9 +654,9 @@ void SiteDispatcher::CheckForHang(Worker& worker, TimePoint now) {
   const Duration age = now - worker.start_time;
   if (age < timings_.silence_timeout || worker.hang_check_id == worker.execution_id) return;
   const auto loss_count = static_cast<int>(state_.GetAttempts(worker.units.front()).loss_count);
-  const double seconds =
-      std::max(selector_.PredictSeconds(worker.units.front()), ToSeconds(directive_.unit_time)) *
-      directive_.durations.max_ratio;
+  const double seconds = std::max({selector_.PredictSeconds(worker.units.front()),
+                                   ToSeconds(directive_.unit_time), worker.predicted_seconds}) *
+                         directive_.durations.max_ratio;
   if (ToSeconds(age) < std::ldexp(2 * seconds + ToSeconds(timings_.silence_timeout), loss_count)) return;
   worker.hang_check_id = worker.execution_id;
   StopWorker(worker, {.idle_timeout = age / 2});
@@ -598,7 +671,8 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
   }
   if (!pool_.IsAvailable(worker)) return;
   if (worker.units.empty()) {
-    if (worker.IsIdle() && selector_.IsTooLateForAnyUnit(worker, now)) return ReleaseWorker(worker);
+    if (worker.IsIdle() && !state_.has_classes() && selector_.IsTooLateForAnyUnit(worker, now))
+      return ReleaseWorker(worker);
     return AssignHealthCheck(worker, now);
   }
   if (directive_.has_side_effects) CheckForHang(worker, now);
@@ -623,7 +697,7 @@ void SiteDispatcher::CheckWorker(Worker& worker, TimePoint now) {
 TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   const uint64_t backlog_size = state_.GetBacklogSize();
   window_.UpdatePath(backlog_size, session_.round_trip_time(), now);
-  if (now >= resume_time_) pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
+  const TimePoint pass_time = ServeWorkers(false, now);
   // A check visits every worker, which takes longer for each once they exceed the processor's cache.
   const size_t worker_count = pool_.workers().size();
   const Duration min_interval =
@@ -634,9 +708,12 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
       std::clamp(kIdleCheckFactor * min_interval, timings_.report_interval,
                  std::max(timings_.heartbeat_interval / 2, session_.GetHeartbeatTime() - check_time_));
   const TimePoint due_time = check_time_ + (is_check_due_ ? min_interval : interval);
-  if (now < due_time) return due_time;
+  if (now < due_time) return std::min(due_time, pass_time);
+  const auto busy_count =
+      std::max<uint32_t>(load_.running_count, load_.resources.used.core_count /
+                                                  context_.job.sites[context_.site].cores_per_worker);
   session_.totals().idle_seconds +=
-      (load_.worker_count - std::min(load_.running_count, load_.worker_count)) * ToSeconds(now - check_time_);
+      (load_.worker_count - std::min(busy_count, load_.worker_count)) * ToSeconds(now - check_time_);
   is_check_due_ = false;
   if (now >= accounting_time_ + settling_time_) ReissueUnaccountedUnits(now);
   selector_.PruneDurations();
@@ -644,11 +721,13 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   failures_.ResolveOverdueFailures(now);
   // A host that is killed at its time limit sends no notice.
   for (const ProcessId& id : pool_.ListExpiredWorkers(now)) HandleWorkerDeath(id, std::nullopt, now);
+  if (state_.has_classes()) ServeWorkers(true, now);
   for (auto& [id, worker] : pool_.workers()) CheckWorker(worker, now);
   StopCopiesIfStarving(now);
 
   check_time_ = now;
   const Duration backlog_delay = window_.JudgeBacklog(backlog_size, !session_.IsMasterResponsive(now), now);
+  const uint32_t previous_usable_count = load_.usable_count;
   load_ = {.backlog_count = state_.GetBacklogCount(),
            .backlog_size = backlog_size,
            .backlog_delay = backlog_delay,
@@ -664,8 +743,15 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .has_checkpoints = failures_.has_checkpoints(),
            .time_limit = load_.time_limit,
            .warning = failures_.GetWarning(now),
-           .has_unobserved_workers = has_unobserved_workers_};
+           .has_unobserved_workers = has_unobserved_workers_,
+           .resources = std::move(load_.resources)};
   pool_.CountWorkers(load_);
+  if (state_.has_classes()) {
+    load_.resources = packer_.DescribeResources();
+    load_.idle_count = packer_.CountIdleWorkers();
+  } else if (std::exchange(have_hosts_changed_, false) || load_.usable_count != previous_usable_count) {
+    load_.resources.hosts = pool_.CountHosts();
+  }
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;
   if (load_.usable_count > 0) usable_worker_time_ = now;
@@ -677,9 +763,8 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
       std::clamp<Duration>(2 * directive_.unit_time, timings_.jitter_allowance, 1min);
   session_.SendReport(load_, reports_all ? timings_.report_interval : overdue_age, now);
   const bool has_urgent_units = !state_.leases()[kRetry].empty() || !state_.leases()[kReissued].empty();
-  if (has_urgent_units && now >= resume_time_)
-    pool_.ServeRequests([&](Worker& worker) { return AssignNextUnits(worker, now); });
-  return now + interval;
+  is_pass_due_ = is_pass_due_ || has_urgent_units;
+  return std::min(now + interval, has_urgent_units ? ServeWorkers(false, now) : TimePoint::max());
 }
 
 }  // namespace metacomm

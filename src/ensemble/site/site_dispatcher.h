@@ -1,8 +1,8 @@
 #pragma once
 
 #include "ensemble/site/failure_tracker.h"
+#include "ensemble/site/host_packer.h"
 #include "ensemble/site/result_window.h"
-#include "ensemble/site/unit_selector.h"
 
 namespace metacomm {
 
@@ -12,13 +12,13 @@ enum class WorkerActivity : uint8_t { kIdle, kRunningCopy, kBusy, kExcluded };
 // Hands a site's leased units to its workers and re-issues them, with or without contact to the master
 // (docs/internals/scheduling.md). One gateway of a
 // site has a dispatcher; a new one starts from the mirrored SiteState. `now` is the process's running time.
-class SiteDispatcher : private FailureTracker::Environment {
+class SiteDispatcher : private FailureTracker::Environment, private HostPacker::Environment {
  public:
   SiteDispatcher(const ProcessContext& context, uint64_t term, SiteState& state,
                  DispatcherEnvironment& environment, MasterSession::SendFunction send_to_master,
                  TimePoint now, const SchedulerTimings& timings = {});
 
-  // Handles WorkerAttach, WorkerProgress and UnitReturn.
+  // Handles WorkerAttach, WorkerProgress, UnitReturn and NodeInvitation.
   void HandleWorkerMessage(uint64_t connection, const ClientIdentity& identity, const Message& message,
                            TimePoint now);
   void HandleWorkerDisconnected(uint64_t connection, TimePoint now) { pool_.DetachWorker(connection, now); }
@@ -57,6 +57,7 @@ class SiteDispatcher : private FailureTracker::Environment {
   // Returns whether `worker` was running the canary.
   bool EndCanaryWithoutResult(Worker& worker);
   void HandleReturn(Worker& worker, const UnitReturn& unit_return, TimePoint now);
+  void ForwardInvitation(const Worker& leader, const NodeInvitation& invitation);
   void HandleDescription(EnsembleDescription ensemble, TimePoint now);
   void HandleFenceRequest(Worker& worker, const FenceRequest& request);
   void HandleFenceGrant(const FenceGrant& grant);
@@ -71,12 +72,15 @@ class SiteDispatcher : private FailureTracker::Environment {
   void ReturnLongUnits();
 
   uint64_t CountStartableUnits(TimePoint now) const;
+  // Returns when to call it again, at the latest.
+  TimePoint ServeWorkers(bool is_check, TimePoint now);
   bool AssignNextUnits(Worker& worker, TimePoint now);
-  bool AssignRetry(Worker& worker, TimePoint now);
+  uint64_t StartUnits(Worker& worker, RangeSet units, UnitState source, TimePoint now) override;
+  void AssignRetry(Worker& worker, uint64_t unit_id, TimePoint now);
   void AssignHealthCheck(Worker& worker, TimePoint now);
   void AssignUnits(Worker& worker, const RangeSet& units, bool is_urgent, TimePoint now);
   void StopWorker(Worker& worker, const WorkerStop& stop = {});
-  void ReleaseWorker(Worker& worker);
+  void ReleaseWorker(Worker& worker) override;
   void StopCopiesIfStarving(TimePoint now);
   bool IsRunningStoppableCopy(const Worker& worker) const {
     return !directive_.has_side_effects && !worker.units.empty() &&
@@ -99,6 +103,12 @@ class SiteDispatcher : private FailureTracker::Environment {
   ResultWindow window_{directive_, timings_};
   UnitSelector selector_{timings_, directive_, load_, state_, pool_};
   FailureTracker failures_{context_.job, timings_, directive_, load_, state_, pool_, session_, *this};
+  HostPacker packer_{
+      context_.job.sites[context_.site].cores_per_worker, timings_, state_, pool_, selector_, *this};
+  // With classes: whether anything may start that could not at the latest pass, and when the next may begin.
+  bool is_pass_due_ = true;
+  TimePoint next_pass_time_;
+  bool have_hosts_changed_ = true;
 
   TimePoint check_time_, accounting_time_;
   TimePoint first_session_time_;

@@ -20,7 +20,7 @@ struct StopCounter : DispatcherEnvironment {
 class SiteDispatcherTest : public testing::Test {
  protected:
   explicit SiteDispatcherTest(Duration reissue_timeout = 60s)
-      : context_{.job = {.reissue_timeout = reissue_timeout}} {
+      : context_{.job = {.reissue_timeout = reissue_timeout, .sites = {{}}}} {
     dispatcher_.ResetSession(true, now_);
   }
 

@@ -45,6 +45,7 @@ void SiteInputs::RecoverInputs(FileSystem& file_system) {
     state_.mutable_inputs().AddSpooled(recovery->units);
     state_.SetState(recovery->units, UnitState::kQueued);
     RecoverProgress(file_system);
+    RecoverClasses(file_system);
   }
   FollowEnsemble();
 }
@@ -75,6 +76,26 @@ void SiteInputs::StoreProgress(TimePoint now) {
   stored_progress_ = std::move(progress);
   environment_.RunStorageTask([this, body = Serialize(stored_progress_)](FileSystem& file_system) {
     ReplaceCheckedRecord(file_system, progress_path_, run_id_, body);
+    return std::function<void()>();
+  });
+}
+
+// A unit that was leased after the latest write has no class here, and goes back to the master.
+void SiteInputs::RecoverClasses(FileSystem& file_system) {
+  const std::optional<SharedBytes> body =
+      ReadCheckedRecord(file_system, progress_path_ + "-classes", 0, run_id_);
+  if (!body) return;
+  state_.SetClasses(Deserialize<UnitClasses>(*body));
+  state_.RemoveLease(state_.leases().units().Subtract(state_.classes().units()));
+}
+
+void SiteInputs::StoreClasses(TimePoint now) {
+  if (now < next_class_time_ || stored_class_version_ == state_.class_version()) return;
+  next_class_time_ = now + 1s + state_.classes().range_count() * 10us;
+  stored_class_version_ = state_.class_version();
+  environment_.RunStorageTask([this, body = Serialize(state_.classes().SplitUnits(state_.leases().units()))](
+                                  FileSystem& file_system) {
+    ReplaceCheckedRecord(file_system, progress_path_ + "-classes", run_id_, body);
     return std::function<void()>();
   });
 }
@@ -139,6 +160,7 @@ void SiteInputs::StoreSteering() {
 void SiteInputs::UpdateSpool(bool has_master, TimePoint now) {
   spool_.CheckReadTimeout(has_master, now);
   shared_files_.CheckReadTimeout(now);
+  StoreClasses(now);
   spool_.UpdateFiles(state_.ensemble(), state_.SubtractHeld(state_.leases().units()), now);
   // Each worker has a unit whatever their size. The master sends such an input again if it is needed.
   if (spool_.is_full() && state_.inputs().resident_size() > InputSpool::kMemoryCapacity)
@@ -196,12 +218,14 @@ void SiteInputs::Send(const Peer& peer, TrafficClass traffic_class, const Messag
   const auto* assignment = std::get_if<Assignment>(&message);
   if (assignment == nullptr || !HasPlaceholder(assignment->inputs))
     return environment_.Send(peer, traffic_class, message);
-  spool_.LoadInputs(assignment->inputs, [this, peer, traffic_class, is_urgent = assignment->is_urgent,
-                                         attempt_count = assignment->earlier_attempt_count](
-                                            std::vector<InputBlock> inputs, const RangeSet& lost_units) {
-    environment_.Send(peer, traffic_class, Assignment{is_urgent, std::move(inputs), attempt_count});
-    if (!lost_units.empty()) lost_assignments_.emplace_back(std::get<uint64_t>(peer), lost_units);
-  });
+  spool_.LoadInputs(assignment->inputs,
+                    [this, peer, traffic_class, loaded = *assignment](std::vector<InputBlock> inputs,
+                                                                      const RangeSet& lost_units) mutable {
+                      loaded.inputs = std::move(inputs);
+                      environment_.Send(peer, traffic_class, std::move(loaded));
+                      if (!lost_units.empty())
+                        lost_assignments_.emplace_back(std::get<uint64_t>(peer), lost_units);
+                    });
 }
 
 }  // namespace metacomm

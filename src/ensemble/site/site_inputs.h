@@ -49,6 +49,8 @@ class SiteInputs : public DispatcherEnvironment {
 
   void RecoverProgress(FileSystem& file_system);
   void StoreProgress(TimePoint now);
+  void RecoverClasses(FileSystem& file_system);
+  void StoreClasses(TimePoint now);
   void FollowEnsemble();
   void StoreSteering();
   void RequestMissingInputs();
@@ -60,7 +62,8 @@ class SiteInputs : public DispatcherEnvironment {
   const uint64_t steering_key_;  // A new launch may have other settings.
   std::optional<SiteSteering> stored_steering_;
   StoredProgress stored_progress_;
-  TimePoint next_progress_time_;
+  TimePoint next_progress_time_, next_class_time_;
+  uint64_t stored_class_version_ = 0;
   SiteState& state_;
   GatewayEnvironment& environment_;
   ReturnFunction return_units_;

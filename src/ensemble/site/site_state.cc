@@ -38,14 +38,37 @@ void SiteState::SetState(RangeSet units, UnitState state) {
   if (units.empty()) return;
   pending_mirror_.changed_units.Insert(units);
   leases_.SetState(units, state);
+  if (has_classes_ && state == kQueued) {
+    queued_classes_.SetClasses(classes_.SplitUnits(units));
+  } else {
+    queued_classes_.Erase(units);
+  }
   if (state >= kStarted) return;
   units.Erase(inputs_.units());
-  if (!units.empty()) leases_.SetState(units, kReturning);
+  if (units.empty()) return;
+  leases_.SetState(units, kReturning);
+  queued_classes_.Erase(units);
+}
+
+void SiteState::SetClasses(const UnitClasses& classes) {
+  if (!std::exchange(has_classes_, true)) IndexQueue();
+  classes_.SetClasses(classes);
+  for (const auto& [unit_class, units] : classes) {
+    queued_classes_.SetClass(units.Intersect(leases_[kQueued]), unit_class);
+    unmirrored_class_units_.Insert(units);
+    ++class_version_;
+  }
+}
+
+void SiteState::IndexQueue() {
+  queued_classes_ = {};
+  if (has_classes_) queued_classes_.SetClasses(classes_.SplitUnits(leases_[kQueued]));
 }
 
 void SiteState::RemoveLease(const RangeSet& units) {
   const RangeSet leased_units = units.Intersect(leases_.units());
   leases_.Erase(leased_units);
+  queued_classes_.Erase(leased_units);
   pending_mirror_.changed_units.Insert(leased_units);
 }
 
@@ -89,10 +112,11 @@ void SiteState::RecordWorkerEnd(const ProcessId& worker, bool is_death) {
 
 std::optional<LeaseMirror> SiteState::TakeMirrorUpdate() {
   if (pending_mirror_.changed_units.empty() && pending_mirror_.attempts.empty() &&
-      pending_mirror_.ended_workers.empty() && !pending_mirror_.steering)
+      pending_mirror_.ended_workers.empty() && !pending_mirror_.steering && unmirrored_class_units_.empty())
     return std::nullopt;
   LeaseMirror mirror = std::exchange(pending_mirror_, {});
   DescribeLeases(mirror.changed_units, mirror);
+  mirror.classes = classes_.SplitUnits(std::exchange(unmirrored_class_units_, {}));
   for (auto& [unit_id, record] : mirror.attempts) record = attempts_[unit_id];
   return mirror;
 }
@@ -103,7 +127,8 @@ std::vector<LeaseMirror> SiteState::GetMirrorSnapshot() const {
                                         .attempts = attempts_,
                                         .ended_workers = {ended_workers_.begin(), ended_workers_.end()},
                                         .deaths = deaths_,
-                                        .steering = steering_}};
+                                        .steering = steering_,
+                                        .classes = classes_.classes()}};
   DescribeLeases(leases_.units(), messages.front());
   size_t size = 0;
   for (InputBlock& block : inputs_.Select(leases_.units().Intersect(inputs_.resident_units()))) {
@@ -120,6 +145,8 @@ void SiteState::ApplyMirror(const LeaseMirror& mirror) {
   pending_mirror_ = {};
   if (mirror.is_snapshot) leases_ = {};
   if (mirror.steering) steering_ = mirror.steering;
+  if (!mirror.classes.empty()) SetClasses(mirror.classes);
+  unmirrored_class_units_ = {};
   if (mirror.deaths.id != 0) {
     if (mirror.is_snapshot) ended_workers_.clear();
     for (const ProcessId& worker : mirror.ended_workers) AddEndedWorker(worker);
@@ -150,6 +177,7 @@ void SiteState::Prune() {
   RangeSet live_units = leases_.units();
   if (canary_) live_units.Insert(*canary_);
   inputs_.Prune(live_units);
+  classes_.Erase(classes_.units().Subtract(live_units));
   std::erase_if(attempts_, [&](const auto& entry) { return !leases_.units().Contains(entry.first); });
 }
 

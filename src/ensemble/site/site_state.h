@@ -33,6 +33,10 @@ class SiteState {
   // returned instead.
   void SetState(RangeSet units, UnitState state);
   void RemoveLease(const RangeSet& units);
+  // From the first call on, has_classes is true. Every gateway also calls it for its stored classes.
+  void SetClasses(const UnitClasses& classes);
+  // Makes queued_classes valid after changes by ApplyMirror.
+  void IndexQueue();
   AttemptRecord& ModifyAttempts(uint64_t unit_id);
   void ClearAttempts(const RangeSet& units);
   // The input of this unit is kept after its lease has ended.
@@ -77,6 +81,12 @@ class SiteState {
 
   const EnsembleDescription& ensemble() const { return ensemble_; }
   const UnitTable<UnitState>& leases() const { return leases_; }
+  bool has_classes() const { return has_classes_; }
+  const UnitClassIndex& classes() const { return classes_; }
+  // Of the units in kQueued, while has_classes.
+  const UnitClassIndex& queued_classes() const { return queued_classes_; }
+  // Changes with each new class of a unit.
+  uint64_t class_version() const { return class_version_; }
   const InputStore& inputs() const { return inputs_; }
   InputStore& mutable_inputs() { return inputs_; }
   const AttemptMap& attempts() const { return attempts_; }
@@ -99,6 +109,10 @@ class SiteState {
 
   EnsembleDescription ensemble_;
   UnitTable<UnitState> leases_;
+  UnitClassIndex classes_, queued_classes_;
+  RangeSet unmirrored_class_units_;
+  bool has_classes_ = false;
+  uint64_t class_version_ = 0;
   InputStore inputs_;
   uint64_t input_capacity_ = uint64_t{96} << 20, shared_size_ = 0, missing_shared_size_ = 0;
   AttemptMap attempts_;

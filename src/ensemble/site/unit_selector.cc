@@ -10,7 +10,9 @@ constexpr Duration kMinCheckpointedTime = 2s;
 // The end of a large allocation leaves thousands of retries, and as many workers whose time is too short.
 constexpr uint32_t kMaxTooLongRetryCount = 16;
 
-RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
+}  // namespace
+
+RangeSet SelectFirstUnits(const RangeSet& units, uint64_t count) {
   RangeSet selection;
   for (auto range = units.ranges().begin(); range != units.ranges().end() && selection.size() < count;
        ++range)
@@ -18,13 +20,15 @@ RangeSet SelectFirst(const RangeSet& units, uint64_t count) {
   return selection;
 }
 
-}  // namespace
-
 using enum UnitState;
 
+std::optional<double> UnitSelector::FindPrediction(uint64_t unit_id) const {
+  const std::optional<double> seconds = durations_.FindSeconds(unit_id);
+  return seconds ? std::optional(*seconds * directive_.durations.site_factor) : std::nullopt;
+}
+
 double UnitSelector::PredictSeconds(uint64_t unit_id) const {
-  if (const auto seconds = durations_.FindSeconds(unit_id))
-    return *seconds * directive_.durations.site_factor;
+  if (const std::optional<double> seconds = FindPrediction(unit_id)) return *seconds;
   return ToSeconds(directive_.durations.is_measured ? directive_.unit_time : latest_unit_time_);
 }
 
@@ -46,7 +50,7 @@ RangeSet UnitSelector::SelectUnits(const Worker& worker, UnitState state, uint64
   };
   if (queue.empty() || count == 0) return {};
   if (RangeSet units = select_longest(directive_.durations.due_seconds); !units.empty()) return units;
-  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirst(queue, count) : select_longest(0);
+  return PredictSeconds(queue.front()) <= max_seconds ? SelectFirstUnits(queue, count) : select_longest(0);
 }
 
 std::optional<uint64_t> UnitSelector::SelectRetry(const Worker& worker, TimePoint now) const {
@@ -81,6 +85,13 @@ std::optional<RangeSet> UnitSelector::SelectHealthCheck(const CircuitBreaker& br
   units = units.TakeLast(1);
   if (!units.empty()) check_unit_id_ = units.front();
   return units;
+}
+
+RangeSet UnitSelector::SelectDueUnits(uint64_t count) {
+  const DurationDirective& durations = directive_.durations;
+  if (!std::isfinite(durations.due_seconds)) return {};
+  return durations_.SelectLongest(state_.leases()[kQueued], durations.due_seconds / durations.site_factor,
+                                  INFINITY, count);
 }
 
 RangeSet UnitSelector::SelectLongUnits() {

@@ -5,6 +5,9 @@
 
 namespace metacomm {
 
+// Returns the `count` lowest of `units`, without a copy of the others.
+RangeSet SelectFirstUnits(const RangeSet& units, uint64_t count);
+
 // Selects the waiting units that a worker runs next: by order, by admission under its host's time limit, and
 // for health checks (docs/internals/scheduling.md). It changes no lease.
 class UnitSelector {
@@ -27,7 +30,11 @@ class UnitSelector {
 
   // Zero before the first success.
   Duration latest_unit_time() const { return latest_unit_time_; }
+  // The first has no value for a unit without a prediction of its own.
+  std::optional<double> FindPrediction(uint64_t unit_id) const;
   double PredictSeconds(uint64_t unit_id) const;
+  // Returns the longest predicted duration that the worker's host will probably not interrupt.
+  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
   // Whether all units are predicted alike, and the worker's host would interrupt them.
   bool IsTooLateForAnyUnit(const Worker& worker, TimePoint now) const {
     return durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now);
@@ -41,13 +48,12 @@ class UnitSelector {
   // nullopt if it should wait.
   std::optional<RangeSet> SelectHealthCheck(const CircuitBreaker& breaker, bool is_master_responsive,
                                             TimePoint now);
+  // Returns the `count` longest queued units that must start before their turn.
+  RangeSet SelectDueUnits(uint64_t count);
   // Returns the queued units that another site would end in time, and this one would not.
   RangeSet SelectLongUnits();
 
  private:
-  // Returns the longest predicted duration that the worker's host will probably not interrupt.
-  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
-
   const SchedulerTimings& timings_;
   const SiteDirective& directive_;
   const SiteLoad& load_;

@@ -111,6 +111,20 @@ void WorkerPool::CountWorkers(SiteLoad& load) {
   for (const auto& [rank, breaker] : breakers_) load.needs_health_check |= IsOpen(breaker);
 }
 
+HostCounts WorkerPool::CountHosts() const {
+  HostCounts hosts;
+  std::unordered_set<uint64_t> host_ids;
+  uint64_t previous_id = 0;
+  for (const auto& [id, worker] : workers_) {
+    const HostDescription& host = worker.host_description;
+    if (host.id == previous_id || host.size.core_count == 0 || !IsAvailable(worker) ||
+        IsOpen(*worker.breaker))
+      continue;
+    if (host_ids.insert(previous_id = host.id).second) ++hosts[host.size];
+  }
+  return hosts;
+}
+
 std::vector<QuarantinedWorkers> WorkerPool::ListQuarantinedWorkers() const {
   std::map<std::string_view, QuarantinedWorkers> hosts;
   for (const auto& [rank, breaker] : breakers_) {

@@ -40,9 +40,18 @@ class WorkerPool {
     std::optional<uint64_t> resumed_unit;  // Started from a checkpoint.
     Duration checkpoint_progress{};        // Of its running unit, at start_time.
 
+    HostDescription host_description;
+    // Of its latest units, if the site has had classes.
+    std::optional<ResourceNeeds> needs;
+    std::optional<DurationGroup> duration_group;
+    double predicted_seconds = 0;
+    // While it holds `needs` for a unit of another host: the worker of that unit, unless that is unknown.
+    std::optional<ProcessId> leader;
+    bool is_invited = false;  // It has got the leader's NodeInvitation.
+
     Duration GetRunningTime(TimePoint now) const { return (connection ? now : detach_time) - start_time; }
     // A worker with no units and no request is held up, for example by its results or by shared files.
-    bool IsIdle() const { return units.empty() && requested_count > 0; }
+    bool IsIdle() const { return units.empty() && requested_count > 0 && !leader; }
   };
 
   // `directive` and `timings` must outlive the pool.
@@ -62,6 +71,8 @@ class WorkerPool {
   void SetStartTime(Worker& worker, TimePoint time);
 
   void AddRequest(Worker& worker, uint32_t count);
+  // For a dispatcher that no longer calls ServeRequests.
+  void ClearRequestOrder() { waiting_.clear(); }
   // Offers each waiting worker, idle ones first, to `serve`, which returns false to stop. A worker waits
   // until its requested_count is cleared.
   template <typename Function>
@@ -87,6 +98,8 @@ class WorkerPool {
 
   // Fills in the counts of workers, and updates those that IsSuitableFor uses.
   void CountWorkers(SiteLoad& load);
+  // The sizes of the hosts that have a usable worker and know their resources.
+  HostCounts CountHosts() const;
   std::vector<QuarantinedWorkers> ListQuarantinedWorkers() const;
   RangeSet GetAssignedUnits() const;
   std::map<ProcessId, Worker>& workers() { return workers_; }

@@ -89,6 +89,8 @@ void WorkerNode::SelectDispatcher() {
   WorkerAttach attach{
       ensemble_.hash, undelivered_units_, {},
       saved_units_,   GetRunningTime(),   running_unit_ ? batch_prototype_.generation : ensemble_.generation};
+  attach.host = environment_.DescribeHost();
+  if (!attach.units.empty() || invitation_) attach.needs = needs_;
   for (const auto& [batch_id, entry] : outbox_.entries()) attach.delivered_units.Insert(entry.units);
   environment_.Send(*dispatcher_, attach);
 }
@@ -133,6 +135,8 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
           [&](Assignment& assignment) {
             if (dispatcher_ != gateway_index) return;
             is_request_pending_ = false;
+            // Its next units may be of any length.
+            if (std::exchange(needs_, assignment.needs) != assignment.needs) unit_seconds_ = 0;
             site_presumes_side_effects_ = assignment.presumes_side_effects;
             launch_epoch_ = std::max(launch_epoch_, assignment.launch_epoch);
             // The site had run out of units, as between rounds, which long batches would share
@@ -171,6 +175,14 @@ void WorkerNode::HandleMessage(uint16_t gateway_index, Message message) {
           [&](const FenceGrant& grant) {
             if (fence_wait_ && fence_wait_->execution_id == grant.execution_id)
               fence_wait_->granted_epoch = std::max(fence_wait_->granted_epoch, grant.epoch);
+          },
+          [&](NodeInvitation& invitation) {
+            if (dispatcher_ != gateway_index) return;
+            is_request_pending_ = false;
+            if (running_unit_ || checked_unit_ || invitation_ || is_draining_) return;
+            needs_ = invitation.needs;
+            invitation_ = std::move(invitation);
+            SetBusy(true);
           },
           [&](const ProgressRequest&) { must_report_ = true; },
           [&](const CreditGrant& grant) {
@@ -288,7 +300,7 @@ uint64_t WorkerNode::EndExecution() {
   }
 }
 
-void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
+void WorkerNode::FailUnit(ReturnReason reason, const std::string& message, uint64_t memory_size) {
   if (!running_unit_) return;
   const uint64_t unit_id = EndExecution();
   CloseBatch();
@@ -297,8 +309,8 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
   if (dispatcher_) {
     // The dispatcher must learn of successes and failures in their order.
     if (progress_.executed_count > 0 || !progress_.checkpoints.empty()) SendProgress();
-    environment_.Send(*dispatcher_,
-                      UnitReturn{RangeSet::Of(unit_id), reason, message, batch_prototype_.generation});
+    environment_.Send(*dispatcher_, UnitReturn{RangeSet::Of(unit_id), reason, message,
+                                               batch_prototype_.generation, memory_size});
   }
   if (reason == ReturnReason::kRefusal) return;
   // If this worker is broken, it must not fail a whole batch.
@@ -306,12 +318,13 @@ void WorkerNode::FailUnit(ReturnReason reason, const std::string& message) {
   ReturnQueuedUnits();
 }
 
-void WorkerNode::AbandonUnit(ReturnReason reason, const std::string& message) {
+void WorkerNode::AbandonUnit(ReturnReason reason, const std::string& message, uint64_t memory_size) {
   CloseBatch();
   if (!running_unit_ || !PresumesSideEffects()) {
-    FailUnit(reason, message);
+    FailUnit(reason, message, memory_size);
   } else {
-    if (!delayed_return_) delayed_return_ = {.reason = reason, .message = message};
+    if (!delayed_return_)
+      delayed_return_ = {.reason = reason, .message = message, .memory_size = memory_size};
     if (outbox_.entries().empty()) SendDelayedReturn();
   }
   BeginDrain();
@@ -321,7 +334,7 @@ void WorkerNode::SendDelayedReturn() {
   const std::optional<UnitReturn> unit_return = std::exchange(delayed_return_, std::nullopt);
   if (!unit_return) return;
   environment_.EndUnitProcesses();
-  FailUnit(unit_return->reason, unit_return->message);
+  FailUnit(unit_return->reason, unit_return->message, unit_return->memory_size);
 }
 
 void WorkerNode::SetResultType(const Type& type) {
@@ -518,7 +531,8 @@ void WorkerNode::Tick(TimePoint now) {
 [[gnu::hot]] uint32_t WorkerNode::GetRequestCount() const {
   if (is_request_pending_ || !CanTakeUnits() || queued_count_ > batch_unit_count_ / 2) return 0;
   if (large_result_ || IsBufferFull()) return 0;
-  if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime)) {
+  if (unit_seconds_ == 0 || unit_seconds_ > ToSeconds(kMaxPrefetchedUnitTime) ||
+      (needs_ && needs_->node_count > 1)) {
     return running_unit_ || queued_count_ > 0 ? 0 : 1;
   }
   const size_t size_limit = 2 * kTargetBatchSize / std::max<size_t>({input_size_, result_size_, 1});

@@ -18,6 +18,7 @@ class WorkerEnvironment {
   virtual Duration MeasureProcessorTime() const { return MeasureProcessTreeTime(); }
   // Precedes the return of an abandoned unit with side effects, whose next attempt may start at once.
   virtual void EndUnitProcesses() {}
+  virtual HostDescription DescribeHost() const { return {}; }
 };
 
 // The protocol of one ensemble worker, without I/O: it requests units from the site's dispatcher, batches
@@ -41,10 +42,10 @@ class WorkerNode {
   bool CanStartUnit() const;
   // These end the running unit, unless it has been returned. FinishUnit may move from `result`.
   void FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size = 0);
-  void FailUnit(ReturnReason reason, const std::string& message);
+  void FailUnit(ReturnReason reason, const std::string& message, uint64_t memory_size = 0);
   // Like FailUnit and BeginDrain, for a unit whose code runs until the process exits. With side effects, the
   // unit is returned only when nothing delays that exit.
-  void AbandonUnit(ReturnReason reason, const std::string& message);
+  void AbandonUnit(ReturnReason reason, const std::string& message, uint64_t memory_size = 0);
   // For the results of the following calls of FinishUnit.
   void SetResultType(const Type& type);
   void SetFenceEpoch(uint32_t epoch) {
@@ -61,6 +62,18 @@ class WorkerNode {
     needs_flush_ = true;
     ReturnQueuedUnits();
     CloseBatch();
+  }
+  // Of the running unit and the queued ones, or of the invitation. See Assignment.
+  const std::optional<ResourceNeeds>& needs() const { return needs_; }
+  // Asks the other hosts of the running unit to join it.
+  void SendInvitation(const NodeInvitation& invitation) {
+    if (dispatcher_) environment_.Send(*dispatcher_, invitation);
+  }
+  // While it has one, the worker is busy.
+  const std::optional<NodeInvitation>& invitation() const { return invitation_; }
+  void EndInvitation() {
+    invitation_.reset();
+    SetBusy(false);
   }
   bool is_draining() const { return is_draining_; }
   bool IsPaused() const { return dispatcher_ && gateways_[*dispatcher_].state.is_paused; }
@@ -189,6 +202,8 @@ class WorkerNode {
     bool is_urgent;
   };
   std::deque<QueuedBlock> queue_;
+  std::optional<ResourceNeeds> needs_;
+  std::optional<NodeInvitation> invitation_;
   uint64_t queued_count_ = 0;
   std::optional<uint64_t> running_unit_, checked_unit_;
   SharedBytes running_payload_;  // Owns the running unit's input.

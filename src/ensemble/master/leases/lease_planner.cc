@@ -71,10 +71,11 @@ struct LeasePlanner::Candidate {
   SiteIndex index;
   SiteForecast forecast;
   RangeSet excluded_units;
-  uint64_t unstarted_count = 0;   // Leased to it.
+  uint64_t unstarted_count = 0;   // Leased to it, and without a class.
+  uint64_t classified_count = 0;  // Likewise, with one.
   uint64_t acceptable_count = 0;  // Of the job's unstarted units.
   uint64_t needed_count = 0;  // With fewer unstarted units, it could be idle before the next lease arrives.
-  uint64_t lease_limit = 0;
+  uint64_t lease_limit = 0, transfer_limit = 0;  // The latter ignores its storage.
   uint64_t share = 0;
   SitePlan plan;
 
@@ -207,6 +208,11 @@ std::vector<LeasePlanner::Candidate> LeasePlanner::ListCandidates(TimePoint now)
     candidate.excluded_units.Insert(site.outlasting_units);
     if (!site.IsActive()) continue;
     candidate.unstarted_count = site.leases.units().size() - site.leases[LeaseState::kStarted].size();
+    if (!classified_units_.empty()) {
+      candidate.classified_count =
+          site.leases.units().Subtract(site.leases[LeaseState::kStarted]).Intersect(classified_units_).size();
+      candidate.unstarted_count -= candidate.classified_count;
+    }
     candidate.needed_count = std::max<uint64_t>(
         candidate.forecast.CountNeededFor(timings_.GetResponseTime(site.load.round_trip_time)),
         site.load.idle_count);
@@ -242,10 +248,27 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
       std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),
                          site.load.usable_count + 1);
   candidate.plan.size_limit = static_cast<uint64_t>(request_size);
+  candidate.transfer_limit =
+      std::min(static_cast<uint64_t>(std::ceil(request_size / unit_size)),
+               std::max<uint64_t>(timings_.report_interval / kStepCount / input_production_time_, 1));
   candidate.lease_limit =
-      std::min({static_cast<uint64_t>(std::ceil(request_size / unit_size)),
-                SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()),
-                std::max<uint64_t>(timings_.report_interval / kStepCount / input_production_time_, 1)});
+      std::min(candidate.transfer_limit,
+               SubtractOrZero(storage_limit + site.load.backlog_count / 2, site.leases.units().size()));
+}
+
+ClassPlanner::SiteEstimate LeasePlanner::EstimateSite(SiteIndex site, TimePoint now,
+                                                      uint64_t& size_limit) const {
+  const SiteRecord& record = sites_[site];
+  const UnitCosts costs = EstimateCosts(site);
+  Candidate candidate{&record, site, SiteForecast(record, costs, timings_, now)};
+  if (record.IsActive()) ApplyInputLimits(candidate);
+  size_limit = candidate.plan.size_limit;
+  return {candidate.forecast.IsResponsive() && !record.is_draining,
+          costs.seconds,
+          costs.durations.site_factor,
+          candidate.forecast.GetPathSeconds(),
+          candidate.transfer_limit,
+          candidate.lease_limit};
 }
 
 // A returned unit goes to a site with a healthy worker, and among equals to one that has not returned it.
@@ -415,6 +438,9 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
     unstarted_units.Insert(candidate.site->leases[LeaseState::kInTransit]);
     unstarted_units.Insert(candidate.site->leases[LeaseState::kQueued]);
   }
+  const RangeSet unstarted_classified_units = unstarted_units.Intersect(classified_units_);
+  unstarted_units.Erase(classified_units_);
+  unleased_units.Erase(classified_units_);
   RangeSet restricted_units;
   for (Candidate& candidate : candidates) {
     candidate.acceptable_count =
@@ -440,7 +466,7 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   if (is_steady_state) ShareAmongIdleWorkers(candidates, unleased_units.size());
   const auto has_had_workers = [](const SiteRecord& site) { return site.max_worker_count > 0; };
   const bool is_only_site = std::ranges::count_if(sites_, has_had_workers) == 1;
-  const Candidate* short_candidate = nullptr;
+  Candidate* short_candidate = nullptr;
   for (Candidate& candidate : candidates) {
     if (candidate.site->IsActive()) ApplyInputLimits(candidate);
 
@@ -469,8 +495,15 @@ std::vector<LeasePlanner::SitePlan> LeasePlanner::PlanLeases(RangeSet unleased_u
   bool is_recalling = false;
   for (Candidate& candidate : candidates) {
     if (short_candidate == nullptr || !candidate.forecast.IsResponsive()) continue;
+    short_candidate->excluded_units.Insert(classified_units_);
     candidate.plan.recalled_units = candidate.SelectExcess(finish_seconds, short_candidate->excluded_units);
     is_recalling = is_recalling || !candidate.plan.recalled_units.empty();
+  }
+  unstarted_units.Insert(unstarted_classified_units);
+  for (Candidate& candidate : candidates) {
+    candidate.unstarted_count += candidate.classified_count;
+    candidate.excluded_units.Erase(classified_units_);
+    candidate.excluded_units.Insert(candidate.site->unfit_units);
   }
   if (!is_recalling) PlanCopies(candidates, noncopyable_units, std::move(unstarted_units), now);
 
@@ -555,6 +588,7 @@ void LeasePlanner::PlanCopies(std::vector<Candidate>& candidates, RangeSet ineli
       // A site works upward, so its last units are the least likely to have been computed.
       const RangeSet copied_units = copy->units.Subtract(candidate.site->refused_units)
                                         .Subtract(candidate.site->outlasting_units)
+                                        .Subtract(candidate.site->unfit_units)
                                         .TakeLast(count);
       copy->units.Erase(copied_units);
       units.Insert(copied_units);

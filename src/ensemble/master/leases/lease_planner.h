@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/master/leases/class_planner.h"
 #include "ensemble/master/leases/site_forecast.h"
 #include "ensemble/master/prediction/duration_predictor.h"
 
@@ -33,6 +34,10 @@ class LeasePlanner {
   // get no copy. `is_steady_state` is whether the program adds a unit for each one that ends.
   std::vector<SitePlan> PlanLeases(RangeSet unleased_units, const RangeSet& noncopyable_units,
                                    Duration autonomy, TimePoint now, bool is_steady_state = false);
+  // Precedes PlanLeases. The ClassPlanner leases and recalls `units`, so they get only copies here.
+  void SetClassifiedUnits(const RangeSet& units) { classified_units_ = units; }
+  // For the ClassPlanner. `size_limit` is as in SitePlan.
+  ClassPlanner::SiteEstimate EstimateSite(SiteIndex site, TimePoint now, uint64_t& size_limit) const;
   UnitCosts EstimateCosts(SiteIndex site) const;
   // As of the latest plan.
   DurationDirective DescribeDurations(SiteIndex site) const;
@@ -87,6 +92,7 @@ class LeasePlanner {
   Duration assumed_unit_time_;                        // Until a unit has ended.
   Duration input_production_time_ = Duration::max();  // Per unit.
   std::vector<CopyGroup> copy_groups_;
+  RangeSet classified_units_;
   double window_scale_ = 1, finish_seconds_ = 0;
   // For the units that have not started, with their predicted durations; and for those that have.
   double work_seconds_ = INFINITY, drain_seconds_ = 0;

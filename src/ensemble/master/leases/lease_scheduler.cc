@@ -67,11 +67,17 @@ void LeaseScheduler::OpenUnits(uint64_t unit_count) {
   RequeueUnits(units);
 }
 
+void LeaseScheduler::SetUnitClass(const RangeSet& units, const UnitClass& unit_class) {
+  classes_.DeclareClass(units, unit_class);
+  has_changed_ = true;
+}
+
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
   SetCurrentGeneration(ensemble_, log_.generations);
   outages_.RecordProgress(round_.start_time = plan_time_);
   attempts_.EraseRecords(units);
   restrictions_.EraseUnits(units);
+  classes_.ReopenUnits(units);
   for (SiteRecord& site : sites_) {
     site.directive.finished_units.Erase(units);
     // The site may still be running them. Its next session claims those, and returns the others.
@@ -131,7 +137,7 @@ void LeaseScheduler::HandleHello(SiteIndex index, uint16_t gateway_index, const 
   site.executions.clear();
   site.canaries = {};
   site.directive_time = {};
-  site.repredicted_units = hello.report.claimed_units;
+  site.repredicted_units = site.reclassified_units = hello.report.claimed_units;
   const RangeSet previous_units = site.leases.units();
   site.leases.SetState(previous_units, kStarted);
   site.leases.Erase(previous_units.Subtract(hello.report.claimed_units));
@@ -163,6 +169,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (site.saved_count > 0 &&
       (!site.empty_backlog_time || site.load.backlog_delay < timings_.jitter_allowance))
     site.empty_backlog_time = now;
+  classes_.RecordHosts(index, now);
   if (report.links) site.links = *report.links;
   if (report.quarantined_workers) site.quarantined_workers = *report.quarantined_workers;
   planner_.RecordExecutions(index, report.executed_count, report.execution_time + report.overdue_time);
@@ -218,6 +225,7 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
     if (counts && !outages_.provisional_units().Contains(unit_id))
       environment_.AppendAttempts(unit_id, *counts);
   }
+  for (const auto& [unit_id, size] : report.exceeded_memory_sizes) RaiseMemory(index, unit_id, size, now);
   outages_.RecordFailedUnits(report.failed_units);
   RangeSet kept_units = restrictions_.RecordReport(index, report).Intersect({0, round_.end_unit});
   // Another site gets a copy of those that this one keeps, if there is one.
@@ -227,6 +235,19 @@ void LeaseScheduler::RecordFailures(SiteIndex index, const SiteReport& report, T
     if (&other != &site) kept_units.Erase(other.leases.units());
   }
   round_.unleased_units.Insert(kept_units);
+}
+
+void LeaseScheduler::RaiseMemory(SiteIndex index, uint64_t unit_id, uint64_t exceeded_size, TimePoint now) {
+  // A copy may have had less than the unit has by now.
+  if (log_.HasOutcome(unit_id) || unit_id >= round_.end_unit ||
+      exceeded_size < classes_.GetClass(unit_id).needs.memory_size)
+    return;
+  if (const uint64_t size = classes_.SelectLargerMemory(unit_id, exceeded_size, now))
+    return classes_.RaiseMemory(unit_id, size);
+  FailUnit({unit_id,
+            fmt::format("killed for lack of memory: it needs more than the {} of the largest host",
+                        DescribeMemory(exceeded_size)),
+            job_.sites[index].name, "", 1});
 }
 
 void LeaseScheduler::ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now) {
@@ -291,6 +312,7 @@ void LeaseScheduler::HandleOutcomes(const RangeSet& units, std::optional<SiteInd
   round_.unleased_units.Erase(units);
   outages_.EraseUnits(units);
   restrictions_.EraseUnits(units);
+  classes_.CloseUnits(units);
   attempts_.EraseRecords(units);
   fences_.EraseRecords(units);
 }
@@ -306,6 +328,7 @@ void LeaseScheduler::RequestInputs(SiteRecord& site, InputRequest request) {
 void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<InputBlock> inputs,
                                   Duration production_time, TimePoint now) {
   for (const auto& [unit_id, features] : request.features) predictor_.AddFeatures(unit_id, features);
+  for (const auto& [unit_class, units] : request.classes) SetUnitClass(units, unit_class);
   if (request.is_preview) {
     previews_.RecordPreview(request.units.size(), production_time);
     for (SiteRecord& site : sites_)
@@ -329,6 +352,8 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   if (units.empty()) return;
   lease.attempts = attempts_.SelectRecords(units);
   lease.durations = predictor_.ListClasses(units);
+  if (classes_.is_used()) lease.classes = classes_.SplitUnits(units);
+  site.reclassified_units.Erase(units);
   SendTransfer(site, std::move(lease), std::move(units), size);
   ConfirmTransfers(site, 0, now);
 }
@@ -390,8 +415,13 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   SiteDirective& directive = site.directive;
   const DurationDirective durations = planner_.DescribeDurations(index);
   const bool is_paused = is_paused_ || site.is_draining;
+  // A directive may overtake a lease with the earlier class.
+  RangeSet reclassified_units = site.reclassified_units.Subtract(site.leases[kInTransit]);
+  site.reclassified_units.Erase(reclassified_units);
+  reclassified_units = classes_.is_used() ? reclassified_units.Intersect(site.leases.units()) : RangeSet();
   // The order must be right before the next units start.
   const bool is_urgent =
+      !reclassified_units.empty() || directive.has_classes != classes_.is_used() ||
       !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
       durations.due_seconds < 0.8 * directive.durations.due_seconds ||
       durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
@@ -417,10 +447,13 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                durations,
                predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
   directive.launch_epoch = log_.launch_epoch;
+  directive.has_classes = classes_.is_used();
+  directive.changed_classes = classes_.SplitUnits(reclassified_units);
   directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
   directive.changed_durations = {};
+  directive.changed_classes = {};
 }
 
 void LeaseScheduler::ProvideCanaries(TimePoint now) {
@@ -434,6 +467,7 @@ void LeaseScheduler::ProvideCanaries(TimePoint now) {
     has_canary = has_canary || plan.has_canary;
     if (plan.units.empty()) continue;
     site.canaries.Insert(plan.units);
+    if (!classes_.FitsSite(classes_.GetClass(plan.units.front()), &site - sites_.data())) continue;
     RequestInputs(site, {.units = plan.units.TakeFirst(1), .kind = LeaseKind::kCanary});
   }
   if (!has_canary) outages_.UpdateConfirmation(now);
@@ -522,17 +556,46 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
     sites_[plan.donor].RecallUnits(plan.recalled_units);
     health_check_units.push_back(std::move(plan.leased_units));
   }
+  planner_.SetClassifiedUnits(classes_.open_classes().units());
   std::vector<LeasePlanner::SitePlan> plans =
-      planner_.PlanLeases(std::move(leasable_units), excluded_units,
+      planner_.PlanLeases(leasable_units, excluded_units,
                           is_starting_ ? Duration::zero() : job_.site_autonomy, now, is_steady_state);
+  if (classes_.is_used()) AddClassPlans(plans, leasable_units, now);
   for (size_t index = 0; index < sites_.size(); ++index) {
     if (!health_check_units[index].empty()) plans[index] = {health_check_units[index]};
   }
   return plans;
 }
 
+void LeaseScheduler::AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, const RangeSet& leasable_units,
+                                   TimePoint now) {
+  std::vector<ClassPlanner::SiteEstimate> estimates(sites_.size());
+  std::vector<uint64_t> size_limits(sites_.size());
+  for (size_t index = 0; index < sites_.size(); ++index)
+    estimates[index] = planner_.EstimateSite(index, now, size_limits[index]);
+  const std::vector<ClassPlanner::SitePlan> class_plans = class_planner_.PlanLeases(
+      leasable_units, estimates, is_starting_ ? Duration::zero() : job_.site_autonomy);
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    LeasePlanner::SitePlan& plan = plans[index];
+    plan.recalled_units.Insert(class_plans[index].recalled_units);
+    const RangeSet& units = class_plans[index].leased_units;
+    if (class_plans[index].lacks_urgent_units || (plan.kind == LeaseKind::kCopy && !units.empty())) {
+      planner_.RecordReturn(plan.leased_units);
+      plan = {.recalled_units = std::move(plan.recalled_units)};
+    }
+    if (units.empty()) continue;
+    // One lease has both, so that the site sees them at once.
+    plan.leased_units.Insert(units);
+    plan.size_limit = 2 * size_limits[index];
+  }
+}
+
 TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
-  size_t worker_count = 0, range_count = round_.unleased_units.ranges().size();
+  // A range of a class costs a plan far less than a class does.
+  const UnitClassIndex& classes = classes_.open_classes();
+  size_t worker_count = 0;
+  size_t range_count =
+      round_.unleased_units.ranges().size() + 4 * classes.classes().size() + classes.range_count() / 16;
   for (const SiteRecord& site : sites_) {
     worker_count += site.load.worker_count;
     range_count += site.leases[kQueued].ranges().size();
@@ -555,6 +618,11 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
   if (is_starting_) EndStartupIfDue(now);
   recent_outcomes_.erase(recent_outcomes_.begin(),
                          recent_outcomes_.lower_bound(now - timings_.jitter_allowance));
+  if (classes_.is_used()) {
+    classes_.UpdateUnfitUnits();
+    for (const UnitFailure& failure : classes_.ListOversizedUnits(round_.unleased_units, now))
+      FailUnit(failure);
+  }
   ProvideCanaries(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());
@@ -582,8 +650,33 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
 std::optional<double> LeaseScheduler::EstimateRemainingSeconds() const {
   if (success_seconds_ == 0) return std::nullopt;
   // The forecasts take each unit for a success.
-  return planner_.EstimateRemainingSeconds((1 + failure_seconds_ / success_seconds_) /
-                                           (1 + failure_count_ / success_count_));
+  const double work_factor =
+      (1 + failure_seconds_ / success_seconds_) / (1 + failure_count_ / success_count_);
+  const std::optional<double> seconds = planner_.EstimateRemainingSeconds(work_factor);
+  return seconds ? std::max(seconds, {work_factor * class_planner_.remaining_seconds()}) : std::nullopt;
+}
+
+uint64_t LeaseScheduler::CountStartableUnits(SiteIndex site) const {
+  if (is_paused_ || sites_[site].is_draining) return 0;
+  if (!classes_.is_used()) return stalls_.CountStartableUnits(site);
+  // A batch site sizes its allocations by this, so it counts in workers.
+  uint64_t core_count = 0;
+  for (const WaitingUnits& units : ListWaitingUnits(site))
+    core_count += units.unit_count * units.host_count * units.amounts.core_count;
+  const uint32_t cores_per_worker = job_.sites[site].cores_per_worker;
+  return (core_count + cores_per_worker - 1) / cores_per_worker;
+}
+
+std::vector<WaitingUnits> LeaseScheduler::ListWaitingUnits(SiteIndex site) const {
+  if (!classes_.is_used()) return {};
+  RangeSet units = round_.unleased_units;
+  for (const SiteRecord& other : sites_) {
+    units.Insert(other.contact == SiteContact::kConnected
+                     ? other.leases.units().Subtract(other.leases[kStarted])
+                     : other.leases.units());
+  }
+  return classes_.ListWaitingUnits(
+      site, units.Subtract(sites_[site].refused_units).Subtract(sites_[site].outlasting_units));
 }
 
 std::vector<RunningUnit> LeaseScheduler::ListRunningUnits(TimePoint now) const {

@@ -19,6 +19,8 @@ struct InputRequest {
   std::vector<std::pair<uint64_t, Features>> features;
   // Likewise. These units have no input.
   std::map<uint64_t, std::string> withholding_reasons;
+  // Likewise, if the program declares classes as it makes inputs.
+  UnitClasses classes;
 };
 
 struct RunningUnit {
@@ -51,6 +53,12 @@ class LeaseScheduler {
 
   // Makes the units below `unit_count` available.
   void OpenUnits(uint64_t unit_count);
+  // Call it before the units are opened, or whenever their class changes. It is not stored, so a restarted
+  // master calls it again. A unit that has started keeps its resources.
+  void SetUnitClass(const RangeSet& units, const UnitClass& unit_class);
+  // Those of `metacomm prioritize`, which replace the classes' own.
+  void SetPriorities(const std::map<int32_t, RangeSet>& priorities) { classes_.SetPriorities(priorities); }
+  const ClassRegistry& classes() const { return classes_; }
   // The log has begun a generation that discards the outcomes and attempts of `units`.
   void HandleGeneration(const RangeSet& units);
   // Units may neither run twice at once, nor again once they are saved.
@@ -82,9 +90,9 @@ class LeaseScheduler {
   std::optional<std::string> GetStallCause() const { return stalls_.GetStallCause(); }
   bool HasStallTimedOut() const { return stalls_.HasTimedOut(); }
   std::vector<std::string> ListWarnings() const { return stalls_.ListWarnings(); }
-  uint64_t CountStartableUnits(SiteIndex site) const {
-    return is_paused_ || sites_[site].is_draining ? 0 : stalls_.CountStartableUnits(site);
-  }
+  uint64_t CountStartableUnits(SiteIndex site) const;
+  // Empty unless units have classes.
+  std::vector<WaitingUnits> ListWaitingUnits(SiteIndex site) const;
   // Until each open unit has an outcome, with the workers and links that the sites have now.
   std::optional<double> EstimateRemainingSeconds() const;
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
@@ -98,6 +106,7 @@ class LeaseScheduler {
                    TimePoint now);
   void HandleReport(SiteIndex index, const SiteReport& report, TimePoint now);
   void RecordFailures(SiteIndex index, const SiteReport& report, TimePoint now);
+  void RaiseMemory(SiteIndex index, uint64_t unit_id, uint64_t exceeded_size, TimePoint now);
   void ConfirmTransfers(SiteRecord& site, uint64_t delivered_size, TimePoint now);
   void ClaimUnits(SiteRecord& site, const RangeSet& units);
   // Makes those of `candidates` available that no site has and that have no outcome.
@@ -116,6 +125,8 @@ class LeaseScheduler {
   // Returns whether leases should wait for a preview.
   bool UpdatePredictions(TimePoint now);
   std::vector<LeasePlanner::SitePlan> PlanLeases(TimePoint now);
+  void AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, const RangeSet& leasable_units,
+                     TimePoint now);
 
   const JobDescription& job_;
   const LogState& log_;
@@ -128,6 +139,8 @@ class LeaseScheduler {
   DurationPredictor predictor_;
   LeasePlanner planner_;
   AttemptTracker attempts_;
+  ClassRegistry classes_{job_, log_, timings_, sites_};
+  ClassPlanner class_planner_{job_, timings_, sites_, classes_};
   FenceArbiter fences_{log_, sites_};
   PreviewPlanner previews_{job_, timings_, round_, sites_, predictor_, planner_};
   UnitRestrictions restrictions_{job_, log_, sites_};

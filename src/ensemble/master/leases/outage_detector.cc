@@ -41,7 +41,10 @@ OutageDetector::HealthCheckPlan OutageDetector::PlanHealthChecks(const SiteRecor
       site.input_request_count > 0 || !site.transfers.empty())
     return {};
   const auto select_untried = [&](const RangeSet& units) {
-    return units.Subtract(tried_units_).Subtract(site.refused_units).Subtract(site.outlasting_units);
+    return units.Subtract(tried_units_)
+        .Subtract(site.refused_units)
+        .Subtract(site.outlasting_units)
+        .Subtract(site.unfit_units);
   };
   uint64_t usable_count = 0, unstarted_count = leasable_units.size();
   for (const SiteRecord& other : sites_ | std::views::filter(&SiteRecord::IsActive)) {
@@ -71,7 +74,7 @@ bool OutageDetector::IsSuccessExpected(TimePoint now) const {
   return std::ranges::any_of(sites_, [&](const SiteRecord& site) {
     return site.IsActive() && site.load.usable_count > 0 &&
            (site.load.idle_count < site.load.usable_count ||
-            !unstarted_units.Subtract(site.refused_units).empty());
+            !unstarted_units.Subtract(site.refused_units).Subtract(site.unfit_units).empty());
   });
 }
 

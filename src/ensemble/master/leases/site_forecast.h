@@ -49,6 +49,8 @@ class SiteForecast {
   bool MayReturnPrefetchedUnits() const;
   // Until the site has saved the units that it has started.
   double GetDrainSeconds() const { return drain_seconds_; }
+  // For which one unit occupies the slower path.
+  double GetPathSeconds() const { return std::max(input_seconds_, result_seconds_); }
   const UnitCosts& costs() const { return costs_; }
   bool IsResponsive() const { return site_->IsActive() && silence_seconds_ == 0; }
 

@@ -73,6 +73,9 @@ struct SiteRecord {
   RangeSet avoided_units;     // It has returned them, so they go to another site if there is one.
   RangeSet outlasting_units;  // They take longer than outlasted_limit.
   Duration outlasted_limit{};
+  RangeSet unfit_units;    // Their class does not allow this site, or it has no host for them.
+  HostCounts known_hosts;  // The most of each size that it has had.
+  TimePoint host_growth_time;
   RangeSet withdrawn_units;  // It had a lease on them then.
   RangeSet canaries;         // Sent or skipped in this session.
 
@@ -83,8 +86,9 @@ struct SiteRecord {
 
   SiteDirective directive;  // The latest one, with the units to announce in the next.
   TimePoint directive_time;
-  RangeSet repredicted_units;  // Since that directive.
-  RangeSet recalled_units;     // Since the latest heartbeat.
+  RangeSet repredicted_units;   // Since that directive.
+  RangeSet reclassified_units;  // Likewise.
+  RangeSet recalled_units;      // Since the latest heartbeat.
   TimePoint recall_time;
 };
 

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "ensemble/master/leases/class_registry.h"
+
+namespace metacomm {
+
+// Leases and recalls the units that have a class (docs/internals/resources.md). In the order of the classes,
+// it divides each among the sites so that its last unit would start equally soon at all of them.
+class ClassPlanner {
+ public:
+  // What the LeasePlanner knows about a site.
+  struct SiteEstimate {
+    bool is_responsive = false;
+    double unit_seconds = 0;  // Of a unit whose DurationGroup has had no success.
+    double site_factor = 1;
+    double link_seconds = 0;  // For which a unit occupies the site's slower path.
+    // How many units a lease may have: for the path, and for the path and the site's storage.
+    uint64_t transfer_limit = 0, lease_limit = 0;
+  };
+  struct SitePlan {
+    RangeSet leased_units, recalled_units;
+    bool lacks_urgent_units = false;  // A limit has left out units that precede those without a class.
+  };
+
+  // The references must outlive the planner.
+  ClassPlanner(const JobDescription& job, const SchedulerTimings& timings,
+               const std::vector<SiteRecord>& sites, const ClassRegistry& registry)
+      : job_(job), timings_(timings), sites_(sites), registry_(registry) {}
+
+  // Of `unleased_units`, it leases only those with a class. A site gets units for up to `autonomy` in
+  // advance.
+  std::vector<SitePlan> PlanLeases(const RangeSet& unleased_units, const std::vector<SiteEstimate>& estimates,
+                                   Duration autonomy);
+  // As of the latest plan: until the units with a class that had not started would end.
+  double remaining_seconds() const { return remaining_seconds_; }
+
+ private:
+  struct SiteBacklog;
+  struct Group;
+  struct Offer;
+
+  std::vector<Group> ListGroups(const RangeSet& unleased_units,
+                                const std::vector<SiteBacklog>& backlogs) const;
+  double EstimateSeconds(const UnitClass& unit_class, const SiteEstimate& estimate) const;
+  std::vector<Offer> ListOffers(const Group& group, std::vector<SiteBacklog>& backlogs) const;
+  // `is_oldest` is whether the group gets one unit for each slot, whatever else a site holds.
+  void PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, double autonomy_seconds, bool is_oldest);
+
+  const JobDescription& job_;
+  const SchedulerTimings& timings_;
+  const std::vector<SiteRecord>& sites_;
+  const ClassRegistry& registry_;
+  std::map<DurationGroup, DurationSum> durations_;  // Of all sites, at a site with the factor 1.
+  double remaining_seconds_ = 0;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,415 @@
+#include "ensemble/site/host_packer.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace metacomm {
+namespace {
+
+// A pass takes about a fifth of this for each worker, class and host that it visits.
+constexpr Duration kIntervalPerStep = 250ns;
+constexpr size_t kMaxReservingEntryCount = 16;
+constexpr uint64_t kMaxDueUnitCount = 32;
+constexpr size_t kMaxFreeGroupCount = 32;
+// In multiples of the longest mean duration. After the first without a start, nothing is backfilled into a
+// class's reservation; after the second, the class precedes all others of its priority.
+constexpr double kBackfillWaitFactor = 3, kPromotionWaitFactor = 16;
+// A class reserves at most this part of the hosts against units of the same priority.
+constexpr size_t kReservedHostDivisor = 4;
+// The mean duration of a group covers about this many units of each worker.
+constexpr double kAveragedUnitsPerWorker = 16;
+
+}  // namespace
+
+using enum UnitState;
+
+// Waiting units of one class and state.
+struct HostPacker::Entry {
+  UnitClass unit_class;
+  UnitState source = kQueued;
+  RangeSet units;  // Empty for all queued units of the class.
+  ResourceAmounts amounts;
+  double seconds = 0;  // Predicted for the first unit.
+  double wait_ratio = 0;
+  double due_seconds = 0;  // Nonzero for a long unit that runs before its turn.
+  double dominant_share = 0;
+  uint64_t first_unit = 0;
+};
+
+ResourceAmounts HostPacker::Host::GetFree() const {
+  ResourceAmounts free = size;
+  free.Subtract(used);
+  return free;
+}
+
+// A site may have more workers than cores. All of them run while no unit declares its cores.
+bool HostPacker::Host::CanStart(const ResourceNeeds& needs, const ResourceAmounts& amounts) const {
+  ResourceAmounts free = GetFree();
+  if (needs.core_count == 0 && !has_declared_cores) free.core_count = amounts.core_count;
+  return free.Covers(amounts);
+}
+
+void HostPacker::SurveyHosts() {
+  hosts_.clear();
+  host_indices_.clear();
+  open_hosts_.clear();
+  prefetching_workers_.clear();
+  capacity_ = {};
+  for (auto& [id, worker] : pool_.workers()) {
+    const HostDescription& description = worker.host_description;
+    const auto [entry, is_new] = host_indices_.try_emplace(description.id, hosts_.size());
+    Host& host = is_new ? hosts_.emplace_back() : hosts_[entry->second];
+    if (description.size.core_count == 0) {
+      host.size.core_count += worker.connection ? cores_per_worker_ : 0;
+    } else {
+      host.size = description.size;
+    }
+    if (worker.leader && !worker.is_invited) {
+      const Worker* leader = pool_.FindWorker(*worker.leader);
+      if (leader == nullptr || leader->units.empty() || leader->assignment_time != worker.assignment_time)
+        worker.leader.reset();
+    }
+    const bool is_usable = pool_.IsAvailable(worker) && !pool_.IsOpen(*worker.breaker);
+    if (is_usable) host.usable_worker = &worker;
+    if (!worker.units.empty() || worker.leader) {
+      host.used.Add(GetAmounts(worker));
+      host.has_declared_cores = host.has_declared_cores || (worker.needs && worker.needs->core_count > 0);
+      host.busy_workers.push_back(&worker);
+      if (is_usable && worker.requested_count > 0 && !worker.leader) prefetching_workers_.push_back(&worker);
+    } else if (is_usable && worker.requested_count > 0) {
+      host.idle_workers.push_back(&worker);
+    }
+  }
+  for (Host& host : hosts_) {
+    if (host.usable_worker == nullptr) continue;
+    capacity_.Add(host.size);
+    if (host.idle_workers.empty() || !host.CanStart({}, {1})) continue;
+    open_hosts_.push_back(&host);
+    // A worker's next success confirms its failures. Otherwise the latest to end has the caches and the GPU.
+    std::ranges::sort(host.idle_workers, {}, [](const Worker* worker) {
+      return std::tuple(!worker->breaker->unconfirmed_failures.empty(), worker->start_time, worker->id);
+    });
+  }
+  step_count_ = pool_.workers().size();
+}
+
+void HostPacker::RecordSuccesses(const Worker& worker, uint32_t count, Duration total_time) {
+  if (!worker.duration_group) return;
+  DurationSum& sum = durations_[*worker.duration_group];
+  const double decay =
+      1 / (1 + count / (kAveragedUnitsPerWorker * static_cast<double>(pool_.workers().size())));
+  sum = {sum.count * decay + count, sum.seconds * decay + ToSeconds(total_time)};
+}
+
+// Returns 0 if no such unit has ended.
+double HostPacker::PredictSeconds(const UnitClass& unit_class, uint64_t unit_id) const {
+  const auto sum = durations_.find(DurationGroup::Of(unit_class));
+  return selector_.FindPrediction(unit_id).value_or(
+      sum != durations_.end() ? sum->second.seconds / sum->second.count : 0);
+}
+
+std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimePoint now) {
+  double longest_seconds = ToSeconds(timings_.jitter_allowance);
+  for (const auto& [group, sum] : durations_)
+    longest_seconds = std::max(longest_seconds, sum.seconds / sum.count);
+  std::vector<Entry> entries;
+  std::map<UnitClass, TimePoint> wait_times;
+  const auto add_entry = [&](const UnitClass& unit_class, UnitState source, RangeSet units,
+                             uint64_t first_unit) {
+    const auto previous = wait_times_.find(unit_class);
+    const TimePoint wait_time = wait_times[unit_class] =
+        previous != wait_times_.end() ? previous->second : now;
+    Entry entry{unit_class,
+                source,
+                std::move(units),
+                unit_class.needs.GetAmounts(cores_per_worker_),
+                PredictSeconds(unit_class, first_unit),
+                durations_.empty() ? 0 : ToSeconds(now - wait_time) / longest_seconds};
+    for (const auto member :
+         {&ResourceAmounts::core_count, &ResourceAmounts::memory_size, &ResourceAmounts::gpu_count}) {
+      entry.dominant_share = std::max(
+          entry.dominant_share, static_cast<double>(entry.amounts.*member) * unit_class.needs.GetHostCount() /
+                                    std::max(static_cast<double>(capacity_.*member), 1.0));
+    }
+    entry.first_unit = first_unit;
+    entries.push_back(std::move(entry));
+  };
+  const auto& leases = state_.leases();
+  for (const UnitState source : {kRetry, kReissued, kCopy}) {
+    if (source == kCopy && (!starts_copies || !leases[kQueued].empty())) continue;
+    for (const auto& [unit_class, units] : state_.classes().SplitUnits(leases[source])) {
+      if (source != kRetry) {
+        add_entry(unit_class, source, units, units.front());
+        continue;
+      }
+      units.ForEach([&](uint64_t unit_id) { add_entry(unit_class, source, RangeSet::Of(unit_id), unit_id); });
+    }
+  }
+  selector_.SelectDueUnits(kMaxDueUnitCount).ForEach([&](uint64_t unit_id) {
+    add_entry(state_.classes().GetClass(unit_id), kQueued, RangeSet::Of(unit_id), unit_id);
+    entries.back().due_seconds = entries.back().seconds;
+  });
+  for (const auto& [unit_class, units] : state_.queued_classes().classes())
+    add_entry(unit_class, kQueued, {}, units.front());
+  wait_times_ = std::move(wait_times);
+  // The largest units start first, because smaller ones can fill what they leave.
+  std::ranges::sort(entries, {}, [](const Entry& entry) {
+    return std::tuple(entry.source == kCopy, -int64_t{entry.unit_class.priority},
+                      entry.wait_ratio > kPromotionWaitFactor ? -entry.wait_ratio : 0, entry.source,
+                      -int64_t{entry.unit_class.rank}, -entry.dominant_share, -entry.due_seconds,
+                      entry.first_unit);
+  });
+  step_count_ += 16 * entries.size();
+  return entries;
+}
+
+RangeSet HostPacker::SelectUnits(const Entry& entry, uint64_t count) const {
+  const RangeSet& waiting_units = state_.leases()[entry.source];
+  if (!entry.units.empty()) return entry.units.Intersect(waiting_units).TakeFirst(count);
+  const UnitClasses& queues = state_.queued_classes().classes();
+  const auto queue = queues.find(entry.unit_class);
+  return queue != queues.end() ? SelectFirstUnits(queue->second, count) : RangeSet();
+}
+
+bool HostPacker::IsAllowedOn(const Host& host, const Entry& entry, TimePoint now) const {
+  if (host.idle_workers.empty() || !host.CanStart(entry.unit_class.needs, entry.amounts)) return false;
+  // Each preemption shows that the prediction was too short.
+  const uint32_t preemption_count =
+      entry.source == kRetry ? state_.GetAttempts(entry.first_unit).preemption_count : 0;
+  if (std::ldexp(entry.seconds, static_cast<int>(preemption_count)) >
+      selector_.GetAdmittedSeconds(*host.usable_worker, now))
+    return false;
+  const std::optional<Reservation>& reservation = host.reservation;
+  return !reservation || reservation->spare.Covers(entry.amounts) ||
+         (entry.unit_class.priority == reservation->priority && entry.seconds > 0 &&
+          entry.seconds <= reservation->start_seconds);
+}
+
+uint64_t HostPacker::StartOnHosts(const Entry& entry, std::span<Host* const> hosts, Worker& worker,
+                                  uint64_t max_count, TimePoint now) {
+  RangeSet units = SelectUnits(entry, std::min<uint64_t>(max_count, worker.requested_count));
+  if (entry.source == kStarted) units = entry.units;
+  if (units.empty()) return 0;
+  const ResourceNeeds& needs = entry.unit_class.needs;
+  const double seconds = PredictSeconds(entry.unit_class, units.front());
+  worker.needs = needs;
+  const uint64_t count = environment_.StartUnits(worker, std::move(units), entry.source, now);
+  if (count == 0) return 0;
+  worker.duration_group = DurationGroup::Of(entry.unit_class);
+  for (Host* host : hosts) {
+    Worker* member = host == hosts.front() ? &worker : host->idle_workers.back();
+    std::erase(host->idle_workers, member);
+    host->busy_workers.push_back(member);
+    host->used.Add(entry.amounts);
+    host->has_declared_cores = host->has_declared_cores || needs.core_count > 0;
+    if (host->reservation && (seconds == 0 || seconds > host->reservation->start_seconds ||
+                              entry.unit_class.priority != host->reservation->priority))
+      host->reservation->spare.Subtract(entry.amounts);
+    member->predicted_seconds = seconds;
+    if (member == &worker) continue;
+    member->needs = needs;
+    member->leader = worker.id;
+    member->is_invited = false;
+    member->assignment_time = now;
+    pool_.SetStartTime(*member, now);
+  }
+  wait_times_.erase(entry.unit_class);
+  return count;
+}
+
+bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimePoint now) {
+  step_count_ += open_hosts_.size() / 8;
+  std::vector<Host*> hosts;
+  std::ranges::copy_if(open_hosts_, std::back_inserter(hosts),
+                       [&](const Host* host) { return IsAllowedOn(*host, entry, now); });
+  // The best fit leaves GPUs and whole hosts to the units that need them.
+  std::ranges::sort(hosts, {}, [](const Host* host) {
+    const ResourceAmounts free = host->GetFree();
+    return std::tuple(free.gpu_count, free.core_count, free.memory_size, host);
+  });
+  const size_t host_count = entry.unit_class.needs.GetHostCount();
+  const bool is_limited = entry.source == kQueued || entry.source == kCopy;
+  // Near the end of the queue, no worker takes more than its share.
+  const uint64_t batch_count =
+      host_count > 1 ? 1
+                     : std::max<uint64_t>(state_.leases()[entry.source].size() / pool_.workers().size(), 1);
+  bool has_had_room = false;
+  for (std::span<Host*> remaining_hosts = hosts; remaining_hosts.size() >= host_count;) {
+    if (SelectUnits(entry, 1).empty() || (is_limited && startable_count == 0)) return false;
+    const std::span<Host*> group = remaining_hosts.first(host_count);
+    const auto full_host =
+        std::ranges::find_if(group, [&](const Host* host) { return !IsAllowedOn(*host, entry, now); });
+    if (full_host != group.end()) {
+      std::rotate(group.begin(), full_host, full_host + 1);
+      remaining_hosts = remaining_hosts.subspan(1);
+      continue;
+    }
+    const auto workers = group.front()->idle_workers | std::views::reverse;
+    const auto worker = std::ranges::find_if(workers, [&](const Worker* candidate) {
+      return entry.source != kRetry ||
+             pool_.IsSuitableFor(*candidate, state_.GetAttempts(entry.first_unit), now);
+    });
+    const uint64_t count =
+        worker == workers.end()
+            ? 0
+            : StartOnHosts(entry, group, **worker,
+                           is_limited ? std::min(batch_count, startable_count) : batch_count, now);
+    if (is_limited) startable_count -= count;
+    if (count > 0) continue;
+    has_had_room = true;
+    remaining_hosts = remaining_hosts.subspan(1);
+  }
+  return !has_had_room && !SelectUnits(entry, 1).empty() && (!is_limited || startable_count > 0);
+}
+
+// A worker with short units keeps its resources for the next ones.
+void HostPacker::PrefetchUnits(const Entry& entry, uint64_t& startable_count, TimePoint now) {
+  if (entry.source != kQueued || entry.unit_class.needs.GetHostCount() > 1) return;
+  step_count_ += prefetching_workers_.size();
+  for (Worker* worker : prefetching_workers_) {
+    if (worker->requested_count == 0 || worker->needs != entry.unit_class.needs ||
+        worker->duration_group != DurationGroup::Of(entry.unit_class) ||
+        entry.seconds > selector_.GetAdmittedSeconds(*worker, now))
+      continue;
+    const uint64_t count = std::min({state_.leases()[kQueued].size() / pool_.workers().size(),
+                                     uint64_t{worker->requested_count}, startable_count});
+    if (RangeSet units = SelectUnits(entry, count); !units.empty()) {
+      startable_count -= environment_.StartUnits(*worker, std::move(units), kQueued, now);
+      wait_times_.erase(entry.unit_class);
+    }
+  }
+}
+
+void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoint now) {
+  const bool allows_backfill = entry.wait_ratio <= kBackfillWaitFactor;
+  struct Candidate {
+    double order;
+    Host* host;
+    Reservation reservation;
+  };
+  std::vector<Candidate> candidates;
+  std::vector<std::pair<double, ResourceAmounts>> ends;
+  for (Host& host : hosts_) {
+    if (host.usable_worker == nullptr || host.reservation || !host.size.Covers(entry.amounts)) continue;
+    ends.clear();
+    for (const Worker* worker : host.busy_workers) {
+      // A unit that is late is expected to go on for a part of its age.
+      const double age = ToSeconds(now - worker->start_time + worker->checkpoint_progress);
+      ends.emplace_back(std::max(worker->predicted_seconds - age, age / 4), GetAmounts(*worker));
+    }
+    step_count_ += ends.size() / 2;
+    std::ranges::sort(ends);
+    Reservation reservation{entry.unit_class.priority, 0, host.GetFree()};
+    ResourceAmounts used = host.used;
+    double lacking_share = 0;
+    for (const auto member :
+         {&ResourceAmounts::core_count, &ResourceAmounts::memory_size, &ResourceAmounts::gpu_count}) {
+      if (entry.amounts.*member > reservation.spare.*member)
+        lacking_share +=
+            1 - static_cast<double>(reservation.spare.*member) / static_cast<double>(entry.amounts.*member);
+    }
+    for (auto end = ends.begin(); end != ends.end() && !reservation.spare.Covers(entry.amounts); ++end) {
+      used.Subtract(end->second);
+      reservation = {reservation.priority, end->first, host.size};
+      reservation.spare.Subtract(used);
+    }
+    if (reservation.start_seconds + entry.seconds > selector_.GetAdmittedSeconds(*host.usable_worker, now))
+      continue;
+    reservation.spare.Subtract(entry.amounts);
+    // Without backfill, what a reserved host lacks only shrinks, so the reservation stays there.
+    candidates.push_back({allows_backfill ? reservation.start_seconds : lacking_share, &host, reservation});
+  }
+  std::ranges::stable_sort(candidates, {}, &Candidate::order);
+  const size_t host_count = entry.unit_class.needs.GetHostCount();
+  const size_t max_count = precedes_others
+                               ? hosts_.size()
+                               : std::max<size_t>(hosts_.size() / kReservedHostDivisor / host_count, 1);
+  const size_t unit_count = SelectUnits(entry, std::min(max_count, candidates.size() / host_count)).size();
+  for (size_t index = 0; index < unit_count * host_count; ++index) {
+    Reservation& reservation = candidates[index].host->reservation.emplace(candidates[index].reservation);
+    const size_t last_index = (index / host_count + 1) * host_count - 1;
+    reservation.start_seconds = allows_backfill ? candidates[last_index].reservation.start_seconds : 0;
+  }
+}
+
+// An allocation ends early once none of its hosts has the time for a waiting unit.
+void HostPacker::ReleaseExpiringHosts(const std::vector<Entry>& entries, TimePoint now) {
+  for (Host* host : open_hosts_) {
+    if (!host->busy_workers.empty() || !host->usable_worker->deadline) continue;
+    const double admitted_seconds = selector_.GetAdmittedSeconds(*host->usable_worker, now);
+    bool is_too_late = admitted_seconds < 0;
+    for (const Entry& entry : entries) {
+      if (!host->size.Covers(entry.amounts) || SelectUnits(entry, 1).empty()) continue;
+      is_too_late = entry.seconds > admitted_seconds;
+      if (!is_too_late) break;
+    }
+    if (!is_too_late) continue;
+    for (Worker* worker : std::exchange(host->idle_workers, {})) environment_.ReleaseWorker(*worker);
+  }
+}
+
+Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, TimePoint now) {
+  SurveyHosts();
+  const std::vector<Entry> entries = ListEntries(starts_copies, now);
+  size_t reserving_count = 0;
+  bool is_blocked = false;  // For want of resources that prefetching would keep from an entry.
+  for (const Entry& entry : entries) {
+    std::erase_if(open_hosts_,
+                  [](const Host* host) { return host->idle_workers.empty() || !host->CanStart({}, {1}); });
+    if (is_blocked && open_hosts_.empty()) break;
+    if (!PlaceEntry(entry, startable_count, now)) continue;
+    if (!std::exchange(is_blocked, true)) PrefetchUnits(entry, startable_count, now);
+    if (entry.source == kCopy || open_hosts_.empty() || ++reserving_count > kMaxReservingEntryCount) continue;
+    ReserveHosts(entry, entry.unit_class.priority > entries.back().unit_class.priority, now);
+  }
+  ReleaseExpiringHosts(entries, now);
+  return kIntervalPerStep * step_count_;
+}
+
+bool HostPacker::PlaceHealthCheck(Worker& worker, uint64_t unit_id, TimePoint now) {
+  const UnitClass& unit_class = state_.classes().GetClass(unit_id);
+  const Entry entry{unit_class, kStarted, RangeSet::Of(unit_id),
+                    unit_class.needs.GetAmounts(cores_per_worker_)};
+  std::vector<Host*> hosts = {&hosts_[host_indices_.at(worker.host_description.id)]};
+  if (!hosts.front()->CanStart(unit_class.needs, entry.amounts)) return false;
+  for (Host* host : open_hosts_) {
+    if (hosts.size() < unit_class.needs.GetHostCount() && host != hosts.front() &&
+        IsAllowedOn(*host, entry, now))
+      hosts.push_back(host);
+  }
+  return hosts.size() == unit_class.needs.GetHostCount() && StartOnHosts(entry, hosts, worker, 1, now) > 0;
+}
+
+SiteResources HostPacker::DescribeResources() const {
+  SiteResources resources{.durations = durations_};
+  for (const Host& host : hosts_) {
+    if (host.usable_worker == nullptr) continue;
+    ++resources.hosts[host.size];
+    resources.used.Add(host.used);
+    resources.reserved_host_count += host.reservation.has_value();
+    ResourceAmounts free = host.GetFree();
+    if (const std::optional<Reservation>& reservation = host.reservation) {
+      const ResourceAmounts& spare = reservation->spare;
+      free = {std::min(free.core_count, spare.core_count), std::min(free.memory_size, spare.memory_size),
+              std::min(free.gpu_count, spare.gpu_count)};
+    }
+    if (!host.idle_workers.empty() && free.core_count > 0) ++resources.free_hosts[free];
+  }
+  while (resources.free_hosts.size() > kMaxFreeGroupCount)
+    resources.free_hosts.erase(resources.free_hosts.begin());
+  return resources;
+}
+
+uint32_t HostPacker::CountIdleWorkers() const {
+  uint64_t count = 0;
+  for (const Host& host : hosts_) {
+    const uint64_t free_count =
+        host.has_declared_cores ? host.GetFree().core_count / cores_per_worker_ : UINT64_MAX;
+    count +=
+        std::min({uint64_t{host.idle_workers.size()}, free_count,
+                  host.reservation ? host.reservation->spare.core_count / cores_per_worker_ : UINT64_MAX});
+  }
+  return count;
+}
+
+}  // namespace metacomm
