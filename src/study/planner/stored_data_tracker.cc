@@ -1,0 +1,100 @@
+#include "study/planner/stored_data_tracker.h"
+
+#include <utility>
+
+namespace metacomm {
+
+StoredDataTracker::StoredDataTracker(const StudyGraph& graph) : graph_(graph), stages_(graph.stage_count()) {
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+    const StageDefinition& definition = graph.GetStage(stage_index);
+    Stage& stage = stages_[stage_index];
+    stage.blobs.resize(definition.fields.size());
+    stage.field_sizes.resize(definition.fields.size());
+    for (const uint32_t field_index : graph.GetNode(stage_index).stored_fields)
+      stage.blobs[field_index].resize(definition.unit_count());
+    stage.row_holds.resize(definition.row_count());
+    for (uint32_t index = 0; index < definition.row_count(); ++index) SetRowHold({stage_index, index}, true);
+  }
+  for (const StudySummary& summary : graph.study().summaries)
+    summary_holds_.emplace_back(graph.GetStage(summary.field.stage_index).unit_count());
+}
+
+void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
+  RemoveResult(member);
+  Stage& stage = stages_[member.stage_index];
+  if (facts.site >= used_sizes_.size()) used_sizes_.resize(facts.site + 1);
+  ++stage.result_count;
+  for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
+    Blob& blob = stage.blobs[field_index][member.index];
+    blob = {facts.fields[field_index].stored_size, blob.holder_count, facts.site, Blob::State::kPresent};
+    used_sizes_[blob.site] += blob.size;
+    stage.field_sizes[field_index] += blob.size;
+    stage.total_result_size += blob.size;
+    CheckRelease(member, field_index);
+  }
+}
+
+void StoredDataTracker::RemoveResult(MemberId member) {
+  for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
+    RemoveBlob(member, field_index, Blob::State::kReleased);
+    stages_[member.stage_index].blobs[field_index][member.index].state = Blob::State::kNone;
+  }
+}
+
+void StoredDataTracker::RemoveBlob(MemberId member, uint32_t field_index, Blob::State state) {
+  Stage& stage = stages_[member.stage_index];
+  Blob& blob = stage.blobs[field_index][member.index];
+  if (blob.state != Blob::State::kPresent) return;
+  blob.state = state;
+  used_sizes_[blob.site] -= blob.size;
+  stage.field_sizes[field_index] -= blob.size;
+}
+
+void StoredDataTracker::CheckRelease(MemberId member, uint32_t field_index) {
+  const Blob& blob = GetBlob(member, field_index);
+  if (blob.holder_count == 0 && blob.state == Blob::State::kPresent &&
+      graph_.study().GetField({member.stage_index, field_index}).store == StageField::Store::kTemporary)
+    release_candidates_.push_back({member, field_index});
+}
+
+void StoredDataTracker::ChangeHolderCount(MemberId member, uint32_t field_index, bool is_held) {
+  uint32_t& count = stages_[member.stage_index].blobs[field_index][member.index].holder_count;
+  count = is_held ? count + 1 : count - 1;
+  CheckRelease(member, field_index);
+}
+
+void StoredDataTracker::SetRowHold(StageRowId row, bool is_held) {
+  std::vector<bool>& holds = stages_[row.stage_index].row_holds;
+  if (holds[row.index] == is_held) return;
+  holds[row.index] = is_held;
+  for (const FieldId field : graph_.GetNode(row.stage_index).stored_inputs)
+    ChangeHolderCount(graph_.GetSource(row, field.stage_index), field.field_index, is_held);
+}
+
+void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_index, bool is_held) {
+  std::vector<bool>& holds = summary_holds_[summary_index];
+  if (holds[member_index] == is_held) return;
+  holds[member_index] = is_held;
+  const FieldId field = graph_.study().summaries[summary_index].field;
+  ChangeHolderCount({field.stage_index, member_index}, field.field_index, is_held);
+}
+
+std::vector<StoredDataTracker::Release> StoredDataTracker::TakeReleases() {
+  std::vector<Release> releases;
+  for (const Release& candidate : std::exchange(release_candidates_, {})) {
+    const Blob& blob = GetBlob(candidate.member, candidate.field_index);
+    if (blob.holder_count > 0 || blob.state != Blob::State::kPresent) continue;
+    RemoveBlob(candidate.member, candidate.field_index, Blob::State::kReleased);
+    releases.push_back(candidate);
+  }
+  return releases;
+}
+
+std::optional<uint64_t> StoredDataTracker::EstimateResultSize(uint32_t stage_index) const {
+  const Stage& stage = stages_[stage_index];
+  if (graph_.GetNode(stage_index).stored_fields.empty()) return 0;
+  if (stage.result_count == 0) return std::nullopt;
+  return stage.total_result_size / stage.result_count;
+}
+
+}  // namespace metacomm

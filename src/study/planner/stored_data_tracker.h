@@ -1,0 +1,64 @@
+// Which stored fields exist, where, and who still needs them.
+#pragma once
+
+#include "study/planner/member_tracker.h"
+
+namespace metacomm {
+
+class StoredDataTracker {
+ public:
+  struct Blob {
+    enum class State : uint8_t { kNone, kPresent, kReleased, kLost };
+
+    uint64_t size = 0;
+    uint32_t holder_count = 0;  // Rows and summaries.
+    SiteIndex site = 0;
+    State state = State::kNone;
+  };
+  struct Release {
+    MemberId member;
+    uint32_t field_index = 0;
+  };
+
+  // At the start, each row holds the fields that it references. `graph` must outlive this object.
+  explicit StoredDataTracker(const StudyGraph& graph);
+
+  void AddResult(MemberId member, const ResultFacts& facts);
+  void RemoveResult(MemberId member);
+  // `state` is kReleased or kLost. It has no effect unless the blob is present.
+  void RemoveBlob(MemberId member, uint32_t field_index, Blob::State state);
+  void SetRowHold(StageRowId row, bool is_held);
+  // For a summary of a stored field. It holds nothing at the start.
+  void SetSummaryHold(size_t summary_index, uint32_t member_index, bool is_held);
+  // Returns the temporary fields that nobody holds, and marks them as released.
+  std::vector<Release> TakeReleases();
+
+  const Blob& GetBlob(MemberId member, uint32_t field_index) const {
+    return stages_[member.stage_index].blobs[field_index][member.index];
+  }
+  uint64_t GetUsedSize(SiteIndex site) const { return site < used_sizes_.size() ? used_sizes_[site] : 0; }
+  uint64_t GetFieldSize(FieldId field) const {
+    return stages_[field.stage_index].field_sizes[field.field_index];
+  }
+  // The mean size of a member's stored fields. It is unknown until the first result of a stage that has some.
+  std::optional<uint64_t> EstimateResultSize(uint32_t stage_index) const;
+
+ private:
+  struct Stage {
+    std::vector<std::vector<Blob>> blobs;  // By field, then by member. A field at the master has none.
+    std::vector<uint64_t> field_sizes;     // Of the present blobs.
+    std::vector<bool> row_holds;
+    uint64_t result_count = 0, total_result_size = 0;
+  };
+
+  void ChangeHolderCount(MemberId member, uint32_t field_index, bool is_held);
+  void CheckRelease(MemberId member, uint32_t field_index);
+
+  const StudyGraph& graph_;
+  std::vector<Stage> stages_;
+  std::vector<std::vector<bool>> summary_holds_;
+  std::vector<uint64_t> used_sizes_;  // By site.
+  std::vector<Release> release_candidates_;
+};
+
+}  // namespace metacomm

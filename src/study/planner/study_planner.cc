@@ -1,0 +1,594 @@
+#include "study/planner/study_planner.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numbers>
+#include <numeric>
+#include <ranges>
+
+namespace metacomm {
+namespace {
+
+constexpr MemberId kNoMember{UINT32_MAX, 0};
+
+using SiteContactState = PlannerSite::Contact;
+using BlobState = StoredDataTracker::Blob::State;
+
+}  // namespace
+
+StudyPlanner::StudyPlanner(const StudyGraph& graph, PlannerOptions options)
+    : graph_(graph), options_(std::move(options)), stages_(graph.stage_count()) {
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index)
+    stages_[stage_index].is_queued.resize(graph.GetStage(stage_index).unit_count());
+}
+
+std::optional<MemberId> StudyPlanner::FindMember(uint64_t unit_id) const {
+  if (unit_id >= unit_members_.size() || unit_members_[unit_id] == kNoMember) return std::nullopt;
+  return unit_members_[unit_id];
+}
+
+// ---- The log's records. ----
+
+void StudyPlanner::AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& record,
+                                  const RangeSet& removed_units) {
+  unit_members_.resize(std::max<size_t>(unit_members_.size(), first_unit_id + record.units.size()), kNoMember);
+  auto fold_plan = record.fold_plans.begin();
+  for (size_t index = 0; index < record.units.size(); ++index) {
+    const PlannedUnit& unit = record.units[index];
+    const uint32_t unit_id = first_unit_id + index, stage_index = unit.member.stage_index;
+    const bool is_removed = removed_units.Contains(unit_id);
+    if (unit.kind == PlannedUnit::Kind::kFold) {
+      if (fold_plan == record.fold_plans.end()) throw Error(ErrorCode::kProtocol, "a fold has no plan");
+      summaries_.AddFold(unit_id, *fold_plan++, is_removed);
+      continue;
+    }
+    const bool has_member = stage_index < std::min(stages_.size(), record.stage_checksums.size()) &&
+                            unit.member.index < graph_.GetStage(stage_index).unit_count();
+    if (has_member) unit_members_[unit_id] = unit.member;
+    if (is_removed) continue;
+    if (has_member && record.stage_checksums[stage_index] == graph_.GetStage(stage_index).checksum) {
+      AddLoggedUnit(unit_id, unit);
+    } else {
+      withdrawn_units_.Insert(unit_id);
+    }
+  }
+  for (const auto& [field, units] : record.releases) {
+    units.ForEach([&, field_index = field.second](uint64_t unit_id) {
+      if (const auto member = FindMember(unit_id); member && members_.GetMember(*member).unit_id == unit_id)
+        data_.RemoveBlob(*member, field_index, BlobState::kReleased);
+    });
+  }
+}
+
+// A repetition whose predecessor is withdrawn has replaced it.
+void StudyPlanner::AddLoggedUnit(uint32_t unit_id, const PlannedUnit& unit) {
+  const MemberTracker::Member& member = members_.GetMember(unit.member);
+  if (member.unit_id == kNoUnit) {
+    members_.SetUnit(unit.member, unit_id, unit.input_hash);
+  } else if (unit.kind != PlannedUnit::Kind::kMember && unit.input_hash == member.input_hash &&
+             !HasRepetition(unit.member)) {
+    repetitions_[unit.member] = {unit_id, unit.kind == PlannedUnit::Kind::kRestoration};
+  } else {
+    return withdrawn_units_.Insert(unit_id);
+  }
+  stages_[unit.member.stage_index].open_units.Insert(unit_id);
+}
+
+void StudyPlanner::FinishReplay(uint64_t unit_count) {
+  unit_members_.resize(std::max<size_t>(unit_members_.size(), unit_count), kNoMember);
+  summaries_.Start();
+  UpdateStates();
+  // The log may lack the withdrawal of a unit whose input was released or replaced just before.
+  for (const Stage& stage : stages_) WithdrawStarvedUnits(stage.open_units, Availability::kMissing);
+}
+
+std::optional<MemberId> StudyPlanner::CloseUnit(uint64_t unit_id) {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member || !stages_[member->stage_index].open_units.Contains(unit_id)) return std::nullopt;
+  stages_[member->stage_index].open_units.Erase(unit_id);
+  if (members_.GetMember(*member).unit_id == unit_id) return member;
+  repetitions_.at(*member).has_ended = true;
+  ended_repetitions_.push_back(*member);
+  return member;
+}
+
+void StudyPlanner::HandleResult(uint64_t unit_id, const ResultFacts& facts) {
+  const std::optional<MemberId> member = CloseUnit(unit_id);
+  if (!member) return;
+  if (members_.GetMember(*member).unit_id != unit_id) {
+    repetitions_.at(*member).facts = facts;
+    return;
+  }
+  members_.SetResult(*member, facts);
+  data_.AddResult(*member, facts);
+}
+
+void StudyPlanner::HandleFoldResult(uint64_t unit_id, const FoldOutcome& outcome) {
+  summaries_.HandleResult(unit_id, outcome);
+}
+
+void StudyPlanner::HandleFailure(uint64_t unit_id, const std::string& message) {
+  summaries_.HandleFailure(unit_id, message);
+  if (const auto member = CloseUnit(unit_id); member && members_.GetMember(*member).unit_id == unit_id)
+    members_.SetFailure(*member);
+}
+
+void StudyPlanner::WithdrawUnit(MemberId member, uint32_t unit_id) {
+  stages_[member.stage_index].open_units.Erase(unit_id);
+  withdrawn_units_.Insert(unit_id);
+}
+
+void StudyPlanner::RemoveUnit(uint64_t unit_id) {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member) {
+    if (const auto fold = summaries_.folds().find(unit_id);
+        fold != summaries_.folds().end() && !fold->second.is_withdrawn)
+      summaries_.HandleLoss(unit_id);
+    return;
+  }
+  if (members_.GetMember(*member).unit_id == unit_id) {
+    WithdrawUnit(*member, unit_id);
+    members_.SetUnit(*member, kNoUnit, 0);
+    data_.RemoveResult(*member);
+  } else if (const auto entry = repetitions_.find(*member);
+             entry != repetitions_.end() && entry->second.unit_id == unit_id) {
+    WithdrawUnit(*member, unit_id);
+    entry->second = {};
+    EnqueueMember(*member);
+  }
+}
+
+void StudyPlanner::RemoveUnits(const RangeSet& units) {
+  units.Intersect({0, unit_count()}).ForEach([&](uint64_t unit_id) { RemoveUnit(unit_id); });
+}
+
+// ---- States and holds. ----
+
+void StudyPlanner::UpdateHold(StageRowId row) {
+  const MemberId member = graph_.GetMember(row);
+  const bool has_run = members_.GetMember(member).state == MemberState::kCommitted && !HasRepetition(member);
+  data_.SetRowHold(row, !has_run && members_.GetRowVerdict(row) != Verdict::kSkip);
+}
+
+void StudyPlanner::UpdateHolds(MemberId member) {
+  if (graph_.GetNode(member.stage_index).stored_inputs.empty()) return;
+  graph_.ForEachRow(member, [&](StageRowId row) { UpdateHold(row); });
+}
+
+void StudyPlanner::HandleMemberChange(MemberId member) {
+  if (members_.GetMember(member).state != MemberState::kCommitted) {
+    DropRepetition(member);
+    unrestorable_members_.erase(member);
+  }
+  UpdateHolds(member);
+  UnparkMembers(member);
+  if (NeedsUnit(member)) EnqueueMember(member);
+  summaries_.UpdateMember(member);
+}
+
+void StudyPlanner::UpdateStates() {
+  const MemberTracker::Changes changes = members_.UpdateStates();
+  for (const auto& [member, unit_id] : changes.obsolete_units) {
+    WithdrawUnit(member, unit_id);
+    data_.RemoveResult(member);
+  }
+  for (const StageRowId row : changes.rows) UpdateHold(row);
+  for (const MemberId member : changes.members) HandleMemberChange(member);
+  has_unneeded_repetitions_ |= !changes.members.empty() || !changes.rows.empty();
+}
+
+// ---- Loss. ----
+
+StudyPlanner::Availability StudyPlanner::GetAvailability(MemberId member, uint32_t field_index) const {
+  const StoredDataTracker::Blob& blob = data_.GetBlob(member, field_index);
+  if (blob.state != BlobState::kPresent) return Availability::kMissing;
+  const SiteContactState contact =
+      blob.site < sites_.size() ? sites_[blob.site].contact : SiteContactState::kSilent;
+  if (blob.size == 0 || contact == SiteContactState::kReachable) return Availability::kAvailable;
+  return contact == SiteContactState::kLost ? Availability::kMissing : Availability::kSilent;
+}
+
+template <typename Function>
+void StudyPlanner::ForEachStoredInput(MemberId member, Function&& function) const {
+  const std::vector<FieldId>& inputs = graph_.GetNode(member.stage_index).stored_inputs;
+  if (inputs.empty()) return;
+  graph_.ForEachRow(member, [&](StageRowId row) {
+    if (members_.GetRowVerdict(row) != Verdict::kPass) return;
+    for (const FieldId field : inputs) {
+      const MemberId source = graph_.GetSource(row, field.stage_index);
+      if (members_.GetMember(source).state == MemberState::kCommitted) function(source, field.field_index);
+    }
+  });
+}
+
+StudyPlanner::Availability StudyPlanner::GetInputAvailability(MemberId member) const {
+  Availability availability = Availability::kAvailable;
+  ForEachStoredInput(member, [&](MemberId source, uint32_t field_index) {
+    availability = std::max(availability, GetAvailability(source, field_index));
+  });
+  return availability;
+}
+
+bool StudyPlanner::LacksHeldField(MemberId member, std::optional<StageField::Store> policy) const {
+  return std::ranges::any_of(graph_.GetNode(member.stage_index).stored_fields, [&](uint32_t field_index) {
+    return data_.GetBlob(member, field_index).holder_count > 0 &&
+           GetAvailability(member, field_index) != Availability::kAvailable &&
+           (!policy || graph_.study().GetField({member.stage_index, field_index}).store == policy);
+  });
+}
+
+// Their inputs name blobs of the source's unit.
+void StudyPlanner::WithdrawOpenReaders(MemberId source, std::optional<uint32_t> field_index) {
+  for (const ReaderLink& link : graph_.GetNode(source.stage_index).readers) {
+    const auto is_affected = [&](FieldId field) {
+      return field.stage_index == source.stage_index && (!field_index || field.field_index == field_index);
+    };
+    if (std::ranges::none_of(graph_.GetNode(link.reader_stage_index).stored_inputs, is_affected)) continue;
+    link.ForEachRow(source.index, [&](uint32_t row_index) {
+      const StageRowId row{link.reader_stage_index, row_index};
+      if (members_.GetRowVerdict(row) != Verdict::kPass) return;
+      const MemberId reader = graph_.GetMember(row);
+      const auto repetition = repetitions_.find(reader);
+      const uint32_t unit_id =
+          repetition != repetitions_.end() ? repetition->second.unit_id : members_.GetMember(reader).unit_id;
+      if (stages_[reader.stage_index].open_units.Contains(unit_id)) RemoveUnit(unit_id);
+    });
+  }
+}
+
+void StudyPlanner::WithdrawStarvedUnits(const RangeSet& units, Availability min_availability) {
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+    if (graph_.GetNode(stage_index).stored_inputs.empty()) continue;
+    stages_[stage_index].open_units.Intersect(units).ForEach([&](uint64_t unit_id) {
+      if (GetInputAvailability(unit_members_[unit_id]) >= min_availability) RemoveUnit(unit_id);
+    });
+  }
+}
+
+void StudyPlanner::DeferUnits(const RangeSet& units) { WithdrawStarvedUnits(units, Availability::kSilent); }
+
+void StudyPlanner::HandleLostField(uint64_t unit_id, uint32_t field_index) {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member) return RemoveUnit(unit_id);
+  UpdateStates();
+  if (members_.GetMember(*member).unit_id != unit_id) return;
+  data_.RemoveBlob(*member, field_index, BlobState::kLost);
+  WithdrawOpenReaders(*member, field_index);
+  summaries_.UpdateMember(*member);
+}
+
+void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units) {
+  stranded_units_ = std::move(stranded_units);
+  std::vector<PlannerSite> previous_sites = std::exchange(sites_, std::move(sites));
+  previous_sites.resize(sites_.size());
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const SiteContactState contact = sites_[index].contact, previous_contact = previous_sites[index].contact;
+    if (contact == previous_contact) continue;
+    UpdateStates();
+    has_unneeded_repetitions_ = true;
+    while (!parked_members_.empty()) UnparkMembers(parked_members_.begin()->first);
+    if (contact == SiteContactState::kLost) WithdrawStarvedUnits({0, unit_count()}, Availability::kMissing);
+    if (contact == SiteContactState::kLost || previous_contact == SiteContactState::kLost)
+      summaries_.UpdateSite(index);
+  }
+}
+
+void StudyPlanner::RequestRepetition(MemberId member) {
+  if (unrestorable_members_.contains(member) && !LacksHeldField(member, StageField::Store::kTemporary)) return;
+  if (!repetitions_.try_emplace(member).second) return;
+  UpdateHolds(member);
+  EnqueueMember(member);
+}
+
+void StudyPlanner::DropRepetition(MemberId member) {
+  const auto entry = repetitions_.find(member);
+  if (entry == repetitions_.end()) return;
+  if (entry->second.unit_id != kNoUnit) WithdrawUnit(member, entry->second.unit_id);
+  repetitions_.erase(entry);
+  has_unneeded_repetitions_ = true;
+  UpdateHolds(member);
+  UnparkMembers(member);
+  summaries_.UpdateMember(member);
+}
+
+void StudyPlanner::ResolveRepetition(MemberId member) {
+  const auto entry = repetitions_.find(member);
+  if (entry == repetitions_.end() || !entry->second.has_ended) return;
+  const Repetition repetition = entry->second;
+  // Otherwise the member may have been shown as saved.
+  const bool is_provisional = !repetition.is_restoration && LacksHeldField(member, StageField::Store::kTemporary);
+  const bool is_equal = repetition.facts && graph_.GetNode(member.stage_index).has_site_field &&
+                        members_.HasSameFields(member, *repetition.facts);
+  if (!is_provisional && !is_equal) {
+    if (repetition.is_restoration) unrestorable_members_.insert(member);
+    return DropRepetition(member);
+  }
+  repetitions_.erase(entry);
+  unrestorable_members_.erase(member);
+  WithdrawOpenReaders(member);
+  WithdrawUnit(member, members_.GetMember(member).unit_id);
+  members_.SetUnit(member, repetition.unit_id, members_.GetMember(member).input_hash);
+  if (repetition.facts) {
+    members_.SetResult(member, *repetition.facts);
+    data_.AddResult(member, *repetition.facts);
+  } else {
+    members_.SetFailure(member);
+    data_.RemoveResult(member);
+  }
+}
+
+// ---- New units. ----
+
+bool StudyPlanner::NeedsUnit(MemberId member) const {
+  const MemberTracker::Member& state = members_.GetMember(member);
+  if (state.state == MemberState::kReady) return state.unit_id == kNoUnit;
+  const auto repetition = repetitions_.find(member);
+  return repetition != repetitions_.end() && repetition->second.unit_id == kNoUnit;
+}
+
+void StudyPlanner::EnqueueMember(MemberId member) {
+  Stage& stage = stages_[member.stage_index];
+  if (stage.is_queued[member.index]) return;
+  stage.is_queued[member.index] = true;
+  stage.new_members.push_back(member.index);
+}
+
+void StudyPlanner::UnparkMembers(MemberId source) {
+  const auto entry = parked_members_.find(source);
+  if (entry == parked_members_.end()) return;
+  for (const MemberId member : entry->second) EnqueueMember(member);
+  parked_members_.erase(entry);
+}
+
+bool StudyPlanner::CheckInputs(MemberId member) {
+  std::optional<MemberId> awaited_source;
+  ForEachStoredInput(member, [&](MemberId source, uint32_t field_index) {
+    const Availability availability = GetAvailability(source, field_index);
+    if (availability != Availability::kAvailable) awaited_source = source;
+    if (availability == Availability::kMissing) RequestRepetition(source);
+  });
+  if (awaited_source) parked_members_[*awaited_source].push_back(member);
+  return !awaited_source;
+}
+
+StoreBudget StudyPlanner::MakeBudget() const {
+  std::vector<uint64_t> open_counts;
+  open_counts.reserve(stages_.size());
+  for (const Stage& stage : stages_)
+    open_counts.push_back(stage.open_units.size() - stranded_units_.Intersect(stage.open_units).size());
+  return {graph_, data_, summaries_, sites_, std::move(open_counts)};
+}
+
+std::vector<MemberId> StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudget& budget, uint64_t max_count,
+                                                 bool may_start_chains) {
+  const StageNode& node = graph_.GetNode(stage_index);
+  Stage& stage = stages_[stage_index];
+  for (const uint32_t index : std::exchange(stage.new_members, {})) {
+    const MemberId member{stage_index, index};
+    stage.is_queued[index] = NeedsUnit(member);
+    if (!stage.is_queued[index]) continue;
+    const uint32_t order = node.data_groups.empty() ? 1 : node.data_groups[index] + 1;
+    stage.queue.push(
+        {options_.get_priority ? options_.get_priority(member) : 0, HasRepetition(member) ? 0 : order, index});
+  }
+  std::vector<MemberId> members;
+  stage.lacks_space = false;
+  for (; !stage.queue.empty() && members.size() < max_count; stage.queue.pop()) {
+    const MemberId member{stage_index, stage.queue.top().member_index};
+    if (NeedsUnit(member) && CheckInputs(member)) {
+      const bool starts_chain = !node.reads_temporary_data && !HasRepetition(member);
+      stage.lacks_space = (starts_chain && !may_start_chains && !node.stored_fields.empty()) ||
+                          !budget.TryReserve(stage_index, starts_chain ? StoreBudget::Use::kStartsChain
+                                                                       : StoreBudget::Use::kContinuesChain);
+      if (stage.lacks_space) break;
+      members.push_back(member);
+    }
+    stage.is_queued[member.index] = false;
+  }
+  return members;
+}
+
+// The members are of one stage.
+void StudyPlanner::AddUnits(std::vector<MemberId> members, StudyPlan& plan) {
+  // Units of one class get consecutive ids.
+  std::map<std::optional<SiteIndex>, std::vector<MemberId>> members_by_site;
+  for (const MemberId member : std::exchange(members, {}))
+    members_by_site[FindMemberSite(member)].push_back(member);
+  for (const MemberId member : members_by_site | std::views::values | std::views::join) {
+    if (unit_count() + 1 >= kNoUnit)
+      throw Error(ErrorCode::kInvalidArgument, fmt::format("a study may have at most {} units", kNoUnit - 1));
+    const uint32_t unit_id = unit_count();
+    PlannedUnit unit{PlannedUnit::Kind::kMember, member, members_.ComputeInputHash(member)};
+    if (const auto entry = repetitions_.find(member); entry != repetitions_.end()) {
+      entry->second = {unit_id, !LacksHeldField(member, StageField::Store::kTemporary)};
+      unit.kind =
+          entry->second.is_restoration ? PlannedUnit::Kind::kRestoration : PlannedUnit::Kind::kRepetition;
+    } else {
+      members_.SetUnit(member, unit_id, unit.input_hash);
+    }
+    unit_members_.push_back(member);
+    stages_[member.stage_index].open_units.Insert(unit_id);
+    plan.record.units.push_back(unit);
+  }
+}
+
+void StudyPlanner::AddMembers(StudyPlan& plan) {
+  std::vector<uint32_t> stage_indices(stages_.size());
+  std::iota(stage_indices.begin(), stage_indices.end(), 0);
+  std::ranges::sort(stage_indices, std::greater(), [&](uint32_t index) { return graph_.GetNode(index).rank; });
+  StoreBudget budget = MakeBudget();
+  bool may_start_chains = true;
+  for (const uint32_t stage_index : stage_indices) {
+    AddUnits(AdmitMembers(stage_index, budget, options_.max_added_count - plan.record.units.size(),
+                          may_start_chains),
+             plan);
+    if (stages_[stage_index].lacks_space && graph_.GetNode(stage_index).reads_temporary_data &&
+        data_.EstimateResultSize(stage_index))
+      may_start_chains = false;
+  }
+}
+
+void StudyPlanner::AddFolds(TimePoint now, StudyPlan& plan) {
+  const bool lacks_space = std::ranges::any_of(stages_, &Stage::lacks_space);
+  FoldActions actions = summaries_.PlanFolds(now, unit_count(), !HasOpenMember(), lacks_space);
+  withdrawn_units_.Insert(actions.withdrawn_units);
+  for (FoldAddition& addition : actions.additions) {
+    unit_members_.push_back(kNoMember);
+    plan.record.units.push_back({PlannedUnit::Kind::kFold});
+    plan.record.fold_plans.push_back(std::move(addition.plan));
+  }
+  for (const MemberId member : summaries_.TakeNeededMembers()) RequestRepetition(member);
+  has_unneeded_repetitions_ |= std::ranges::any_of(actions.changed_members, std::not_fn(&RangeSet::empty));
+}
+
+StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
+  StudyPlan plan{.first_unit_id = unit_count()};
+  UpdateStates();
+  // A replaced input may make a later repetition obsolete.
+  std::ranges::sort(ended_repetitions_);
+  const std::vector<MemberId> ended_members = std::exchange(ended_repetitions_, {});
+  for (size_t index = 0; index < ended_members.size(); ++index) {
+    ResolveRepetition(ended_members[index]);
+    if (index + 1 == ended_members.size() ||
+        ended_members[index + 1].stage_index != ended_members[index].stage_index)
+      UpdateStates();
+  }
+  AddMembers(plan);
+  AddFolds(now, plan);
+  if (std::exchange(has_unneeded_repetitions_, false)) {
+    std::vector<MemberId> unneeded_members;
+    for (const auto& [member, repetition] : repetitions_) {
+      if (!LacksHeldField(member)) unneeded_members.push_back(member);
+    }
+    for (const MemberId member : unneeded_members) DropRepetition(member);
+  }
+  for (const auto& [member, field_index] : data_.TakeReleases()) {
+    plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
+    summaries_.UpdateMember(member);
+  }
+  for (uint32_t index = 0; index < stages_.size(); ++index)
+    plan.record.stage_checksums.push_back(graph_.GetStage(index).checksum);
+  plan.withdrawn_units = std::exchange(withdrawn_units_, {});
+  plan.has_more_work = has_unneeded_repetitions_ || std::ranges::any_of(stages_, [&](const Stage& stage) {
+                         return !stage.new_members.empty() ||
+                                (!stage.queue.empty() && (!stage.lacks_space || !plan.empty()));
+                       });
+  is_settled_ = !plan.has_more_work;
+  return plan;
+}
+
+// ---- Queries. ----
+
+bool StudyPlanner::HasOpenMember() const {
+  return std::ranges::any_of(stages_, [](const Stage& stage) { return !stage.open_units.empty(); });
+}
+
+bool StudyPlanner::IsFinished() const {
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+    if (members_.CountMembers(stage_index, MemberState::kWaiting) > 0 ||
+        members_.CountMembers(stage_index, MemberState::kReady) > 0)
+      return false;
+  }
+  return is_settled_ && repetitions_.empty() && summaries_.open_units().empty() && summaries_.IsComplete();
+}
+
+std::string StudyPlanner::GetStopReason() const {
+  if (std::string refusal = summaries_.GetRefusal(); !refusal.empty()) return refusal;
+  const auto can_change = [](const PlannerSite& site) { return site.contact == SiteContactState::kSilent; };
+  const auto has_workers = [](const PlannerSite& site) {
+    return site.contact == SiteContactState::kReachable && site.worker_count > 0;
+  };
+  if (!is_settled_ || HasOpenMember() || !summaries_.open_units().empty() ||
+      std::ranges::any_of(sites_, can_change) || std::ranges::none_of(sites_, has_workers))
+    return {};
+  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+    if (!stages_[stage_index].lacks_space) continue;
+    FieldId largest_field{stage_index, graph_.GetNode(stage_index).stored_fields.front()};
+    for (uint32_t index = 0; index < stages_.size(); ++index) {
+      for (const uint32_t field_index : graph_.GetNode(index).stored_fields) {
+        if (data_.GetFieldSize({index, field_index}) > data_.GetFieldSize(largest_field))
+          largest_field = {index, field_index};
+      }
+    }
+    return fmt::format(
+        "no site's store has room for a further row of stage {}, and nothing can be released: {}.{} takes {} "
+        "bytes; resume the run with a larger store_size",
+        graph_.GetStage(stage_index).name, graph_.GetStage(largest_field.stage_index).name,
+        graph_.study().GetField(largest_field).name, data_.GetFieldSize(largest_field));
+  }
+  for (const MemberId member : unrestorable_members_) {
+    if (!LacksHeldField(member)) continue;
+    return fmt::format(
+        "the stored data of row {0} of stage {1} is lost, and a repetition has not given the saved result; "
+        "`metacomm retry DIR --stage {1} --units {0}` replaces that result and those that depend on it",
+        member.index, graph_.GetStage(member.stage_index).name);
+  }
+  return {};
+}
+
+bool StudyPlanner::LacksData(uint32_t stage_index) const {
+  return std::ranges::any_of(parked_members_ | std::views::values | std::views::join, [&](MemberId member) {
+    return member.stage_index == stage_index && NeedsUnit(member);
+  });
+}
+
+uint64_t StudyPlanner::CountRunnableUnits(uint64_t limit) const {
+  uint64_t count = 0;
+  for (const Stage& stage : stages_) {
+    const RangeSet units = stage.open_units.Subtract(stranded_units_);
+    for (const auto& [begin, end] : units.ranges()) {
+      for (uint64_t unit_id = begin; unit_id < end && count < limit; ++unit_id)
+        count += GetInputAvailability(unit_members_[unit_id]) == Availability::kAvailable ? 1 : 0;
+    }
+  }
+  return count;
+}
+
+bool StudyPlanner::CanRunUnit(uint64_t unit_id) const {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member) return summaries_.open_units().Contains(unit_id);
+  const MemberTracker::Member& state = members_.GetMember(*member);
+  const bool is_current = state.unit_id == unit_id && state.state != MemberState::kWaiting &&
+                          state.state != MemberState::kBlocked;
+  return (is_current || stages_[member->stage_index].open_units.Contains(unit_id)) &&
+         GetInputAvailability(*member) != Availability::kMissing;
+}
+
+std::optional<SiteIndex> StudyPlanner::FindMemberSite(MemberId member) const {
+  const StageNode& node = graph_.GetNode(member.stage_index);
+  const auto& joins = graph_.GetStage(member.stage_index).joined_units;
+  std::map<SiteIndex, double> sizes;
+  ForEachStoredInput(member, [&](MemberId source, uint32_t field_index) {
+    if (!node.data_groups.empty() && joins.contains(source.stage_index)) return;
+    // A blob crosses to a site once, however many rows read it there.
+    const StoredDataTracker::Blob& blob = data_.GetBlob(source, field_index);
+    sizes[blob.site] += static_cast<double>(blob.size) / std::max<uint32_t>(blob.holder_count, 1);
+  });
+  if (!sizes.empty()) return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;
+  if (node.data_groups.empty()) return std::nullopt;
+  // Multiples of the golden ratio spread any run of groups over the sites in proportion to their workers.
+  const auto get_weight = [](const PlannerSite& site) {
+    return site.contact == SiteContactState::kLost ? 0.0 : static_cast<double>(site.worker_count);
+  };
+  double total_weight = 0;
+  for (const PlannerSite& site : sites_) total_weight += get_weight(site);
+  double position = std::fmod(node.data_groups[member.index] * std::numbers::phi, 1.0) * total_weight;
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    position -= get_weight(sites_[index]);
+    if (position < 0) return index;
+  }
+  return std::nullopt;
+}
+
+std::optional<SiteIndex> StudyPlanner::FindPreferredSite(uint64_t unit_id) const {
+  if (const std::optional<MemberId> member = FindMember(unit_id)) return FindMemberSite(*member);
+  if (const std::optional<SiteIndex> site = summaries_.FindFoldSite(unit_id)) return site;
+  for (const uint64_t member_unit_id : summaries_.folds().at(unit_id).plan.member_unit_ids) {
+    if (const std::optional<MemberId> member = FindMember(member_unit_id))
+      return members_.GetMember(*member).site;
+  }
+  return std::nullopt;
+}
+
+}  // namespace metacomm

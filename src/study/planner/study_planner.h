@@ -1,0 +1,167 @@
+// Decides which units a study's job has (docs/internals/planner.md). It performs no I/O, and its only durable
+// state is the log: the units that it has added, their outcomes, and their withdrawals.
+#pragma once
+
+#include <queue>
+
+#include "study/planner/store_budget.h"
+#include "study/planner/study_record.h"
+
+namespace metacomm {
+
+// Log the withdrawals, then the record. Open the units, and delete data, once both are committed.
+struct StudyPlan {
+  RangeSet withdrawn_units;  // Their data may be deleted.
+  uint64_t first_unit_id = 0;
+  StudyRecord record;
+  bool has_more_work = false;  // Plan again without waiting for an event.
+
+  bool empty() const { return withdrawn_units.empty() && record.units.empty() && record.releases.empty(); }
+};
+
+struct PlannerOptions {
+  FoldLimits fold_limits;
+  uint64_t max_added_count = 50'000;  // In one plan.
+  // Optional. Returns the user's priority of a member whose inputs are committed.
+  std::function<int32_t(MemberId)> get_priority;
+};
+
+class StudyPlanner {
+ public:
+  // `graph` must outlive this object.
+  explicit StudyPlanner(const StudyGraph& graph, PlannerOptions options = {});
+
+  // ---- The log's records, in order. ----
+  // For a record of an earlier master. `removed_units` are withdrawn or discarded later in the log.
+  void AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& record, const RangeSet& removed_units);
+  // Ends those records. The next unit gets the id `unit_count`.
+  void FinishReplay(uint64_t unit_count);
+  // These ignore a unit that is not open.
+  void HandleResult(uint64_t unit_id, const ResultFacts& facts);
+  void HandleFoldResult(uint64_t unit_id, const FoldOutcome& outcome);
+  void HandleFailure(uint64_t unit_id, const std::string& message);
+  // The log has discarded or withdrawn these units. Their members get new ones.
+  void RemoveUnits(const RangeSet& units);
+
+  // ---- Events that the log lacks. ----
+  void HandleLostField(uint64_t unit_id, uint32_t field_index);
+  // `stranded_units` are leased only to sites that are not reachable.
+  void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
+  // Withdraws those of `units` that are open and read data at a silent site, so that they occupy no worker.
+  void DeferUnits(const RangeSet& units);
+
+  // Derives the members' states, which is all that a reader needs.
+  void UpdateStates();
+  // Also decides what to do. Call it after each group of events, and about once a second.
+  StudyPlan PlanUnits(TimePoint now);
+
+  // ---- As of the latest plan. ----
+  // Whether nothing is left to do.
+  bool IsFinished() const;
+  // Why the study cannot go on, or an empty string.
+  std::string GetStopReason() const;
+  // Whether the stage has ready members that wait for room in the stores, or for data at a silent or lost site.
+  bool LacksSpace(uint32_t stage_index) const { return stages_[stage_index].lacks_space; }
+  bool LacksData(uint32_t stage_index) const;
+  std::set<SiteIndex> ListFullSites(uint32_t stage_index) const {
+    return MakeBudget().ListFullSites(stage_index);
+  }
+  // Counts the open units that can run at reachable sites, up to `limit`.
+  uint64_t CountRunnableUnits(uint64_t limit) const;
+  // For an open unit.
+  std::optional<SiteIndex> FindPreferredSite(uint64_t unit_id) const;
+  // Whether the unit is its member's, and its inputs exist.
+  bool CanRunUnit(uint64_t unit_id) const;
+  bool HasRepetition(MemberId member) const { return repetitions_.contains(member); }
+
+  // Returns nullopt for a fold, and for a unit that the study has no member for.
+  std::optional<MemberId> FindMember(uint64_t unit_id) const;
+  // Those without an outcome, apart from folds.
+  const RangeSet& GetOpenUnits(uint32_t stage_index) const { return stages_[stage_index].open_units; }
+  uint64_t unit_count() const { return unit_members_.size(); }
+  const StudyGraph& graph() const { return graph_; }
+  const MemberTracker& members() const { return members_; }
+  const StoredDataTracker& data() const { return data_; }
+  const SummaryTracker& summaries() const { return summaries_; }
+
+ private:
+  enum class Availability : uint8_t { kAvailable, kSilent, kMissing };
+  // A further execution of a committed member, whose data is needed and gone.
+  struct Repetition {
+    uint32_t unit_id = kNoUnit;
+    bool is_restoration = false, has_ended = false;
+    std::optional<ResultFacts> facts;  // Unless it has failed.
+  };
+  struct QueueEntry {
+    int32_t priority = 0;
+    uint32_t order = 0;  // 0 for a repetition.
+    uint32_t member_index = 0;
+    bool operator<(const QueueEntry& other) const {
+      return std::tie(priority, other.order, other.member_index) <
+             std::tie(other.priority, order, member_index);
+    }
+  };
+  struct Stage {
+    std::priority_queue<QueueEntry> queue;  // The members that may need a unit.
+    std::vector<bool> is_queued;
+    std::vector<uint32_t> new_members;  // They enter the queue with the next plan.
+    RangeSet open_units;
+    bool lacks_space = false;
+  };
+
+  void AddLoggedUnit(uint32_t unit_id, const PlannedUnit& unit);
+  // Returns the member, if the unit is open. It is no longer.
+  std::optional<MemberId> CloseUnit(uint64_t unit_id);
+  void WithdrawUnit(MemberId member, uint32_t unit_id);
+  void RemoveUnit(uint64_t unit_id);
+  void HandleMemberChange(MemberId member);
+  void UpdateHold(StageRowId row);
+  void UpdateHolds(MemberId member);
+
+  Availability GetAvailability(MemberId member, uint32_t field_index) const;
+  // Calls function(source, field_index) for each stored field that the member reads.
+  template <typename Function>
+  void ForEachStoredInput(MemberId member, Function&& function) const;
+  Availability GetInputAvailability(MemberId member) const;
+  // Returns whether a field of the member is held and not available. With `policy`, only such a field counts.
+  bool LacksHeldField(MemberId member, std::optional<StageField::Store> policy = std::nullopt) const;
+  void WithdrawOpenReaders(MemberId source, std::optional<uint32_t> field_index = std::nullopt);
+  void WithdrawStarvedUnits(const RangeSet& units, Availability min_availability);
+
+  void RequestRepetition(MemberId member);
+  void DropRepetition(MemberId member);
+  void ResolveRepetition(MemberId member);
+
+  void EnqueueMember(MemberId member);
+  void UnparkMembers(MemberId source);
+  bool NeedsUnit(MemberId member) const;
+  // Parks the member unless its inputs are available, and requests the missing ones.
+  bool CheckInputs(MemberId member);
+  StoreBudget MakeBudget() const;
+  std::vector<MemberId> AdmitMembers(uint32_t stage_index, StoreBudget& budget, uint64_t max_count,
+                                     bool may_start_chains);
+  void AddUnits(std::vector<MemberId> members, StudyPlan& plan);
+  void AddMembers(StudyPlan& plan);
+  void AddFolds(TimePoint now, StudyPlan& plan);
+  std::optional<SiteIndex> FindMemberSite(MemberId member) const;
+  bool HasOpenMember() const;
+
+  const StudyGraph& graph_;
+  const PlannerOptions options_;
+  std::vector<PlannerSite> sites_;
+  RangeSet stranded_units_;
+  MemberTracker members_{graph_};
+  StoredDataTracker data_{graph_};
+  SummaryTracker summaries_{graph_, members_, data_, sites_, options_.fold_limits};
+  std::vector<Stage> stages_;
+  std::vector<MemberId> unit_members_;  // By unit id.
+  std::map<MemberId, Repetition> repetitions_;
+  std::vector<MemberId> ended_repetitions_;
+  bool has_unneeded_repetitions_ = false;  // Perhaps.
+  std::set<MemberId> unrestorable_members_;
+  std::map<MemberId, std::vector<MemberId>> parked_members_;  // By an input that they wait for.
+  RangeSet withdrawn_units_;                                  // Since the latest plan.
+  bool is_settled_ = false;                                   // The latest plan has left nothing to plan.
+};
+
+}  // namespace metacomm

@@ -1,0 +1,36 @@
+// What a study's master stores as the inputs of an AdditionRecord (docs/internals/planner.md).
+#pragma once
+
+#include "study/folds/fold_plan.h"
+#include "study/planner/member_id.h"
+
+namespace metacomm {
+
+struct PlannedUnit {
+  enum class Kind : uint8_t {
+    kMember,
+    kRepetition,   // Of a member whose temporary data is needed again. Its outcome replaces the member's.
+    kRestoration,  // Of one whose `site` data is needed. It replaces only a result with the same fields.
+    kFold,
+  };
+
+  Kind kind = Kind::kMember;
+  MemberId member;
+  uint64_t input_hash = 0;
+};
+
+// The fields with one index, of the results of some units.
+using FieldReleases = std::map<std::pair<uint32_t, uint32_t>, RangeSet>;  // By stage and field.
+
+struct StudyRecord {
+  std::vector<PlannedUnit> units;    // One for each added unit.
+  std::vector<FoldPlan> fold_plans;  // One for each of those that is a fold.
+  // StageDefinition::checksum, by stage. A result of another definition is never decoded.
+  std::vector<uint64_t> stage_checksums;
+  FieldReleases releases;
+
+  void Write(ByteWriter& writer) const;
+  static StudyRecord Read(ByteReader& reader);
+};
+
+}  // namespace metacomm
