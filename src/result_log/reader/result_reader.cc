@@ -188,6 +188,8 @@ void ResultReader::Refresh() {
 
 const LogState& ResultReader::state() const { return implementation_->view()->state(); }
 
+const LogDirectory& ResultReader::directory() const { return implementation_->view()->directory(); }
+
 StoredResult ResultReader::ReadResult(uint64_t unit_id) {
   if (!state().saved_units.Contains(unit_id)) {
     throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no saved result", unit_id));

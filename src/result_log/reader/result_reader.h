@@ -7,6 +7,8 @@
 
 namespace metacomm {
 
+class LogDirectory;
+
 struct StoredResult {
   uint64_t type_id = 0;  // A key of LogState::types.
   SharedBytes bytes;     // Packed, in the sender's format.
@@ -41,6 +43,7 @@ class ResultReader {
 
   // The job record, the types, and the saved and failed units.
   const LogState& state() const;
+  const LogDirectory& directory() const;
 
   // These throw kNotFound if the unit has no such outcome. The first call loads the index, which takes
   // 16 bytes of memory for each run of consecutive units in a batch.

@@ -8,7 +8,9 @@
 #include <memory>
 
 #include "result_log/reader/result_reader.h"
+#include "study/folds/fold_planner.h"
 #include "study/planner/member_id.h"
+#include "study/planner/summary_role.h"
 
 namespace metacomm {
 
@@ -30,7 +32,7 @@ class StudyState {
   // names as an outcome has that outcome in `reader`. Keeps no reference to its arguments.
   StudyState(const StudyDefinition& study, const ResultReader& reader);
 
-  RowState GetRowState(MemberId member) const { return stages_[member.stage_index][member.index].state; }
+  RowState GetRowState(MemberId member) const;
   // Returns the unit of a provisional, saved or failed member, or of a ready one that the master has added.
   std::optional<uint64_t> FindUnit(MemberId member) const;
   // Also for replaced units. Returns nullopt for a fold.
@@ -38,15 +40,19 @@ class StudyState {
   // Returns the units that must be discarded to run these members again. That includes an outcome that a
   // waiting or blocked member keeps in case its inputs come out the same.
   RangeSet SelectUnits(uint32_t stage_index, const RangeSet& member_indices) const;
+  // Returns the rows that take part in a member that is ready or has an outcome.
+  std::vector<uint32_t> ListPassingRows(MemberId member) const;
+
+  // `summary_index` is into StudyDefinition::summaries.
+  SummaryRole GetSummaryRole(size_t summary_index, uint32_t member_index) const;
+  // It has the summaries of stored fields, and has been given all members. Its indices are into
+  // ListFoldedSummaries.
+  const FoldPlanner& GetFoldPlanner() const;
+  const std::map<uint64_t, LoggedFold>& GetFolds() const;  // By unit id.
 
  private:
-  struct Entry {
-    uint32_t unit_id = kNoUnit;
-    RowState state = RowState::kWaiting;
-  };
-
-  std::vector<std::vector<Entry>> stages_;
-  std::vector<MemberId> members_;  // By unit id.
+  struct Implementation;
+  std::shared_ptr<const Implementation> implementation_;
 };
 
 }  // namespace metacomm

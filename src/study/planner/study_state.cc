@@ -1,0 +1,70 @@
+#include "study/planner/study_state.h"
+
+#include "study/planner/provisional_members.h"
+#include "study/planner/study_log_reader.h"
+
+namespace metacomm {
+
+struct StudyState::Implementation {
+  Implementation(StudyDefinition definition, const ResultReader& reader) : study(std::move(definition)) {
+    StudyLogReader(reader.directory(), planner).ReplayLog(reader.state());
+    planner.UpdateStates();
+    is_provisional = FindProvisionalMembers(planner);
+  }
+
+  const StudyDefinition study;
+  const StudyGraph graph{study};
+  StudyPlanner planner{graph};
+  std::vector<std::vector<bool>> is_provisional;
+};
+
+StudyState::StudyState(const StudyDefinition& study, const ResultReader& reader)
+    : implementation_(std::make_shared<Implementation>(study, reader)) {}
+
+RowState StudyState::GetRowState(MemberId member) const {
+  using enum RowState;
+  constexpr std::array<RowState, kMemberStateCount> kStates{kWaiting, kReady,   kSaved,
+                                                            kFailed,  kSkipped, kBlocked};
+  const RowState state = kStates[static_cast<size_t>(implementation_->planner.members().GetMember(member).state)];
+  return state == kSaved && implementation_->is_provisional[member.stage_index][member.index] ? kProvisional
+                                                                                              : state;
+}
+
+std::optional<uint64_t> StudyState::FindUnit(MemberId member) const {
+  const MemberTracker::Member& entry = implementation_->planner.members().GetMember(member);
+  if (entry.unit_id == kNoUnit || entry.state == MemberState::kWaiting || entry.state == MemberState::kBlocked)
+    return std::nullopt;
+  return entry.unit_id;
+}
+
+std::optional<MemberId> StudyState::FindMember(uint64_t unit_id) const {
+  return implementation_->planner.FindMember(unit_id);
+}
+
+RangeSet StudyState::SelectUnits(uint32_t stage_index, const RangeSet& member_indices) const {
+  RangeSet units;
+  member_indices.Intersect({0, implementation_->study.stages.at(stage_index).unit_count()})
+      .ForEach([&](uint64_t index) {
+        const MemberId member{stage_index, static_cast<uint32_t>(index)};
+        if (const uint32_t unit_id = implementation_->planner.members().GetMember(member).unit_id;
+            unit_id != kNoUnit)
+          units.Insert(unit_id);
+      });
+  return units;
+}
+
+std::vector<uint32_t> StudyState::ListPassingRows(MemberId member) const {
+  return implementation_->planner.members().ListPassingRows(member);
+}
+
+SummaryRole StudyState::GetSummaryRole(size_t summary_index, uint32_t member_index) const {
+  return implementation_->planner.summaries().GetRole(summary_index, member_index);
+}
+
+const FoldPlanner& StudyState::GetFoldPlanner() const { return implementation_->planner.summaries().planner(); }
+
+const std::map<uint64_t, LoggedFold>& StudyState::GetFolds() const {
+  return implementation_->planner.summaries().folds();
+}
+
+}  // namespace metacomm
