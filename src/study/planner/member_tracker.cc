@@ -118,8 +118,8 @@ void MemberTracker::SetResult(MemberId id, const ResultFacts& facts) {
     stage.condition_outcomes[slot][id.index] = facts.condition_outcomes[slot];
   }
   for (size_t slot = 0; slot < stage.ranked_keys.size(); ++slot)
-    has_changed |= std::exchange(stage.ranked_keys[slot][id.index], facts.ranked_keys[slot]) !=
-                   facts.ranked_keys[slot];
+    has_changed |=
+        std::exchange(stage.ranked_keys[slot][id.index], facts.ranked_keys[slot]) != facts.ranked_keys[slot];
   if (!stage.result_digests.empty()) stage.result_digests[id.index] = ComputeResultDigest(facts);
   if (has_changed) stage.flags[id.index].has_new_facts = true;
   MarkMember(id, true);
@@ -265,17 +265,17 @@ void MemberTracker::UpdateMember(MemberId id, Changes& changes) {
   Member& member = stage.members[id.index];
   const MemberFlags flags = std::exchange(stage.flags[id.index], {});
   const Verdict verdict = ComputeMemberVerdict(id);
-  const bool is_obsolete = member.unit_id != kNoUnit &&
-                           (verdict == Verdict::kPass
-                                ? member.input_hash != ComputeInputHash(id)
-                                : verdict == Verdict::kSkip || member.outcome == Member::Outcome::kNone);
+  const bool is_obsolete =
+      member.unit_id != kNoUnit &&
+      (verdict == Verdict::kPass ? member.input_hash != ComputeInputHash(id)
+                                 : verdict == Verdict::kSkip || member.outcome == Member::Outcome::kNone);
   if (is_obsolete) {
     changes.obsolete_units.emplace_back(id, std::exchange(member.unit_id, kNoUnit));
     member.outcome = Member::Outcome::kNone;
   }
   constexpr std::array kStatesByOutcome{kReady, kCommitted, kFailed};
-  const std::array states_by_verdict{kStatesByOutcome[static_cast<size_t>(member.outcome)], kBlocked, kWaiting,
-                                     kSkipped};
+  const std::array states_by_verdict{kStatesByOutcome[static_cast<size_t>(member.outcome)], kBlocked,
+                                     kWaiting, kSkipped};
   const MemberState previous_state =
       std::exchange(member.state, states_by_verdict[static_cast<size_t>(verdict)]);
   --stage.state_counts[static_cast<size_t>(previous_state)];

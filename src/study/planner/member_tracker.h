@@ -73,7 +73,9 @@ class MemberTracker {
   bool HasSameFields(MemberId member, const ResultFacts& facts) const;
   Verdict TestSummaryConditions(size_t summary_index, uint32_t member_index) const;
   // Whether a condition on a column skips the row.
-  bool FailsCellCondition(StageRowId row) const { return stages_[row.stage_index].rows[row.index].fails_cell; }
+  bool FailsCellCondition(StageRowId row) const {
+    return stages_[row.stage_index].rows[row.index].fails_cell;
+  }
 
  private:
   struct Row {

@@ -4,9 +4,9 @@ namespace metacomm {
 namespace {
 
 // Computes the least sets for which these rules hold. A member *may run* if it has no outcome yet, if it is
-// provisional, or if something that reads its stored fields may run. It is *provisional* if something that reads
-// its temporary fields may run, or if it is derived from a provisional member. A summary may run for a member
-// until that is at the master.
+// provisional, or if something that reads its stored fields may run. It is *provisional* if something that
+// reads its temporary fields may run, or if it is derived from a provisional member. A summary may run for a
+// member until that is at the master.
 class ProvisionalSearch {
  public:
   explicit ProvisionalSearch(const StudyPlanner& planner) : planner_(planner), graph_(planner.graph()) {

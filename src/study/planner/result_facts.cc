@@ -21,7 +21,9 @@ uint64_t ComputeValueDigest(const PackedValue& value, bool is_scalar, uint64_t s
 
 // A reader also gets the name of a file, which may have cells of the producer's row.
 uint64_t ComputeNameDigest(const StageDefinition& stage, uint32_t member_index) {
-  const auto has_placeholder = [](const OutputOption& output) { return output.text.find('{') != std::string::npos; };
+  const auto has_placeholder = [](const OutputOption& output) {
+    return output.text.find('{') != std::string::npos;
+  };
   if (std::ranges::none_of(stage.job.definition.outputs, has_placeholder)) return 0;
   return stage.ComputeUnitChecksum(member_index);
 }

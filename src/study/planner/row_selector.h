@@ -18,8 +18,8 @@ struct SelectionCandidate {
   std::vector<Key> keys;  // One for each operand of `by`.
 };
 
-// A row is *ranked* if it passes the conditions and all its keys are known. A row is skipped as soon as `count`
-// ranked rows beat it in each key. The others wait until no unbeaten row of their group is waiting.
+// A row is *ranked* if it passes the conditions and all its keys are known. A row is skipped as soon as
+// `count` ranked rows beat it in each key. The others wait until no unbeaten row of their group is waiting.
 class RowSelector {
  public:
   using CandidateReader = std::function<void(uint32_t row_index, SelectionCandidate& candidate)>;

@@ -5,8 +5,8 @@
 
 namespace metacomm {
 
-// A unit is expected to store the mean of its stage. One that reads no temporary data starts a chain, and must
-// leave a quarter of the stores to the units and folds that finish the chains which have started.
+// A unit is expected to store the mean of its stage. One that reads no temporary data starts a chain, and
+// must leave a quarter of the stores to the units and folds that finish the chains which have started.
 class StoreBudget {
  public:
   enum class Use : uint8_t { kStartsChain, kContinuesChain };
@@ -23,7 +23,9 @@ class StoreBudget {
  private:
   // Returns how much of `capacity` may be in use after a unit of the stage has ended.
   uint64_t GetLimit(uint32_t stage_index, Use use, uint64_t capacity) const;
-  uint64_t GetSiteUse(SiteIndex site) const { return data_.GetUsedSize(site) + summaries_.GetPartialSize(site); }
+  uint64_t GetSiteUse(SiteIndex site) const {
+    return data_.GetUsedSize(site) + summaries_.GetPartialSize(site);
+  }
 
   const StudyGraph& graph_;
   const StoredDataTracker& data_;

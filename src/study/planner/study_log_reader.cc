@@ -34,7 +34,8 @@ void StudyLogReader::FollowLog(uint64_t end_position) {
     const Record& record = entry->record;
     if (record.header.type == RecordType::kGeneration) {
       const RangeSet logged_units(0, scanner_.state().job.value().unit_count);
-      planner_.RemoveUnits(Deserialize<GenerationRecord>(record.body).discarded_units.Intersect(logged_units));
+      planner_.RemoveUnits(
+          Deserialize<GenerationRecord>(record.body).discarded_units.Intersect(logged_units));
     }
     HandleOutcome(*entry);
   }
@@ -71,16 +72,17 @@ void StudyLogReader::HandleResult(uint64_t unit_id, const LogEntry& entry, Durat
   const std::optional<MemberId> member = planner_.FindMember(unit_id);
   if (!member) {
     if (!planner_.summaries().open_units().Contains(unit_id)) return;
-    FoldOutcome outcome = DecodeFoldResult({GetType(entry.batch->type_id), SharedBytes(nullptr, read_bytes())});
+    FoldOutcome outcome =
+        DecodeFoldResult({GetType(entry.batch->type_id), SharedBytes(nullptr, read_bytes())});
     return planner_.HandleFoldResult(unit_id, outcome);
   }
   if (!planner_.GetOpenUnits(member->stage_index).Contains(unit_id)) return;
   ++costs_[member->stage_index].result_count;
   costs_[member->stage_index].total_seconds += ToSeconds(duration);
   BlobLayout layout;
-  ResultFacts facts =
-      ReadResultFacts(planner_.graph(), *member, GetType(entry.batch->type_id),
-                      NeedsResultBytes(planner_.graph(), member->stage_index) ? read_bytes() : ByteView(), layout);
+  ResultFacts facts = ReadResultFacts(
+      planner_.graph(), *member, GetType(entry.batch->type_id),
+      NeedsResultBytes(planner_.graph(), member->stage_index) ? read_bytes() : ByteView(), layout);
   facts.site = entry.batch->site;
   const auto known_layout = std::ranges::find(layouts_, layout);
   layout_indices_[unit_id] = known_layout - layouts_.begin();
@@ -109,15 +111,17 @@ std::optional<uint32_t> StudyLogReader::FindBlobField(uint64_t unit_id, uint32_t
 
 void StudyLogReader::AddBlobReleases(const FieldReleases& fields, BlobReleases& releases) const {
   for (const auto& [field, units] : fields) {
-    units.Intersect({0, layout_indices_.size()}).ForEach([&, released_index = field.second](uint64_t unit_id) {
-      for (const auto& [blob_index, field_index] : layouts_[layout_indices_[unit_id]]) {
-        if (field_index == released_index) releases[blob_index].Insert(unit_id);
-      }
-    });
+    units.Intersect({0, layout_indices_.size()})
+        .ForEach([&, released_index = field.field_index](uint64_t unit_id) {
+          for (const auto& [blob_index, field_index] : layouts_[layout_indices_[unit_id]]) {
+            if (field_index == released_index) releases[blob_index].Insert(unit_id);
+          }
+        });
   }
 }
 
-std::pair<uint64_t, SharedBytes> LocatedResultReader::ReadResult(const StudyLogReader::ResultLocation& location) {
+std::pair<uint64_t, SharedBytes> LocatedResultReader::ReadResult(
+    const StudyLogReader::ResultLocation& location) {
   if (!reader_ || std::ranges::max(location.positions) >= committed_position_)
     reader_.emplace(directory_, committed_position_ = location.committed_position);
   if (location.positions.size() > 1) {
@@ -128,7 +132,8 @@ std::pair<uint64_t, SharedBytes> LocatedResultReader::ReadResult(const StudyLogR
     const ResultBatch batch =
         ParseResultBatch(reader_->ReadRecord(location.positions.front(), RecordType::kBatch).body);
     results_.clear();
-    batch.ForEachResult([&](uint64_t unit_id, ByteView result) { results_[unit_id] = batch.payload.Slice(result); });
+    batch.ForEachResult(
+        [&](uint64_t unit_id, ByteView result) { results_[unit_id] = batch.payload.Slice(result); });
     batch_position_ = location.positions.front();
     type_id_ = batch.type_id;
   }

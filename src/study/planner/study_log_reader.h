@@ -60,8 +60,8 @@ class StudyLogReader {
   StudyPlanner& planner_;
   OutcomeScanner scanner_{directory_};
   std::map<uint64_t, TypePtr> types_;
-  std::deque<uint64_t> positions_;                                 // By unit id.
-  std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;   // Likewise, of the large results.
+  std::deque<uint64_t> positions_;                                // By unit id.
+  std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;  // Likewise, of the large results.
   std::vector<BlobLayout> layouts_ = {{}};
   std::deque<uint16_t> layout_indices_;  // By unit id.
   std::vector<StageCost> costs_;

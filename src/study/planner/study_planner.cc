@@ -32,7 +32,8 @@ std::optional<MemberId> StudyPlanner::FindMember(uint64_t unit_id) const {
 
 void StudyPlanner::AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& record,
                                   const RangeSet& removed_units) {
-  unit_members_.resize(std::max<size_t>(unit_members_.size(), first_unit_id + record.units.size()), kNoMember);
+  unit_members_.resize(std::max<size_t>(unit_members_.size(), first_unit_id + record.units.size()),
+                       kNoMember);
   auto fold_plan = record.fold_plans.begin();
   for (size_t index = 0; index < record.units.size(); ++index) {
     const PlannedUnit& unit = record.units[index];
@@ -54,7 +55,7 @@ void StudyPlanner::AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& rec
     }
   }
   for (const auto& [field, units] : record.releases) {
-    units.ForEach([&, field_index = field.second](uint64_t unit_id) {
+    units.ForEach([&, field_index = field.field_index](uint64_t unit_id) {
       if (const auto member = FindMember(unit_id); member && members_.GetMember(*member).unit_id == unit_id)
         data_.RemoveBlob(*member, field_index, BlobState::kReleased);
     });
@@ -275,7 +276,8 @@ void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_un
 }
 
 void StudyPlanner::RequestRepetition(MemberId member) {
-  if (unrestorable_members_.contains(member) && !LacksHeldField(member, StageField::Store::kTemporary)) return;
+  if (unrestorable_members_.contains(member) && !LacksHeldField(member, StageField::Store::kTemporary))
+    return;
   if (!repetitions_.try_emplace(member).second) return;
   UpdateHolds(member);
   EnqueueMember(member);
@@ -297,7 +299,8 @@ void StudyPlanner::ResolveRepetition(MemberId member) {
   if (entry == repetitions_.end() || !entry->second.has_ended) return;
   const Repetition repetition = entry->second;
   // Otherwise the member may have been shown as saved.
-  const bool is_provisional = !repetition.is_restoration && LacksHeldField(member, StageField::Store::kTemporary);
+  const bool is_provisional =
+      !repetition.is_restoration && LacksHeldField(member, StageField::Store::kTemporary);
   const bool is_equal = repetition.facts && graph_.GetNode(member.stage_index).has_site_field &&
                         members_.HasSameFields(member, *repetition.facts);
   if (!is_provisional && !is_equal) {
@@ -360,8 +363,8 @@ StoreBudget StudyPlanner::MakeBudget() const {
   return {graph_, data_, summaries_, sites_, std::move(open_counts)};
 }
 
-std::vector<MemberId> StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudget& budget, uint64_t max_count,
-                                                 bool may_start_chains) {
+std::vector<MemberId> StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudget& budget,
+                                                 uint64_t max_count, bool may_start_chains) {
   const StageNode& node = graph_.GetNode(stage_index);
   Stage& stage = stages_[stage_index];
   for (const uint32_t index : std::exchange(stage.new_members, {})) {
@@ -369,8 +372,8 @@ std::vector<MemberId> StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudg
     stage.is_queued[index] = NeedsUnit(member);
     if (!stage.is_queued[index]) continue;
     const uint32_t order = node.data_groups.empty() ? 1 : node.data_groups[index] + 1;
-    stage.queue.push(
-        {options_.get_priority ? options_.get_priority(member) : 0, HasRepetition(member) ? 0 : order, index});
+    stage.queue.push({options_.get_priority ? options_.get_priority(member) : 0,
+                      HasRepetition(member) ? 0 : order, index});
   }
   std::vector<MemberId> members;
   stage.lacks_space = false;
@@ -416,7 +419,8 @@ void StudyPlanner::AddUnits(std::vector<MemberId> members, StudyPlan& plan) {
 void StudyPlanner::AddMembers(StudyPlan& plan) {
   std::vector<uint32_t> stage_indices(stages_.size());
   std::iota(stage_indices.begin(), stage_indices.end(), 0);
-  std::ranges::sort(stage_indices, std::greater(), [&](uint32_t index) { return graph_.GetNode(index).rank; });
+  std::ranges::sort(stage_indices, std::greater(),
+                    [&](uint32_t index) { return graph_.GetNode(index).rank; });
   StoreBudget budget = MakeBudget();
   bool may_start_chains = true;
   for (const uint32_t stage_index : stage_indices) {
@@ -470,10 +474,10 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   for (uint32_t index = 0; index < stages_.size(); ++index)
     plan.record.stage_checksums.push_back(graph_.GetStage(index).checksum);
   plan.withdrawn_units = std::exchange(withdrawn_units_, {});
-  plan.has_more_work = has_unneeded_repetitions_ || std::ranges::any_of(stages_, [&](const Stage& stage) {
-                         return !stage.new_members.empty() ||
-                                (!stage.queue.empty() && (!stage.lacks_space || !plan.empty()));
-                       });
+  plan.has_more_work =
+      has_unneeded_repetitions_ || std::ranges::any_of(stages_, [&](const Stage& stage) {
+        return !stage.new_members.empty() || (!stage.queue.empty() && (!stage.lacks_space || !plan.empty()));
+      });
   is_settled_ = !plan.has_more_work;
   return plan;
 }
@@ -565,7 +569,8 @@ std::optional<SiteIndex> StudyPlanner::FindMemberSite(MemberId member) const {
     const StoredDataTracker::Blob& blob = data_.GetBlob(source, field_index);
     sizes[blob.site] += static_cast<double>(blob.size) / std::max<uint32_t>(blob.holder_count, 1);
   });
-  if (!sizes.empty()) return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;
+  if (!sizes.empty())
+    return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;
   if (node.data_groups.empty()) return std::nullopt;
   // Multiples of the golden ratio spread any run of groups over the sites in proportion to their workers.
   const auto get_weight = [](const PlannerSite& site) {

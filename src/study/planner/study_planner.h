@@ -60,7 +60,8 @@ class StudyPlanner {
   bool IsFinished() const;
   // Why the study cannot go on, or an empty string.
   std::string GetStopReason() const;
-  // Whether the stage has ready members that wait for room in the stores, or for data at a silent or lost site.
+  // Whether the stage has ready members that wait for room in the stores, or for data at a silent or lost
+  // site.
   bool LacksSpace(uint32_t stage_index) const { return stages_[stage_index].lacks_space; }
   bool LacksData(uint32_t stage_index) const;
   std::set<SiteIndex> ListFullSites(uint32_t stage_index) const {

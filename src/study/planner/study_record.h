@@ -1,6 +1,7 @@
 // What a study's master stores as the inputs of an AdditionRecord (docs/internals/planner.md).
 #pragma once
 
+#include "study/definition/study_definition.h"
 #include "study/folds/fold_plan.h"
 #include "study/planner/member_id.h"
 
@@ -19,8 +20,8 @@ struct PlannedUnit {
   uint64_t input_hash = 0;
 };
 
-// The fields with one index, of the results of some units.
-using FieldReleases = std::map<std::pair<uint32_t, uint32_t>, RangeSet>;  // By stage and field.
+// The units whose temporary field is deleted.
+using FieldReleases = std::map<FieldId, RangeSet>;
 
 struct StudyRecord {
   std::vector<PlannedUnit> units;    // One for each added unit.

@@ -25,14 +25,16 @@ RowState StudyState::GetRowState(MemberId member) const {
   using enum RowState;
   constexpr std::array<RowState, kMemberStateCount> kStates{kWaiting, kReady,   kSaved,
                                                             kFailed,  kSkipped, kBlocked};
-  const RowState state = kStates[static_cast<size_t>(implementation_->planner.members().GetMember(member).state)];
+  const RowState state =
+      kStates[static_cast<size_t>(implementation_->planner.members().GetMember(member).state)];
   return state == kSaved && implementation_->is_provisional[member.stage_index][member.index] ? kProvisional
                                                                                               : state;
 }
 
 std::optional<uint64_t> StudyState::FindUnit(MemberId member) const {
   const MemberTracker::Member& entry = implementation_->planner.members().GetMember(member);
-  if (entry.unit_id == kNoUnit || entry.state == MemberState::kWaiting || entry.state == MemberState::kBlocked)
+  if (entry.unit_id == kNoUnit || entry.state == MemberState::kWaiting ||
+      entry.state == MemberState::kBlocked)
     return std::nullopt;
   return entry.unit_id;
 }
@@ -61,7 +63,9 @@ SummaryRole StudyState::GetSummaryRole(size_t summary_index, uint32_t member_ind
   return implementation_->planner.summaries().GetRole(summary_index, member_index);
 }
 
-const FoldPlanner& StudyState::GetFoldPlanner() const { return implementation_->planner.summaries().planner(); }
+const FoldPlanner& StudyState::GetFoldPlanner() const {
+  return implementation_->planner.summaries().planner();
+}
 
 const std::map<uint64_t, LoggedFold>& StudyState::GetFolds() const {
   return implementation_->planner.summaries().folds();

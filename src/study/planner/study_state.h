@@ -1,8 +1,9 @@
 // The state of each row of a study, as readers derive it from the stored study and the log
 // (docs/internals/planner.md).
 //
-// A *member* is what users call a row of a stage: a row of its table or, with group_by, a group. The log knows
-// only *units*. The master adds one whenever a member must run, and withdraws those that it has replaced.
+// A *member* is what users call a row of a stage: a row of its table or, with group_by, a group. The log
+// knows only *units*. The master adds one whenever a member must run, and withdraws those that it has
+// replaced.
 #pragma once
 
 #include <memory>

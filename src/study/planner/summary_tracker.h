@@ -40,7 +40,8 @@ class SummaryTracker {
   const FoldPlanner& planner() const { return *planner_; }
   const std::map<uint64_t, LoggedFold>& folds() const { return folds_; }
   const RangeSet& open_units() const { return open_units_; }
-  // Returns the site that has the inputs of a fold, unless an earlier master has planned it from members alone.
+  // Returns the site that has the inputs of a fold, unless an earlier master has planned it from members
+  // alone.
   std::optional<SiteIndex> FindFoldSite(uint64_t unit_id) const;
   // Of the partials in the site's store.
   uint64_t GetPartialSize(SiteIndex site) const;
