@@ -18,7 +18,8 @@ struct HolderStatus {
   uint32_t index = 0;  // 0 is the output directory, and replica R is R + 1.
   std::string host;
   HolderRole role = HolderRole::kUnreachable;
-  METACOMM_JSON_FIELDS(HolderStatus, index, host, role)
+  std::string site;
+  METACOMM_JSON_FIELDS(HolderStatus, index, host, role, site)
 };
 
 struct TakeoverStatus {

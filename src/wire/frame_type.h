@@ -30,6 +30,7 @@ enum class FrameType : uint8_t {
   kInputReply = 20,
   kCommands = 21,  // From a command in an output directory that has no agent: a list of SteeringCommand.
   kCommandsStored = 22,  // The reply. Empty.
+  kHolderRelay = 23,     // Between a holder and a gateway: wire/holder_relay.h.
   // Between an agent and a worker or gateway: transport/tunnel.h. The other four travel only inside it.
   kTunnel = 24,
   kTunnelOpen = 25,     // From the agent: the ClientIdentity of the other end.

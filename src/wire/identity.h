@@ -7,7 +7,16 @@
 
 namespace metacomm {
 
-enum class ClientRole : uint8_t { kMaster, kWorker, kMpiRank, kAgent, kGateway, kReplica, kCheckpointClient };
+enum class ClientRole : uint8_t {
+  kMaster,
+  kWorker,
+  kMpiRank,
+  kAgent,
+  kGateway,
+  kReplica,
+  kHolderRelayClient,
+  kCheckpointClient
+};
 
 // What each end of a Connection states about itself in the handshake.
 struct ClientIdentity {

@@ -19,6 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per
                                                 first_rank, worker_count, transport, abi, address, gateways,
                                                 spare_gateway_count, starts_at_launch, gateway_hosts,
                                                 unobserved, store_directory, store_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteReplica, holder_index, site, host, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MpiReissueRules, task_tags, result_tags, stop_tags,
                                                 persistent_tags, has_persistent_broadcasts,
@@ -88,6 +89,35 @@ size_t JobDescription::CountActiveReplicas() const {
   return replicas.size() - std::ranges::count(replicas, "", &SocketAddress::host);
 }
 
+uint32_t JobDescription::GetHolderCount() const {
+  auto count = static_cast<uint32_t>(replicas.size() + 1);
+  for (const RemoteReplica& replica : remote_replicas) count = std::max(count, replica.holder_index + 1);
+  return count;
+}
+
+const RemoteReplica* JobDescription::FindRemoteReplica(size_t holder_index) const {
+  const auto replica = std::ranges::find(remote_replicas, holder_index, &RemoteReplica::holder_index);
+  return replica != remote_replicas.end() ? &*replica : nullptr;
+}
+
+SiteIndex JobDescription::GetHolderSite(size_t index) const {
+  const RemoteReplica* replica = FindRemoteReplica(index);
+  return replica != nullptr ? GetSiteIndex(replica->site) : origin_site;
+}
+
+const SocketAddress& JobDescription::GetHolderAddress(size_t index) const {
+  if (const RemoteReplica* replica = FindRemoteReplica(index)) return replica->address;
+  if (index > 0 && index <= replicas.size()) return replicas[index - 1];
+  throw Error(ErrorCode::kInvalidArgument, "replica index " + std::to_string(index - 1) +
+                                               " is invalid: the job has " + std::to_string(replicas.size()) +
+                                               " replicas");
+}
+
+bool JobDescription::IsRetiredHolder(size_t index) const {
+  if (index > replicas.size()) return FindRemoteReplica(index) == nullptr;
+  return index > 0 && replicas[index - 1].host.empty();
+}
+
 SiteIndex JobDescription::GetSiteOfRank(Rank rank) const {
   for (size_t index = 0; index < sites.size(); ++index) {
     const SiteDescription& site = sites[index];
@@ -125,6 +155,8 @@ std::string FormatJobDescription(const JobDescription& job) {
                                    {"links", job.links},
                                    {"replicas", job.replicas},
                                    {"replica_hosts", job.replica_hosts},
+                                   {"remote_replicas", job.remote_replicas},
+                                   {"site_takeover_timeout_ns", job.site_takeover_timeout.count()},
                                    {"master_host", job.master_host},
                                    {"origin_host", job.origin_host},
                                    {"origin_directory", job.origin_directory},
@@ -176,6 +208,9 @@ JobDescription ParseJobDescription(std::string_view text) {
     document.at("links").get_to(job.links);
     document.at("replicas").get_to(job.replicas);
     job.replica_hosts = document.value("replica_hosts", job.replica_hosts);
+    job.remote_replicas = document.value("remote_replicas", job.remote_replicas);
+    job.site_takeover_timeout =
+        Duration(document.value("site_takeover_timeout_ns", job.site_takeover_timeout.count()));
     job.origin_host = document.value("origin_host", "");
     job.master_host = document.value("master_host", job.origin_host);
     job.origin_directory = document.value("origin_directory", "");
@@ -227,7 +262,9 @@ ProcessContext LoadProcessContext() {
   context.host = GetEnvironmentVariable("METACOMM_HOST");
   context.data_directory = GetEnvironmentVariable("METACOMM_DATA_DIRECTORY");
   context.output_directory = GetEnvironmentVariable("METACOMM_OUTPUT_DIRECTORY");
-  if (!context.output_directory.empty()) PinOutputDirectory(context.output_directory, context.run.id);
+  if (context.output_directory.empty()) return context;
+  PinOutputDirectory(context.output_directory, context.run.id);
+  if (context.job.HasReplicaSites()) context.job.master_site = context.site;
   return context;
 }
 

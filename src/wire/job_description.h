@@ -77,6 +77,13 @@ struct LinkDescription {
   std::vector<SocketAddress> dial_addresses;
 };
 
+// A holder of the log at one of the `replica_sites`.
+struct RemoteReplica {
+  uint32_t holder_index = 0;  // Above those of the origin's site.
+  std::string site, host;
+  SocketAddress address;
+};
+
 // The [mpi_reissue] table (docs/mpi-reissue.md). A tag of -1 stands for every tag.
 struct MpiReissueRules {
   std::vector<int> task_tags;  // Empty if the job has no such table.
@@ -121,7 +128,9 @@ struct JobDescription {
   // An empty host marks an unused index: the configuration no longer has that replica's host.
   std::vector<SocketAddress> replicas;
   std::vector<std::string>
-      replica_hosts;        // One per replica; empty at a local site, and before release 0.4.0.
+      replica_hosts;  // One per replica; empty at a local site, and before release 0.4.0.
+  std::vector<RemoteReplica> remote_replicas;  // The two lists above cover only the origin's site.
+  Duration site_takeover_timeout = 10min;
   std::string master_host;  // The name of the origin's host in the configuration, as in replica_hosts.
   std::string
       origin_host;  // GetHostName of the latest launch, which tells a copy on another host from the original.
@@ -154,9 +163,16 @@ struct JobDescription {
   // Returns the locations of this launch and the earlier ones, and "". A replica with any other serves
   // another directory.
   std::set<std::string> ListOriginLocations() const;
-  size_t CountActiveReplicas() const;
+  size_t CountActiveReplicas() const;  // At the origin's site.
+  bool HasReplicaSites() const { return !remote_replicas.empty(); }
+  // One more than the highest index of a holder.
+  uint32_t GetHolderCount() const;
+  const RemoteReplica* FindRemoteReplica(size_t holder_index) const;
+  SiteIndex GetHolderSite(size_t index) const;
+  // Where its replica or master listens. Throws kInvalidArgument for the origin, which has no address.
+  const SocketAddress& GetHolderAddress(size_t index) const;
   // Whether the holder with this index, which is 0 for the origin, has no host.
-  bool IsRetiredHolder(size_t index) const { return index > 0 && replicas.at(index - 1).host.empty(); }
+  bool IsRetiredHolder(size_t index) const;
 };
 
 // The job file is versioned JSON. ParseJobDescription throws kInvalidArgument.

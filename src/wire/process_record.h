@@ -91,6 +91,15 @@ class ProcessRecord {
   bool HasOriginLauncher() const { return page_[kOriginLauncherOffset] != 0; }
   std::optional<uint32_t> GetMasterIndex() const { return LoadIndex(kMasterIndexOffset); }
 
+  // A master tells its agent that it serves a process at the origin's site, and so cannot move to another.
+  void SetNeedsOriginSite() { page_[kOriginSiteOffset] = 1; }
+  bool NeedsOriginSite() const { return page_[kOriginSiteOffset] != 0 || GetMode() == ProcessMode::kMpi; }
+  // A holder's process tells its agent how long its recent syncs have taken, up to 25 s.
+  void SetSyncDuration(Duration duration) {
+    page_[kSyncDurationOffset] = static_cast<uint8_t>(std::min<int64_t>(duration / kSyncDurationUnit, 255));
+  }
+  Duration GetSyncDuration() const { return page_[kSyncDurationOffset] * kSyncDurationUnit; }
+
   // The agent tells a worker when its host will be lost. This may change at any time.
   void SetHostDeadline(std::optional<TimePoint> deadline);
   std::optional<TimePoint> GetHostDeadline() const;
@@ -113,6 +122,7 @@ class ProcessRecord {
 
  private:
   // The rank and the agent may have different ABIs, so fields are single bytes or big-endian.
+  static constexpr Duration kSyncDurationUnit = 100ms;
   static constexpr int kMemorySize = 64;
   static constexpr int kMaxPipeCount = 256;
   enum Offset {
@@ -122,6 +132,7 @@ class ProcessRecord {
     kRunningOffset,
     kExitReasonOffset,
     kSuccessorCountOffset,
+    kOriginSiteOffset,
     kUnitOffset = 8,
     kHeartbeatOffset = 16,
     kMasterFaultOffset,
@@ -130,6 +141,7 @@ class ProcessRecord {
     kOriginPresentOffset,
     kMemorySelectorOffset,  // Which of the two copies at kMemoryOffset is valid.
     kOriginLauncherOffset,
+    kSyncDurationOffset,
     kMemoryOffset = 24,
     kDeadlineSelectorOffset = kMemoryOffset + 2 * kMemorySize,  // Which of the two copies is valid.
     kDeadlineOffset,

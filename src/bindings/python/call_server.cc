@@ -24,9 +24,10 @@ CallServer::CallServer(UnitSourceMaster master, CallStore& store, uint64_t first
   store.Start(master_.log.state());
   // The script runs at the origin, or in this process.
   const HolderIndex holder = ProcessRecord::Attach().GetHolderIndex().value_or(kOriginHolder);
+  if (idle_timeout > 0s) ProcessRecord::Attach().SetNeedsOriginSite();
   SocketAddress address{"127.0.0.1"};
   if (holder != kOriginHolder && idle_timeout > 0s) {
-    address = GetHolderAddress(master_.context.job, holder);
+    address = master_.context.job.GetHolderAddress(holder);
     address.port += kPortOffset;
     // By default that is a link port of the next site, whose gateway may start on this host later.
     for (const SiteDescription& site : master_.context.job.sites) {

@@ -20,7 +20,9 @@ enum class Service : uint8_t {
   kLinkTotals,
   kCompression,
   kPacketCompression,
-  kLinkProbe
+  kLinkProbe,
+  kHolderRelay,
+  kMasterSite,
 };
 
 // The view of one gateway on the link to another site.

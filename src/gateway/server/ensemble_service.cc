@@ -6,6 +6,7 @@
 #include "ensemble/site/gateway_storage.h"
 #include "gateway/checkpoint/checkpoint_server.h"
 #include "gateway/compression/compressed_streams.h"
+#include "gateway/holders/master_site_tracker.h"
 #include "gateway/server/bandwidth_probe.h"
 #include "gateway/server/link_totals.h"
 #include "liveness/running_clock.h"
@@ -23,11 +24,12 @@ constexpr Duration kMaxClockStep = 4 * kMaxTickInterval;
 class EnsembleService::Implementation : private GatewayEnvironment {
  public:
   Implementation(EventScheduler& scheduler, const ProcessContext& context, Router& router,
-                 RankServer& rank_server, Disk disk)
+                 RankServer& rank_server, Disk disk, MasterSiteTracker* master_site)
       : scheduler_(scheduler),
         context_(context),
         router_(router),
         rank_server_(rank_server),
+        master_site_(master_site),
         clock_(kMaxClockStep, scheduler.GetTime()),
         link_totals_(scheduler, context, router),
         bandwidth_probe_(scheduler, context, router),
@@ -48,6 +50,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     rank_server.SetCallbacks({
         .on_connected =
             [this](ClientId client, const ClientIdentity& identity) {
+              // Its answer moves the master's site here.
+              if (identity.role == ClientRole::kMaster && context_.site != context_.job.master_site)
+                SendKnownEpoch(client);
               node_.HandleClientConnected(client, identity, BeginEvent());
             },
         .on_frame = [this](ClientId client,
@@ -90,9 +95,16 @@ class EnsembleService::Implementation : private GatewayEnvironment {
       Send(client, TrafficClass::kControl, checkpoints_->AnswerQuery(*query));
     } else if (const auto* discard = std::get_if<CheckpointDiscard>(&message)) {
       RemoveCheckpoints(RangeSet::Of(discard->unit_id));
+    } else if (const auto* master = std::get_if<MasterEpoch>(&message);
+               master != nullptr && master_site_ != nullptr && !master_site_->AdmitMaster(master->epoch)) {
+      if (master->epoch < master_site_->GetEpoch()) SendKnownEpoch(client);
     } else {
       node_.HandleClientMessage(client, std::move(message), BeginEvent());
     }
+  }
+
+  void SendKnownEpoch(ClientId master) {
+    if (master_site_ != nullptr) Send(master, TrafficClass::kControl, MasterCheck{master_site_->GetEpoch()});
   }
 
   void RemoveCheckpoints(const RangeSet& units) override {
@@ -224,6 +236,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   const ProcessContext& context_;
   Router& router_;
   RankServer& rank_server_;
+  MasterSiteTracker* const master_site_;
   RunningClock clock_;
   LinkTotals link_totals_;
   BandwidthProbe bandwidth_probe_;
@@ -242,9 +255,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 };
 
 EnsembleService::EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,
-                                 RankServer& rank_server, Disk disk)
-    : implementation_(
-          std::make_unique<Implementation>(scheduler, context, router, rank_server, std::move(disk))) {}
+                                 RankServer& rank_server, Disk disk, MasterSiteTracker* master_site)
+    : implementation_(std::make_unique<Implementation>(scheduler, context, router, rank_server,
+                                                       std::move(disk), master_site)) {}
 
 EnsembleService::~EnsembleService() = default;
 

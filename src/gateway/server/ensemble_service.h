@@ -7,6 +7,7 @@
 namespace metacomm {
 
 class CheckpointServer;
+class MasterSiteTracker;
 
 // Connects a GatewayNode to the gateway's ranks, router and disk. It installs the callbacks of `rank_server`
 // and the router's handlers for Service::kEnsemble. The destructor spools every unacknowledged result; the
@@ -21,7 +22,7 @@ class EnsembleService {
   };
 
   EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,
-                  RankServer& rank_server, Disk disk);
+                  RankServer& rank_server, Disk disk, MasterSiteTracker* master_site = nullptr);
   ~EnsembleService();
 
  private:

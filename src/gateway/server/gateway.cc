@@ -8,6 +8,8 @@
 #include "base/system/task_thread.h"
 #include "base/system/termination_signal.h"
 #include "gateway/checkpoint/checkpoint_server.h"
+#include "gateway/holders/holder_relay_server.h"
+#include "gateway/holders/master_site_tracker.h"
 #include "gateway/routing/router_thread.h"
 #include "gateway/server/ensemble_service.h"
 #include "gateway/server/rank_server.h"
@@ -33,18 +35,16 @@ void CheckDescriptorLimit(const ProcessContext& context) {
           site.name, needed_count, site.worker_count, context.host, limit.rlim_cur));
 }
 
-}  // namespace
-
-int RunGateway(const ProcessContext& context) {
-  CheckDescriptorLimit(context);
-  RetainFreedBuffers();
-  ShareFreedMemoryAmongThreads();
-  // Threads that start later inherit the blocked signals.
-  const FileDescriptor termination_signal = OpenTerminationSignal();
+// Returns after a termination signal, or once `master_location` has another site than
+// context.job.master_site.
+void RunGatewayServices(const ProcessContext& context, const FileDescriptor& termination_signal,
+                        MasterLocation& master_location) {
   EventLoop loop;
   loop.Watch(termination_signal.get(), EPOLLIN, [&loop](uint32_t) { loop.Stop(); });
   RouterThread router_thread(loop, context);
   Router& router = router_thread.router();
+  MasterSiteTracker master_site_tracker(context, router, master_location, [&loop] { loop.Stop(); });
+  HolderRelayServer holder_relay(loop, context, router);
   RankServer rank_server(loop, context, router);
   CheckpointServer checkpoint_server(context, GetPosixFileSystem());
   const EnsembleService ensemble_service(
@@ -53,7 +53,8 @@ int RunGateway(const ProcessContext& context) {
        [thread = std::make_shared<TaskThread>()](std::function<void()> task) {
          thread->Submit(std::move(task));
        },
-       &checkpoint_server});
+       &checkpoint_server},
+      &master_site_tracker);
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),
                           [&](std::unique_ptr<Connection> connection) {
@@ -63,10 +64,29 @@ int RunGateway(const ProcessContext& context) {
                               return;
                             if (peer.role == ClientRole::kCheckpointClient)
                               return checkpoint_server.AddConnection(std::move(connection));
+                            if (peer.role == ClientRole::kHolderRelayClient)
+                              return holder_relay.AddConnection(std::move(connection));
                             rank_server.AddConnection(std::move(connection));
                           });
   loop.Run();
-  return 0;
+}
+
+}  // namespace
+
+int RunGateway(const ProcessContext& initial_context) {
+  CheckDescriptorLimit(initial_context);
+  RetainFreedBuffers();
+  ShareFreedMemoryAmongThreads();
+  // Threads that start later inherit the blocked signals.
+  const FileDescriptor termination_signal = OpenTerminationSignal();
+  ProcessContext context = initial_context;
+  MasterLocation master_location{.site = context.job.master_site};
+  while (true) {
+    RunGatewayServices(context, termination_signal, master_location);
+    if (std::exchange(context.job.master_site, master_location.site) == master_location.site) return 0;
+    LogMessage("the master has moved to site " + context.job.sites[master_location.site].name);
+    ++context.incarnation;
+  }
 }
 
 }  // namespace metacomm

@@ -33,7 +33,7 @@ HolderSlot::HolderSlot(EventLoop& loop, const NodeAgentOptions& options, const J
 ProcessContext HolderSlot::MakeContext() const {
   return {.job = job_,
           .secret = ReadFile(options_.job_directory / kSecretFile),
-          .site = job_.master_site,
+          .site = job_.GetHolderSite(index_),
           .host = options_.plan.host,
           .data_directory = log_directory_,
           .run = run_};
@@ -72,7 +72,8 @@ void HolderSlot::PrepareStart(ProcessState& state) {
   state.role = GetRole().value_or(range_.role);
   state.index = state.role == ProcessRole::kMaster || index_ == kOriginHolder ? 0 : index_ - 1;
   state.holder_index = index_;
-  state.is_idle_spare = index_ >= kVoterCount && memory_.synced_position == 0;
+  state.is_idle_spare =
+      index_ >= kVoterCount && !HolderSites(job_).IsFirstOfSite(index_) && memory_.synced_position == 0;
   if (state.role == ProcessRole::kReplica && run_.id != 0) {
     // Once the holder's directory links to the log, the log stays there, even after the loss of its contents.
     if (!holder_) log_directory_ = ClaimDataDirectory(log_directory_, {job_.job_id, run_});

@@ -13,6 +13,7 @@
 #include "launcher/config/host.h"
 #include "launcher/config/host_list.h"
 #include "launcher/config/mpi_reissue_table.h"
+#include "launcher/config/replica_sites.h"
 
 namespace metacomm {
 namespace {
@@ -386,11 +387,12 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   const toml::table document = ParseToml(text, file_name);
   const ConfigTable root(
       document, "",
-      {"master_site",    "reissue_timeout",  "site_autonomy",       "stall_timeout", "order",
-       "unit_timeout",   "max_attempts",     "log_replicas",        "replica_hosts", "master_host",
-       "spool_size",     "notify",           "compression",         "site",          "link",
-       "portable_bytes", "result_tolerance", "site_files",          "ignored_paths", "observe",
-       "unobserved",     "live_variables",   "checkpoint_interval", "mpi_reissue"});
+      {"master_site",          "reissue_timeout",  "site_autonomy",       "stall_timeout", "order",
+       "unit_timeout",         "max_attempts",     "log_replicas",        "replica_hosts", "master_host",
+       "spool_size",           "notify",           "compression",         "site",          "link",
+       "portable_bytes",       "result_tolerance", "site_files",          "ignored_paths", "observe",
+       "unobserved",           "live_variables",   "checkpoint_interval", "mpi_reissue",   "replica_sites",
+       "site_takeover_timeout"});
   Config config;
   config.text = text;
   config.settings = ParseSettings(root);
@@ -440,6 +442,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
   for (SiteConfig& site : config.sites)
     SelectSpareGatewayHosts(site,
                             &site == &config.sites[config.master_site] ? config.replica_hosts : HostList());
+  ParseReplicaSites(root, config);
   return config;
 }
 

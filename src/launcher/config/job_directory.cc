@@ -6,6 +6,7 @@
 #include <map>
 
 #include "gateway/link/credentials.h"
+#include "launcher/config/replica_sites.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -124,6 +125,12 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   for (uint32_t index = 0; index < config.replica_count; ++index) {
     job.replicas.push_back(AssignAddress(config.sites[config.master_site], config.replica_hosts, index,
                                          kReplicaPortOffset, reservation));
+  }
+  for (RemoteReplica& replica : job.remote_replicas) {
+    const SiteConfig& site = config.sites[job.GetSiteIndex(replica.site)];
+    const std::vector<std::string> hosts = ListRemoteReplicaHosts(config, site);
+    replica.address = AssignAddress(site, hosts, std::ranges::find(hosts, replica.host) - hosts.begin(),
+                                    kReplicaPortOffset, reservation);
   }
   return prepared;
 }

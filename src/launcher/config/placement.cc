@@ -6,6 +6,7 @@
 
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/job_files.h"
+#include "launcher/config/replica_sites.h"
 #include "upgrade/stored_hosts.h"
 #include "wire/directory_layout.h"
 
@@ -113,6 +114,7 @@ void KeepStoredIndices(const JobDescription& stored, Config& config) {
   config.settings.earlier_origins = stored.ListOriginLocations();
   KeepSiteIndices(stored, config);
   KeepReplicaIndices(stored, config);
+  KeepRemoteReplicaIndices(stored, config);
   for (size_t index = 0; index < stored.sites.size(); ++index)
     KeepGatewayIndices(stored.sites[index], config.sites[index]);
 }

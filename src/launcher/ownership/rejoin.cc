@@ -40,7 +40,7 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
     const auto file = ReceiveFilePart(peer, frame);
     if (file && file->first == kLaunchPlanFile) result.plan = ParseLaunchPlan(file->second);
   };
-  HolderNetwork network(loop, context, kOriginHolder,
+  HolderNetwork network(loop, LimitToOriginSite(context), kOriginHolder,
                         {.on_frame = handle_frame,
                          .on_traffic = [](const auto&) {},
                          .on_closed =

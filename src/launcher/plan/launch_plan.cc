@@ -114,6 +114,11 @@ class SitePlanner {
       AddRange("", {ProcessRole::kMaster, kMasterRank, 1, GetRankCommand(site_, request_.program)});
     }
     const CommandLine command = GetWorkerCommand(site_, request_.program);
+    for (const RemoteReplica& replica : job_.remote_replicas) {
+      if (replica.site != site_.name) continue;
+      AddRange(replica.host, MakeServiceRange(ProcessRole::kReplica, replica.holder_index - 1))
+          .master_command = command;
+    }
     if (site_.launcher == LauncherKind::kBatch) {
       AddAllocation(command, DivideWorkers(job_.sites[index_], 1, 0, {}));
     } else {

@@ -93,7 +93,7 @@ void PrepareLaunch(RunOptions options, PortReservation& reservation) {
   const PreparedJob prepared =
       PrepareJobDirectory(directory / kJobDirectory, options.config, reservation, given_job.sites);
   // Its existence tells commands that another holder may have gone on, also if this launch fails.
-  if (prepared.job.replica_hosts.empty()) {
+  if (prepared.job.replica_hosts.empty() && !prepared.job.HasReplicaSites()) {
     std::filesystem::remove(directory / kTakeoverFile);
   } else if (std::filesystem::exists(directory / kTakeoverFile)) {
     WriteStatusFile(directory / kTakeoverFile, TakeoverStatus{.reason = "no master has opened the log"});

@@ -119,7 +119,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
     const HolderIndex index = holder.master_index.value_or(kOriginHolder);
     const std::string host = index == kOriginHolder
                                  ? ReadJobStatus(directory).master_host
-                                 : ReadJobDescription(job_directory).replicas.at(index - 1).host;
+                                 : ReadJobDescription(job_directory).GetHolderAddress(index).host;
     RefuseExtension(directory, fmt::format("its master is on host {}, so repeat this command there", host));
   }
   // The supervisor records the mode some time after the master has written its first status.

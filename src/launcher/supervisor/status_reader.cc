@@ -105,7 +105,7 @@ bool MayHaveGoneOnElsewhere(const Path& output_directory) {
 }
 
 TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescription& job, bool has_ended) {
-  if (job.replicas.empty()) return {.reason = "the log has no replicas; see log_replicas"};
+  if (job.GetHolderCount() == 1) return {.reason = "the log has no replicas; see log_replicas"};
   if (has_ended) return {.reason = "the job is not running"};
   const Json stored = ReadJsonFile(output_directory / kTakeoverFile);
   if (stored.empty()) return {.reason = "no replica on another host has answered"};

@@ -16,6 +16,7 @@ namespace metacomm {
 namespace {
 
 constexpr size_t kPartSize = size_t{4} << 20;
+constexpr double kRemoteStatusRate = 50e3;  // Bytes per second to a holder at another site, uncompressed.
 constexpr Duration kRetryInterval = 2s;
 // The master's command is last, and its arrival shows that the others have been sent.
 constexpr std::array kMirroredFiles = {kTableFile,           kAppendedTableFile,   kLaunchPlanFile,
@@ -97,6 +98,7 @@ void FileMirror::AddVersion(const std::string& name, std::string_view contents) 
 
 void FileMirror::ReadChangedFiles(bool is_master) {
   try {
+    has_takeover_request_ = GetLogDirectory(directory_).HasTakeoverRequest();
     has_launcher_ = is_origin_ && FindLockHolder(directory_ / kLauncherLock);
     if (!is_master) return;
     std::vector<std::string> names;
@@ -128,17 +130,18 @@ void FileMirror::UpdateInventory() {
   }
 }
 
-void FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name) {
+size_t FileMirror::SendFile(HolderNetwork::Peer& peer, const std::string& name) {
   const auto entry = versions_.find(name);
-  if (entry == versions_.end()) return;
+  if (entry == versions_.end()) return 0;
   const SharedBytes& contents = entry->second.contents;
   const uint64_t checksum = entry->second.checksum;
-  if (std::exchange(peer.sent_checksums[name], checksum) == checksum) return;
+  if (std::exchange(peer.sent_checksums[name], checksum) == checksum) return 0;
   for (size_t offset = 0; offset <= contents.size(); offset += kPartSize) {
     const size_t size = std::min(kPartSize, contents.size() - offset);
     peer.connection->Send(FrameType::kMirroredFile, Serialize(FilePart{name, size < kPartSize}),
                           contents.Slice(offset, size));
   }
+  return contents.size();
 }
 
 void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
@@ -148,7 +151,19 @@ void FileMirror::SendFiles(HolderNetwork::Peer& peer, bool is_master) {
   for (const auto& [name, version] : versions_) {
     if (IsCallFile(name)) SendFile(peer, name);
   }
-  for (const std::string name : kMirroredFiles) SendFile(peer, name);
+  const TimePoint now = GetMonotonicTime();
+  const bool is_status_due = !peer.is_at_other_site || now >= peer.next_status_time;
+  size_t status_size = 0;
+  for (const std::string name : kMirroredFiles) {
+    // A master at another site has that site's environment.
+    if (peer.is_at_other_site && name == kMasterVariablesFile) continue;
+    const bool is_status = IsStatusFile(name) || name == kStatusHistoryFile;
+    if (is_status && !is_status_due) continue;
+    const size_t size = SendFile(peer, name);
+    if (is_status) status_size += size;
+  }
+  if (status_size > 0)
+    peer.next_status_time = now + 1s + FromSeconds(static_cast<double>(status_size) / kRemoteStatusRate);
 }
 
 void FileMirror::HandleFrame(HolderNetwork::Peer& peer, const SharedBytes& frame, bool is_from_master) {

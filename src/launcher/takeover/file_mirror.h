@@ -40,6 +40,7 @@ class FileMirror {
   const SteeringState& committed_steering() const { return inventory_.steering; }
   // Whether `metacomm run` had the directory at the latest scan.
   bool has_launcher() const { return has_launcher_; }
+  bool has_takeover_request() const { return has_takeover_request_; }  // Likewise.
   // Why a file that a master needs could not be stored, or an empty string. The write is repeated.
   std::string GetStoreError();
   // Returns whether a kAppendedTableFile has been stored since the last call.
@@ -63,7 +64,8 @@ class FileMirror {
   bool UpdateStamp(const std::string& name, std::map<std::string, uint64_t>& stamps) const;
   void AddVersion(const std::string& name, std::string_view contents);
   void TakeScannedFiles(bool is_master);
-  void SendFile(HolderNetwork::Peer& peer, const std::string& name);
+  // Returns the number of bytes sent.
+  size_t SendFile(HolderNetwork::Peer& peer, const std::string& name);
   void StoreFile(const std::string& name, const std::string& contents);
   void RetryFailedWrites();
 
@@ -75,7 +77,7 @@ class FileMirror {
   bool is_scanning_ = false;
   bool has_scanned_as_master_ = false;
   std::string received_command_;
-  std::atomic<bool> has_launcher_ = false;
+  std::atomic<bool> has_launcher_ = false, has_takeover_request_ = false;
   std::atomic<bool> has_new_appended_table_ = false;
   // These five belong to thread_.
   Inventory scanned_inventory_;

@@ -10,9 +10,10 @@ namespace {
 constexpr uint32_t kSilenceTimerCount = 5s / Leadership::kReportInterval;
 constexpr uint32_t kDialTimerCount = 300ms / Leadership::kReportInterval;
 
-SocketAddress GetAgentAddress(const SocketAddress& replica) {
-  return {replica.host, static_cast<uint16_t>(replica.port + kTakeoverPortOffset - kReplicaPortOffset)};
-}
+// A report may wait behind a file on a slow link. The gateways notice a cut sooner.
+constexpr uint32_t kRelayedSilenceTimerCount = 30s / Leadership::kReportInterval;
+
+static_assert(kHolderAgentPortDistance == kTakeoverPortOffset - kReplicaPortOffset);
 
 Credentials MakeHolderCredentials(ProcessContext context, HolderIndex index) {
   context.rank = index;
@@ -21,7 +22,14 @@ Credentials MakeHolderCredentials(ProcessContext context, HolderIndex index) {
 
 }  // namespace
 
+ProcessContext LimitToOriginSite(ProcessContext context) {
+  context.job.remote_replicas.clear();
+  context.site = context.job.origin_site;
+  return context;
+}
+
 bool HasTakeoverPorts(const JobDescription& job) {
+  if (job.HasReplicaSites()) return true;
   const GatewayDescription& gateway = job.sites[job.master_site].gateways.front();
   const int first_port = gateway.link_address.port - kLinkPortOffset;
   if (job.replicas.empty()) return false;
@@ -33,18 +41,19 @@ bool HasTakeoverPorts(const JobDescription& job) {
 HolderNetwork::HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index,
                              Callbacks callbacks)
     : loop_(loop),
-      replicas_(context.job.replicas),
+      job_(context.job),
       index_(index),
       credentials_(MakeHolderCredentials(context, index)),
       callbacks_(std::move(callbacks)) {}
 
 void HolderNetwork::Listen() {
   try {
-    listener_.emplace(loop_, GetAgentAddress(replicas_.at(index_ - 1)), credentials_,
+    listener_.emplace(loop_, GetHolderAddress(job_, {index_, HolderService::kAgent}), credentials_,
                       [this](std::unique_ptr<Connection> connection) {
                         const ClientIdentity& identity = connection->GetPeer();
                         if (identity.role != ClientRole::kAgent || identity.rank >= index_) return;
-                        const auto peer = peers_.insert(peers_.end(), {identity.rank, std::move(connection)});
+                        const auto peer = peers_.insert(peers_.end(), {identity.rank, std::move(connection),
+                                                                       dialer_.IsAtOtherSite(identity.rank)});
                         peer->connection->SetHandlers(MakeHandlers(peer));
                       });
     listen_error_.clear();
@@ -72,17 +81,17 @@ void HolderNetwork::HandleTimer() {
     if (std::exchange(peer->received_size, received_size) != received_size) {
       peer->silent_count = 0;
       callbacks_.on_traffic(*peer);
-    } else if (++peer->silent_count >= kSilenceTimerCount) {
+    } else if (++peer->silent_count >=
+               (peer->is_at_other_site ? kRelayedSilenceTimerCount : kSilenceTimerCount)) {
       ClosePeer(peer, Error(ErrorCode::kSystem, "no answer"));
     }
   }
   if (timer_count_++ % kDialTimerCount != 0) return;
   if (index_ != kOriginHolder && !listener_) Listen();
-  for (HolderIndex index = index_ + 1; index <= replicas_.size(); ++index) {
-    if (replicas_[index - 1].host.empty() || std::ranges::count(peers_, index, &Peer::index) != 0) continue;
-    const auto peer = peers_.insert(peers_.end(), {index});
-    peer->connection = Dial(loop_, GetAgentAddress(replicas_[index - 1]),
-                            credentials_.ExpectPeer({ClientRole::kAgent, index}), MakeHandlers(peer));
+  for (HolderIndex index = index_ + 1; index < job_.GetHolderCount(); ++index) {
+    if (job_.IsRetiredHolder(index) || std::ranges::count(peers_, index, &Peer::index) != 0) continue;
+    const auto peer = peers_.insert(peers_.end(), {index, nullptr, dialer_.IsAtOtherSite(index)});
+    peer->connection = dialer_.DialHolder({index, HolderService::kAgent}, MakeHandlers(peer));
   }
 }
 

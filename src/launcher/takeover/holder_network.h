@@ -4,6 +4,7 @@
 #include <list>
 
 #include "launcher/takeover/leadership.h"
+#include "transport/holder_dialer.h"
 #include "transport/listener.h"
 #include "transport/timer.h"
 
@@ -12,11 +13,16 @@ namespace metacomm {
 // Whether the job's replicas have ports from a first_port, which leaves room for those of their agents.
 bool HasTakeoverPorts(const JobDescription& job);
 
+// Returns the context of a command that reaches only the agents of the origin's site.
+ProcessContext LimitToOriginSite(ProcessContext context);
+
 class HolderNetwork {
  public:
   struct Peer {
     HolderIndex index = 0;
     std::unique_ptr<Connection> connection;
+    bool is_at_other_site = false;
+    TimePoint next_status_time;                      // When the status files may cross the link again.
     std::optional<HolderReport> report;              // The latest one.
     std::map<std::string, uint64_t> sent_checksums;  // Of the mirrored files, by name.
     std::string partial_file;                        // The parts so far of the file that it is sending.
@@ -32,7 +38,7 @@ class HolderNetwork {
     std::function<void(const Peer&, const Error&)> on_closed;  // Also after a failed dial.
   };
 
-  // `context` has the job, the secret and the host.
+  // `context` has the job, the secret, the site and the host.
   HolderNetwork(EventLoop& loop, const ProcessContext& context, HolderIndex index, Callbacks callbacks);
 
   // Dials, and closes silent connections. Call it every Leadership::kReportInterval.
@@ -55,9 +61,10 @@ class HolderNetwork {
   void ClosePeer(Peers::iterator peer, const Error& error);
 
   EventLoop& loop_;
-  const std::vector<SocketAddress> replicas_;
+  const JobDescription job_;
   const HolderIndex index_;
   const Credentials credentials_;
+  HolderDialer dialer_{loop_, job_, credentials_};
   Callbacks callbacks_;
   Peers peers_;
   std::optional<Listener> listener_;

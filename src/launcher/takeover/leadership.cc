@@ -1,13 +1,21 @@
 #include "launcher/takeover/leadership.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <tuple>
+
+#include "base/quantity.h"
 
 namespace metacomm {
 namespace {
 
 // Reports older than this describe nobody. The timeout includes it.
 constexpr Duration kReportLifetime = 1s;
+constexpr Duration kRemoteReportLifetime = 6 * Leadership::kRemoteReportInterval;
+// A master hands over if its syncs take this long, and this many times as long as another holder's.
+constexpr Duration kSlowSyncDuration = 1s;
+constexpr int kSlowSyncFactor = 5;
 // How long an origin waits for the reports of holders that neither answer nor refuse.
 constexpr Duration kDiscoveryTimeout = 1s;
 constexpr Duration kMaxElectionDelay = 200ms;
@@ -30,15 +38,26 @@ bool MayRunMaster(const HolderReport& holder) {
 
 }  // namespace
 
-Leadership::Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now)
+Leadership::Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now,
+                       SiteTakeoverRules site_rules)
     : own_(std::move(identity)),
       timeout_(timeout),
+      site_rules_(std::move(site_rules)),
       clock_(3 * kReportInterval, now),
       random_(own_.start_time + own_.index),
       start_time_(now),
-      master_time_(now) {
-  own_.phase = own_.index == kOriginHolder ? HolderPhase::kUndecided : HolderPhase::kFollowing;
-  for (HolderIndex index = 0; index < holder_count; ++index) is_discovered_[index] = index == own_.index;
+      master_time_(now),
+      serving_time_(now) {
+  own_.last_master_index = site_rules_.previous_master_index.value_or(kOriginHolder);
+  // The reports of other sites arrive only once the gateways run. A master that started before that would
+  // displace theirs.
+  const bool is_rejoining =
+      site_rules_.previous_master_index && (sites().HasVotePerSite() || !IsAtMasterSite(own_.index));
+  own_.phase =
+      own_.index == kOriginHolder && !is_rejoining ? HolderPhase::kUndecided : HolderPhase::kFollowing;
+  for (HolderIndex index = 0; index < holder_count; ++index)
+    is_discovered_[index] =
+        index == own_.index || (sites().HasSeveralSites() && !sites().AreAtSameSite(index, own_.index));
 }
 
 void Leadership::HandleReport(const HolderReport& report) {
@@ -52,6 +71,11 @@ void Leadership::HandleReport(const HolderReport& report) {
   if (known != peers_.end() && known->second.report.start_time > report.start_time) return;
   peers_[report.index] = {report, clock_.GetTime()};
   own_.start_duration = std::max(own_.start_duration, report.start_duration);
+  own_.needs_origin_site |= report.needs_origin_site;
+  if (report.last_master_epoch > own_.last_master_epoch) {
+    own_.last_master_epoch = report.last_master_epoch;
+    own_.last_master_index = report.last_master_index;
+  }
   // A new origin resumes the run whose end a manually started replica still reports.
   const bool is_of_earlier_launch = own_.index == kOriginHolder && own_.session == 0 &&
                                     !own_.has_seen_master && report.phase != HolderPhase::kStopping;
@@ -228,6 +252,8 @@ void Leadership::FollowMasters() {
   for (const auto& [index, holder] : GetHolders()) {
     const TimePoint heard_time = holder == &own_ ? clock_.GetTime() : peers_.at(index).heard_time;
     if (holder->IsMaster()) master_time_ = std::max(master_time_, heard_time - holder->idle_time);
+    if (holder->phase == HolderPhase::kServingMaster)
+      serving_time_ = std::max(serving_time_, heard_time - holder->idle_time);
   }
   const HolderReport* master = FindMaster();
   if (master == nullptr) return;
@@ -244,7 +270,70 @@ void Leadership::FollowMasters() {
   own_.has_seen_master = true;
   if (master->idle_time < kReportLifetime) own_.failed_start_count = 0;
   served_epoch_ = std::max(served_epoch_, master->epoch);
+  if (master->epoch > own_.last_master_epoch) {
+    own_.last_master_epoch = master->epoch;
+    own_.last_master_index = master->index;
+  }
   UpdateCurrency(*master);
+}
+
+Duration Leadership::GetReportLifetime(HolderIndex index) const {
+  return sites().AreAtSameSite(index, own_.index) ? kReportLifetime : kRemoteReportLifetime;
+}
+
+bool Leadership::IsDrained(HolderIndex index) const {
+  const std::optional<SiteIndex> site = sites().FindSite(index);
+  return site && drained_sites_.contains(*site);
+}
+
+// Sites compute without a master, so a long wait costs less than a move at every short cut.
+bool Leadership::MaySiteLead(const HolderReport& holder) const {
+  return IsAtMasterSite(holder.index) ||
+         (sites().HasVotePerSite() && holder.has_site_timed_out && !own_.needs_origin_site);
+}
+
+const HolderReport* Leadership::FindSuccessor() const {
+  const Duration slow_time = clock_.GetTime() - healthy_disk_time_;
+  const auto is_better = [&](const HolderReport& holder) {
+    if (!MayRunMaster(holder) || !holder.is_current || holder.was_refused) return false;
+    const bool is_faster = slow_time > 0s && holder.sync_duration * kSlowSyncFactor <= own_.sync_duration;
+    if (sites().AreAtSameSite(holder.index, own_.index)) return is_faster && !IsDrained(own_.index);
+    return !own_.needs_origin_site && !IsDrained(holder.index) &&
+           (IsDrained(own_.index) || (is_faster && slow_time >= site_rules_.timeout));
+  };
+  const auto get_rank = [this](const HolderReport& holder) {
+    return std::tuple(sites().AreAtSameSite(holder.index, own_.index), holder.index == kOriginHolder,
+                      -holder.sync_duration, holder.GetLogEnd());
+  };
+  const HolderReport* successor = nullptr;
+  for (const auto& [index, peer] : peers_) {
+    if (is_better(peer.report) && (successor == nullptr || get_rank(peer.report) > get_rank(*successor)))
+      successor = &peer.report;
+  }
+  return successor;
+}
+
+// The master ends before its successor starts, and nobody waits for a timeout.
+void Leadership::UpdateHandover() {
+  const TimePoint time = clock_.GetTime();
+  const bool is_serving = own_.phase == HolderPhase::kServingMaster && !is_finished_;
+  if (!is_serving || own_.sync_duration < kSlowSyncDuration) healthy_disk_time_ = time;
+  if (FindMaster() != nullptr || time - handover_time_ >= timeout_) own_.successor.reset();
+  if (const HolderReport* successor = is_serving ? FindSuccessor() : nullptr) {
+    LogMessage(fmt::format("host {} hands the master over to host {}, because {}", own_.host, successor->host,
+                           IsDrained(own_.index)
+                               ? "its site is drained"
+                               : "its disk takes " + FormatDuration(own_.sync_duration) + " per sync"));
+    own_.successor = successor->index;
+    handover_time_ = time;
+    return Resign();
+  }
+  for (const auto& [index, peer] : peers_) {
+    if (peer.report.successor != own_.index || !MayRunMaster(own_) || FindMaster() != nullptr ||
+        std::exchange(accepted_handover_epoch_, peer.report.epoch) == peer.report.epoch)
+      continue;
+    return StartMaster(true);
+  }
 }
 
 void Leadership::UpdateCurrency(const HolderReport& master) {
@@ -272,35 +361,44 @@ void Leadership::UpdateCurrency(const HolderReport& master) {
 // Whether the holders that have timed out are enough for a new master to commit.
 bool Leadership::HasPreVoteQuorum() const {
   const auto holders = GetHolders();
+  const auto has_pre_voted = [this](const HolderReport& holder) {
+    if (sites().HasFollowingSite() && !IsAtMasterSite(holder.index)) return false;
+    return HasPreVoted(holder) && (IsAtMasterSite(own_.index) || holder.has_site_timed_out);
+  };
   size_t holder_count = 0, voter_count = 0;
   uint32_t mask = 0;
   const HolderReport* latest = &own_;
   for (const auto& [index, holder] : holders) {
     if (holder->GetLogEnd() > latest->GetLogEnd()) latest = holder;
-    if (!HasPreVoted(*holder)) continue;
+    if (!has_pre_voted(*holder)) continue;
     ++holder_count;
     voter_count += holder->is_voter ? 1 : 0;
     mask |= 1U << index;
   }
+  // Without a vote per site, the master's site may have a single holder.
+  if (sites().HasFollowingSite() && latest->voter_mask != 0 && (latest->voter_mask & ~mask) == 0) return true;
   if (holder_count <= kVoterCount / 2) return false;
   if (voter_count > kVoterCount / 2 || (latest->voter_mask & ~mask) == 0) return true;
   // Only a master can tell, because a holder's own log may lack the record that makes it a voter. Spares
   // alone do not elect one, and no holder that hears another master does.
-  const auto has_copy = [](const auto& entry) {
-    return HasPreVoted(*entry.second) && entry.second->synced_position > 0;
-  };
+  HolderTokens copies;
+  for (const auto& [index, holder] : holders) {
+    if (has_pre_voted(*holder) && holder->synced_position > 0) copies[index] = 0;
+  }
   const HolderReport* master = FindMaster();
-  return std::ranges::count_if(holders, has_copy) > kVoterCount / 2 &&
+  return (sites().HasVotePerSite() ? sites().CountSites(copies) : copies.size()) > kVoterCount / 2 &&
          (master == nullptr || master->idle_time >= kTimeoutCountWithoutQuorum * timeout_);
 }
 
 // Any holder can become the master, which then fetches what it lacks. The one with the latest log is fastest.
 bool Leadership::IsOutranked() const {
-  const auto get_rank = [](const HolderReport& holder) {
-    return std::tuple(~holder.failed_start_count, holder.GetLogEnd(), ~holder.index);
+  const auto get_rank = [this](const HolderReport& holder) {
+    return std::tuple(~holder.failed_start_count, !IsDrained(holder.index), IsAtMasterSite(holder.index),
+                      holder.GetLogEnd(), ~holder.index);
   };
   return std::ranges::any_of(peers_, [&](const auto& peer) {
-    return MayRunMaster(peer.second.report) && get_rank(peer.second.report) > get_rank(own_);
+    return MayRunMaster(peer.second.report) && MaySiteLead(peer.second.report) &&
+           get_rank(peer.second.report) > get_rank(own_);
   });
 }
 
@@ -310,7 +408,12 @@ bool Leadership::IsElected() const {
       own_.index == kOriginHolder || has_launch_ ||
       std::ranges::any_of(GetHolders(), [](const auto& entry) { return entry.second->has_seen_master; });
   if (!may_lead || !HasPreVoted(own_) || !own_.ineligibility.empty()) return false;
-  const Duration delay = election_delay_ + (IsOutranked() ? timeout_ : 0s);
+  if (is_takeover_requested_) return true;
+  if (!MaySiteLead(own_)) return false;
+  // When a cut between sites ends, the pre-votes arrive before the master has committed again.
+  const bool may_master_resume = sites().HasVotePerSite() && FindMaster() != nullptr;
+  const Duration delay =
+      election_delay_ + (IsOutranked() ? timeout_ : 0s) + (may_master_resume ? timeout_ : 0s);
   return quorum_time_ && clock_.GetTime() - *quorum_time_ >= delay;
 }
 
@@ -321,7 +424,9 @@ void Leadership::AdvanceTime(TimePoint now) {
     target_log_end_.reset();
   }
   const TimePoint time = clock_.GetTime();
-  std::erase_if(peers_, [&](const auto& peer) { return time - peer.second.heard_time > kReportLifetime; });
+  std::erase_if(peers_, [&](const auto& peer) {
+    return time - peer.second.heard_time > GetReportLifetime(peer.first);
+  });
   const auto origin = peers_.find(kOriginHolder);
   own_.latest_origin_start_time = origin == peers_.end() ? 0 : origin->second.report.start_time;
   own_.ineligibility = time < failure_expiry_ ? failure_ : ineligibility_;
@@ -331,6 +436,8 @@ void Leadership::AdvanceTime(TimePoint now) {
   FollowMasters();
   own_.is_current = current_time_ && time - *current_time_ < timeout_ && own_.synced_position > 0;
   own_.has_timed_out = time - master_time_ >= timeout_ && !outcome_;
+  own_.has_site_timed_out = own_.has_timed_out && (time - serving_time_ >= site_rules_.timeout ||
+                                                   IsDrained(own_.last_master_index));
   if (!own_.has_timed_out || !HasPreVoteQuorum()) {
     quorum_time_.reset();
   } else if (!quorum_time_) {
@@ -339,6 +446,7 @@ void Leadership::AdvanceTime(TimePoint now) {
   }
 
   if (outcome_) return;
+  UpdateHandover();
   if (own_.phase == HolderPhase::kUndecided) {
     if (time - start_time_ >= kDiscoveryTimeout ||
         std::ranges::all_of(is_discovered_, [](const auto& entry) { return entry.second; })) {

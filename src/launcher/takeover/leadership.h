@@ -6,7 +6,7 @@
 
 #include "launcher/config/job_outcome.h"
 #include "liveness/running_clock.h"
-#include "result_log/state/holder_set.h"
+#include "result_log/replication/holder_sites.h"
 #include "result_log/state/steering.h"
 #include "wire/process_record.h"
 
@@ -57,11 +57,19 @@ struct HolderReport {
   bool has_launcher = false;  // `metacomm run` is attached to its directory.
   std::optional<OutcomeNotice> notice;
   bool lacks_results = false;  // It is the origin, and its log ends before that of the run that has ended.
+  // The latest master that is known to have served, by whatever holder. Its site is the master's site.
+  uint64_t last_master_epoch = 0;
+  HolderIndex last_master_index = kOriginHolder;
+  bool has_site_timed_out = false;       // Its pre-vote for a holder at another site than that.
+  bool needs_origin_site = false;        // The job's master cannot run at another one.
+  Duration sync_duration{};              // See ProcessRecord.
+  std::optional<HolderIndex> successor;  // It has just given up the master, for this holder.
   METACOMM_FIELDS(index, start_time, session, host, origin_location, phase, epoch, synced_epoch,
                   synced_position, voter_mask, is_voter, is_disk_full, is_current, file_digests,
                   appended_table_digest, ineligibility, idle_time, start_duration, failed_start_count,
                   was_refused, has_seen_master, has_timed_out, latest_origin_start_time, has_launcher, notice,
-                  lacks_results)
+                  lacks_results, last_master_epoch, last_master_index, has_site_timed_out, needs_origin_site,
+                  sync_duration, successor)
 
   bool IsMaster() const {
     return phase == HolderPhase::kStartingMaster || phase == HolderPhase::kServingMaster;
@@ -76,12 +84,22 @@ enum class MasterExit : uint8_t {
   kRefusal,  // The program or an input file differs from the job's.
 };
 
+// For a job with replica_sites.
+struct SiteTakeoverRules {
+  HolderSites sites;
+  Duration timeout{};  // site_takeover_timeout.
+  // Set for an agent that is restarted in a running launch: the holder that had the master before that.
+  std::optional<HolderIndex> previous_master_index;
+};
+
 class Leadership {
  public:
   static constexpr Duration kReportInterval = 100ms;
+  static constexpr Duration kRemoteReportInterval = 500ms;  // To a holder at another site.
 
   // `identity` has the index, start_time, session and host.
-  Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now);
+  Leadership(HolderReport identity, size_t holder_count, Duration timeout, TimePoint now,
+             SiteTakeoverRules site_rules = {});
 
   void HandleReport(const HolderReport& report);
   // Bytes have arrived from a holder, or a connection has failed. `start_time` is that of its report, or 0.
@@ -101,6 +119,11 @@ class Leadership {
   void SetAppendedTableDigest(uint64_t digest) { own_.appended_table_digest = digest; }
   void SetIneligibility(std::string ineligibility) { ineligibility_ = std::move(ineligibility); }
   void SetLauncher(bool has_launcher) { own_.has_launcher = has_launcher; }
+  void SetSyncDuration(Duration duration) { own_.sync_duration = duration; }
+  void SetNeedsOriginSite() { own_.needs_origin_site = true; }
+  void SetDrainedSites(std::set<SiteIndex> sites) { drained_sites_ = std::move(sites); }
+  // Whether `metacomm takeover` has been confirmed for this holder.
+  void SetTakeoverRequest(bool is_requested) { is_takeover_requested_ = is_requested; }
   // The first master of the launch is blocked, and this holder has stored the commands that it would have
   // applied.
   void AcceptLaunch() { has_launch_ = own_.synced_position > 0; }
@@ -112,6 +135,7 @@ class Leadership {
   // Call it about every kReportInterval, and after each event.
   void AdvanceTime(TimePoint now);
 
+  const HolderSites& sites() const { return site_rules_.sites; }
   const HolderReport& report() const { return own_; }
   // It stays true while the holder stops.
   bool IsMaster() const { return is_master_; }
@@ -142,6 +166,16 @@ class Leadership {
   void UpdateOwnMaster();
   void FollowMasters();
   void UpdateCurrency(const HolderReport& master);
+  Duration GetReportLifetime(HolderIndex index) const;
+  bool IsAtMasterSite(HolderIndex index) const {
+    return sites().AreAtSameSite(index, own_.last_master_index);
+  }
+  bool IsDrained(HolderIndex index) const;
+  // Whether the holder's site may have the master now.
+  bool MaySiteLead(const HolderReport& holder) const;
+  // Returns the holder that should replace this one's serving master, or null.
+  const HolderReport* FindSuccessor() const;
+  void UpdateHandover();
   bool HasPreVoteQuorum() const;
   bool IsOutranked() const;
   bool IsElected() const;
@@ -150,12 +184,14 @@ class Leadership {
 
   HolderReport own_;
   const Duration timeout_;
+  const SiteTakeoverRules site_rules_;
   RunningClock clock_;
   std::mt19937_64 random_;
   std::map<HolderIndex, Peer> peers_;
   std::map<HolderIndex, bool> is_discovered_;
   const TimePoint start_time_;
   TimePoint master_time_;                 // The latest time at which a master is known to have been live.
+  TimePoint serving_time_;                // The same, for a master that serves.
   std::optional<TimePoint> quorum_time_;  // Since when it has had enough pre-votes.
   Duration election_delay_{};             // Random, after quorum_time_.
   uint64_t served_epoch_ = 0;             // The latest one in which it has heard a master serve.
@@ -167,6 +203,12 @@ class Leadership {
   TimePoint target_time_;
   std::optional<TimePoint> current_time_;
   TimePoint resumption_time_;  // After the latest pause of this process.
+
+  std::set<SiteIndex> drained_sites_;
+  bool is_takeover_requested_ = false;
+  TimePoint healthy_disk_time_;  // The latest time at which this holder had no master with a slow disk.
+  TimePoint handover_time_;      // When own_.successor was set.
+  uint64_t accepted_handover_epoch_ = 0;
 
   bool has_launch_ = false;
   std::string ineligibility_;

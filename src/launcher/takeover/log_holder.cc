@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+#include <ranges>
+
 #include "base/checksum.h"
 #include "base/system/executable.h"
 #include "base/system/process_status.h"
@@ -28,6 +31,15 @@ std::string SerializeToText(const T& value) {
   return std::string(AsText(Serialize(value)));
 }
 
+SiteTakeoverRules MakeSiteRules(const LogHolderOptions& options) {
+  const JobDescription& job = options.context.job;
+  SiteTakeoverRules rules{HolderSites(job), job.site_takeover_timeout};
+  const HolderState previous = ReadHolderState(options.directory);
+  if (job.HasReplicaSites() && previous.session == options.session && previous.has_seen_master)
+    rules.previous_master_index = previous.master_index;
+  return rules;
+}
+
 }  // namespace
 
 LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callbacks)
@@ -35,8 +47,9 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
       callbacks_(std::move(callbacks)),
       leadership_({options_.index, GetUnixMicroseconds(), options_.session, options_.context.host,
                    options_.context.job.GetOriginLocation()},
-                  options_.context.job.replicas.size() + 1,
-                  LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime()),
+                  options_.context.job.GetHolderCount(),
+                  LivenessTiming(options_.context.job.reissue_timeout).holder_timeout, GetMonotonicTime(),
+                  MakeSiteRules(options_)),
       network_(loop, options_.context, options_.index,
                {.on_frame = [this](auto& peer, FrameType type,
                                    const auto& frame) { HandleFrame(peer, type, frame); },
@@ -122,11 +135,18 @@ bool LogHolder::HaveVotersTable() const {
   return true;
 }
 
+// The spares of another site get the files together with the log.
+bool LogHolder::NeedsFiles(const HolderNetwork::Peer& peer) const {
+  return !peer.is_at_other_site || leadership_.sites().IsFirstOfSite(peer.index) ||
+         (peer.report && peer.report->synced_position > 0);
+}
+
 void LogHolder::SendFilesNow() {
   mirror_.ScanNow();
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
     if (!peer.has_sent_report) return;
-    mirror_.SendFiles(peer, true);
+    peer.next_status_time = {};
+    mirror_.SendFiles(peer, NeedsFiles(peer));
     peer.connection->Flush();
   });
 }
@@ -234,6 +254,8 @@ void LogHolder::UpdateState() {
   const uint8_t commit_count = has_master ? record_->GetHeartbeatCount() : 0;
   leadership_.SetProcessState(memory_, commit_count, commit_count != 0 && record_->IsFinished());
   if (const std::optional<RunEnd>& end = mirror_.committed_steering().end) leadership_.SetCommittedEnd(*end);
+  leadership_.SetSyncDuration(record_ != nullptr ? record_->GetSyncDuration() : 0s);
+  if (has_master && record_->NeedsOriginSite()) leadership_.SetNeedsOriginSite();
   leadership_.AdvanceTime(GetMonotonicTime());
   const HolderReport* master = leadership_.FindMaster();
   if (master != nullptr) state_.master_index = master->index;
@@ -299,9 +321,10 @@ LogHolder::Task LogHolder::SelectTask() const {
   return awaits_files || leadership_.report().phase == HolderPhase::kUndecided ? Task::kNone : Task::kReplica;
 }
 
-void LogHolder::SendReports() {
+void LogHolder::SendReports(bool includes_other_sites) {
   const Bytes report = Serialize(leadership_.report());
   network_.ForEachPeer([&](HolderNetwork::Peer& peer) {
+    if (peer.is_at_other_site && peer.has_sent_report && !includes_other_sites) return;
     peer.connection->Send(FrameType::kHolderReport, report);
     peer.has_sent_report = true;
   });
@@ -363,13 +386,14 @@ std::string LogHolder::DescribeIneligibility() {
 // The log names a version only once a majority has it, so that some holder can always take over.
 void LogHolder::CommitFileDigests() {
   const FileDigests& digests = mirror_.file_digests();
+  const int voter_count = std::min<int>(std::popcount(memory_.voter_mask), kVoterCount);
   const auto has_copy = [&](const auto& entry) {
     return entry.second->is_voter && entry.second->file_digests == digests;
   };
   if (leadership_.report().phase != HolderPhase::kServingMaster ||
       std::ranges::includes(mirror_.committed_steering().file_digests, digests)) {
     proposed_digests_.clear();
-  } else if (std::ranges::count_if(leadership_.GetHolders(), has_copy) > kVoterCount / 2 &&
+  } else if (std::ranges::count_if(leadership_.GetHolders(), has_copy) > voter_count / 2 &&
              std::exchange(proposed_digests_, digests) != digests) {
     const SteeringCommand command{.kind = SteeringCommand::Kind::kSetFiles, .file_digests = digests};
     mirror_.RunTask([this, command] { QueueCommand(options_.directory, command); }, [] {});
@@ -414,11 +438,15 @@ void LogHolder::HandleTimer() {
     if (mirror_.PollAppendedTable()) input_mirror_.RequestPreparation();
     leadership_.SetIneligibility(DescribeIneligibility());
     leadership_.SetLauncher(mirror_.has_launcher());
+    const auto drained_sites = std::views::keys(mirror_.committed_steering().drained_sites);
+    leadership_.SetDrainedSites({drained_sites.begin(), drained_sites.end()});
+    leadership_.SetTakeoverRequest(mirror_.has_takeover_request());
   }
   UpdateState();
-  SendReports();
+  SendReports(timer_count_ % (Leadership::kRemoteReportInterval / Leadership::kReportInterval) == 0);
   const bool is_master = leadership_.IsMaster() && state_.master_index == options_.index;
-  network_.ForEachPeer([&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master); });
+  network_.ForEachPeer(
+      [&](HolderNetwork::Peer& peer) { mirror_.SendFiles(peer, is_master && NeedsFiles(peer)); });
   mirror_.StartScan(is_master);
   if (leadership_.report().phase == HolderPhase::kStopping) return;
   CommitFileDigests();

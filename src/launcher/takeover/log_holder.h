@@ -74,7 +74,8 @@ class LogHolder {
   void UpdateRecord();
   void HandleCommands(HolderIndex sender, const CommandTransfer& transfer);
   void UpdateOriginMarker();
-  void SendReports();
+  void SendReports(bool includes_other_sites = true);
+  bool NeedsFiles(const HolderNetwork::Peer& peer) const;
   void SendFilesNow();
   void ConfirmAppendedTable();
   void RegisterDirectory() const;

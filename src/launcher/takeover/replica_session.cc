@@ -26,7 +26,7 @@ ReplicaSession::ReplicaSession(const Path& holder_directory)
     : context_(MakeContext(holder_directory)),
       is_origin_(!ReadHolderState(holder_directory).IsReplica()),
       is_relocated_(IsRelocated(holder_directory)),
-      network_(loop_, context_, kOriginHolder,
+      network_(loop_, LimitToOriginSite(context_), kOriginHolder,
                {.on_frame = std::bind_front(&ReplicaSession::HandleFrame, this),
                 .on_traffic = [](const auto&) {},
                 .on_closed = std::bind_front(&ReplicaSession::HandleClose, this)}) {

@@ -7,12 +7,41 @@
 namespace metacomm {
 namespace {
 
-HolderRole GetRole(const HolderReport& holder, const HolderReport* master) {
+HolderRole GetRole(const HolderReport& holder, const Leadership& leadership) {
+  const HolderReport* master = leadership.FindMaster();
   if (&holder == master) return HolderRole::kMaster;
-  if (holder.index >= kVoterCount && holder.synced_position == 0) return HolderRole::kSpare;
+  const HolderSites& sites = leadership.sites();
+  const bool is_first =
+      sites.HasVotePerSite() || holder.index >= kVoterCount ? sites.IsFirstOfSite(holder.index) : true;
+  // One holder of each other site gets the log.
+  const bool is_redundant = master != nullptr && !sites.AreAtSameSite(holder.index, master->index) &&
+                            !holder.is_current && (master->voter_mask >> holder.index & 1) == 0 &&
+                            !sites.IsFirstOfSite(holder.index);
+  if ((!is_first && holder.synced_position == 0) || is_redundant) return HolderRole::kSpare;
   if (master != nullptr && (holder.synced_epoch != master->synced_epoch || !holder.is_current))
     return HolderRole::kCatchingUp;
   return holder.is_voter ? HolderRole::kVoter : HolderRole::kFollower;
+}
+
+// With a vote per site, takeover is available if the job would survive the loss of the master's whole site.
+std::string DescribeSiteUnavailability(const Leadership& leadership,
+                                       const std::vector<HolderStatus>& holders) {
+  if (leadership.report().needs_origin_site)
+    return "a Pool's master stays at the site of its script, and waits if that site is lost";
+  std::set<std::string> absent_sites;
+  for (const HolderStatus& holder : holders) absent_sites.insert(holder.site);
+  std::vector<std::string> ineligibilities;
+  for (const HolderStatus& holder : holders) {
+    if (holder.role != HolderRole::kVoter && holder.role != HolderRole::kMaster) continue;
+    absent_sites.erase(holder.site);
+    const std::string& ineligibility = leadership.GetHolders().at(holder.index)->ineligibility;
+    if (holder.role == HolderRole::kVoter && !ineligibility.empty())
+      ineligibilities.push_back(fmt::format("on host {}, {}", holder.host, ineligibility));
+  }
+  if (!absent_sites.empty())
+    return fmt::format("no voter is current at site {}", fmt::join(absent_sites, " or "));
+  if (ineligibilities.size() + 1 < kVoterCount) return "";
+  return fmt::format("no other site can run the master: {}", fmt::join(ineligibilities, "; "));
 }
 
 std::string DescribeUnavailability(const JobDescription& job, const Leadership& leadership,
@@ -30,15 +59,17 @@ std::string DescribeUnavailability(const JobDescription& job, const Leadership& 
   if (master->phase != HolderPhase::kServingMaster)
     return fmt::format("the master on host {} is starting", master->host);
   if (!leadership.IsLiveMaster(*master)) return "the master does not commit";
-  if (std::ranges::all_of(job.sites[job.master_site].gateways, [&](const GatewayDescription& gateway) {
-        return gateway.site_address.host == master->host;
-      })) {
+  if (leadership.sites().HasVotePerSite()) return DescribeSiteUnavailability(leadership, holders);
+  if (std::ranges::all_of(
+          job.sites[job.GetHolderSite(master->index)].gateways,
+          [&](const GatewayDescription& gateway) { return gateway.site_address.host == master->host; })) {
     return fmt::format("every gateway of its site is on host {}, as the master is; see gateway_hosts",
                        master->host);
   }
   size_t voter_count = 0;
   std::vector<std::string> causes, ineligibilities;
   for (const HolderStatus& holder : holders) {
+    if (!leadership.sites().AreAtSameSite(holder.index, master->index)) continue;
     if (holder.role == HolderRole::kVoter && holder.host != master->host) {
       ++voter_count;
       const std::string& ineligibility = leadership.GetHolders().at(holder.index)->ineligibility;
@@ -66,15 +97,18 @@ std::string DescribeUnavailability(const JobDescription& job, const Leadership& 
 TakeoverStatus DescribeTakeover(const JobDescription& job, const Leadership& leadership) {
   TakeoverStatus status;
   const auto reports = leadership.GetHolders();
-  for (HolderIndex index = 0; index <= job.replicas.size(); ++index) {
+  for (HolderIndex index = 0; index < job.GetHolderCount(); ++index) {
     if (job.IsRetiredHolder(index)) continue;
     const auto report = reports.find(index);
+    const RemoteReplica* remote = job.FindRemoteReplica(index);
     if (report != reports.end()) {
-      status.holders.push_back(
-          {index, report->second->host, GetRole(*report->second, leadership.FindMaster())});
+      status.holders.push_back({index, report->second->host, GetRole(*report->second, leadership)});
     } else {
-      status.holders.push_back({index, index == kOriginHolder ? "" : job.replicas[index - 1].host});
+      status.holders.push_back({index, index == kOriginHolder ? ""
+                                       : remote != nullptr    ? remote->host
+                                                              : job.replicas[index - 1].host});
     }
+    status.holders.back().site = job.sites[job.GetHolderSite(index)].name;
   }
   status.reason = DescribeUnavailability(job, leadership, status.holders);
   status.is_copy_current = leadership.report().is_current;

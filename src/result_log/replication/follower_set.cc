@@ -75,6 +75,13 @@ bool FollowerSet::IsSilent(HolderIndex index) const {
   return index != own_index() && (IsRetired(index) || HasTimedOut(followers_.at(index).heard_time));
 }
 
+bool FollowerSet::HaveOtherSitesAnswered() const {
+  return std::ranges::all_of(followers_, [&](const auto& entry) {
+    return entry.second.summary || IsSilent(entry.first) ||
+           options_.sites.AreAtSameSite(entry.first, own_index());
+  });
+}
+
 bool FollowerSet::HaveAllAnswered(bool or_is_silent) const {
   return std::ranges::all_of(followers_, [&](const auto& entry) {
     return entry.second.summary || (or_is_silent && IsSilent(entry.first));

@@ -58,6 +58,8 @@ class FollowerSet {
     return followers_.contains(index) && followers_.at(index).is_disk_full;
   }
   bool HaveAllAnswered(bool or_is_silent) const;
+  // Whether each holder at another site has promised, or is silent.
+  bool HaveOtherSitesAnswered() const;
   // Whether the follower has confirmed the epoch since the latest promise of any follower.
   bool HasConfirmed(HolderIndex index) const {
     return followers_.at(index).answered_probe >= confirming_probe_;

@@ -1,7 +1,5 @@
 #include "result_log/replication/holder_process.h"
 
-#include <fmt/format.h>
-
 #include <random>
 
 namespace metacomm {
@@ -19,12 +17,6 @@ LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_ind
     options.save_memory = [&record](const HolderMemory& memory) { record.SetHolderMemory(memory); };
   }
   return options;
-}
-
-const SocketAddress& GetHolderAddress(const JobDescription& job, HolderIndex index) {
-  if (index != kOriginHolder && index <= job.replicas.size()) return job.replicas[index - 1];
-  throw Error(ErrorCode::kInvalidArgument, fmt::format("replica index {} is invalid: the job has {} replicas",
-                                                       index - 1, job.replicas.size()));
 }
 
 }  // namespace metacomm

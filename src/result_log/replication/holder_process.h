@@ -14,7 +14,4 @@ LogOptions MakeLogOptions(const ProcessContext& context, HolderIndex default_ind
 void CommitRunEnd(const ProcessContext& context, LogOptions options, const RunEnd& end, bool awaits_origin,
                   const std::function<bool()>& is_abandoned);
 
-// Throws kInvalidArgument unless `index` is that of a replica.
-const SocketAddress& GetHolderAddress(const JobDescription& job, HolderIndex index);
-
 }  // namespace metacomm

@@ -7,9 +7,18 @@
 namespace metacomm {
 namespace {
 
+uint64_t GetLatestTakeoverCount(const std::vector<LogSummary>& summaries) {
+  uint64_t count = 0;
+  for (const LogSummary& summary : summaries) count = std::max(count, summary.lineage.takeover_count);
+  return count;
+}
+
+// A takeover has given up the later commits of the logs that precede it.
 bool ContainsAllCommits(const LogHistory& history, const std::vector<LogSummary>& summaries) {
-  return std::all_of(summaries.begin(), summaries.end(),
-                     [&](const LogSummary& summary) { return history.Contains(summary.commit); });
+  const uint64_t takeover_count = GetLatestTakeoverCount(summaries);
+  return std::ranges::all_of(summaries, [&](const LogSummary& summary) {
+    return summary.lineage.takeover_count < takeover_count || history.Contains(summary.commit);
+  });
 }
 
 // The highest (epoch, position) has every saved record, unless it ends at damage. So logs with every known
@@ -20,6 +29,8 @@ const LogSummary& SelectLatestLog(const std::vector<LogSummary>& summaries) {
       summaries, [](const LogSummary& summary) { return !summary.history.Contains(summary.commit); });
   return *std::max_element(
       summaries.begin(), summaries.end(), [&](const LogSummary& left, const LogSummary& right) {
+        if (left.lineage.takeover_count != right.lineage.takeover_count)
+          return left.lineage.takeover_count < right.lineage.takeover_count;
         const bool is_left_complete = ContainsAllCommits(left.history, summaries);
         const bool is_right_complete = ContainsAllCommits(right.history, summaries);
         if (is_left_complete != is_right_complete) return is_right_complete;
@@ -37,8 +48,13 @@ HolderSet LogAdopter::GetLatestHolderSet() const {
 
 bool LogAdopter::Recover() {
   const HolderSet holder_set = GetLatestHolderSet();
-  if (!holder_set.IsQuorum(followers_.GetPresentHolders()) && !voters_.MayRestartVoting(holder_set))
-    return false;
+  // A following site may have taken over.
+  if (options_.sites.HasFollowingSite() && !followers_.HaveOtherSitesAnswered()) return false;
+  const bool may_vote =
+      holder_set.IsQuorum(followers_.GetPresentHolders()) || voters_.MayRestartVoting(holder_set);
+  begins_lineage_ = !may_vote && voters_.MayBeginLineage(holder_set);
+  if (begins_lineage_) return AdoptLatestLog();
+  if (!may_vote) return false;
   // The tail of a log that lacks saved records could overwrite those that follow damage on this disk.
   if (const std::vector<LogSummary> summaries = followers_.GetSummaries();
       !ContainsAllCommits(SelectLatestLog(summaries).history, summaries) &&
@@ -81,7 +97,8 @@ bool LogAdopter::AdoptLatestLog() {
   CheckLineage(SelectLatestLog(summaries).lineage);
   const uint64_t divergence = local.history.FindDivergence(latest);
   if (divergence < local.history.end_position) {
-    if (divergence < local.commit.position && !options_.accept_loss) {
+    if (divergence < local.commit.position && !options_.accept_loss &&
+        local.lineage.takeover_count == GetLatestTakeoverCount(summaries)) {
       throw Error(ErrorCode::kCorruption,
                   fmt::format("the result log in {} and that of a replica have different saved records after "
                               "position {}; run `metacomm recover` to keep the longer log",

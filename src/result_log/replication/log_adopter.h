@@ -24,6 +24,8 @@ class LogAdopter {
   void AdoptRecords(HolderIndex source, const SharedBytes& records);
   // Of the latest log among the holders that have promised.
   HolderSet GetLatestHolderSet() const;
+  // After Recover has succeeded: whether it has given up the voters, for `metacomm takeover`.
+  bool begins_lineage() const { return begins_lineage_; }
 
  private:
   void CheckLineage(const LogLineage& latest) const;
@@ -36,6 +38,7 @@ class LogAdopter {
   const VoterSelector& voters_;
   std::function<void()> on_progress_;
   const LogLineage initial_lineage_ = store_.GetSummary().lineage;
+  bool begins_lineage_ = false;
 };
 
 }  // namespace metacomm

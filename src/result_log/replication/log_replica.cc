@@ -81,6 +81,7 @@ void LogReplica::HandlePromiseRequest(uint64_t connection_id, const ReplicationM
   store_.directory().RemoveCommands(
       [](const SteeringCommand& command) { return command.kind == SteeringCommand::Kind::kLaunch; });
   store_.directory().RemoveLatestMarker();
+  store_.directory().RemoveTakeoverRequest();
   store_.SetPromise(message.epoch, message.value);
   master_connection_ = connection_id;
   master_commit_position_ = 0;

@@ -85,8 +85,12 @@ bool LogReplicator::HandleMessage(HolderIndex index, const ReplicationMessage& m
 }
 
 void LogReplicator::HandlePromise(HolderIndex index, const LogSummary& summary) {
+  const uint64_t takeover_count = store_.state().takeover_count;
+  if (is_recovered_ && summary.lineage.takeover_count > takeover_count)
+    throw Error(ErrorCode::kFenced, "another site has taken over the result log with `metacomm takeover`");
   // Even an accepted loss does not shorten the longer of two logs.
-  if (is_recovered_ && !store_.GetHistory().Contains(summary.commit) &&
+  if (is_recovered_ && summary.lineage.takeover_count == takeover_count &&
+      !store_.GetHistory().Contains(summary.commit) &&
       (!options_.accept_loss || summary.GetSavedSize() > store_.state().end_position)) {
     throw Error(ErrorCode::kCorruption,
                 fmt::format("the result log in {} is older than that of holder {}, which has saved records "
@@ -119,11 +123,12 @@ void LogReplicator::Advance() {
   for (const auto& [index, follower] : followers_.entries()) {
     if (follower.summary && !streamer_.IsStarted(index) && voters_.NeedsCopy(index))
       streamer_.StartStream(index);
-    if (streamer_.IsStarted(index)) streamer_.SendRecords(index);
+    if (streamer_.IsStarted(index) && !voters_.IsRedundant(index)) streamer_.SendRecords(index);
   }
   repairer_.RepairDamage(options_.accept_loss && !is_ready_);
   if (!is_ready_ && store_.commit_point().epoch == epoch() && (IsVerified() || !options_.accept_loss)) {
     store_.directory().RemoveLatestMarker();
+    if (options_.takes_over) store_.directory().RemoveTakeoverRequest();
     is_ready_ = true;
     voters_.HandleReady();
     commands_.HandleReady();
@@ -134,6 +139,7 @@ void LogReplicator::Advance() {
 void LogReplicator::BeginEpoch() {
   store_.Truncate(store_.state().end_position);
   store_.Append(RecordType::kEpoch, EncodeEpochRecord(store_.options().run_id, epoch()));
+  if (adopter_.begins_lineage()) voters_.BeginLineage();
   store_.Flush();
   is_recovered_ = true;
   fetcher_.ForgetDenials();
@@ -144,7 +150,7 @@ void LogReplicator::BeginEpoch() {
 void LogReplicator::Commit() {
   // A commit frees the chunks, which a follower would then have to read from the disk.
   for (const auto& [index, follower] : followers_.entries()) {
-    if (streamer_.IsStarted(index)) streamer_.SendRecords(index);
+    if (streamer_.IsStarted(index) && !voters_.IsRedundant(index)) streamer_.SendRecords(index);
   }
   store_.Commit(store_.state().holder_set.GetQuorumValue([this](HolderIndex index, uint64_t token) {
     if (index == followers_.own_index()) return token == store_.token() ? store_.synced_position() : 0;
@@ -159,7 +165,7 @@ HolderSet LogReplicator::GetHolderSet() const {
 }
 
 bool LogReplicator::IsCurrentOrSilent(HolderIndex index) const {
-  return index == followers_.own_index() || streamer_.IsLost(index) ||
+  return index == followers_.own_index() || streamer_.IsLost(index) || voters_.IsRedundant(index) ||
          streamer_.GetAcknowledgedPosition(index) >= store_.commit_point().position;
 }
 

@@ -20,7 +20,9 @@ constexpr Duration kPollInterval = 100ms;
 }  // namespace
 
 ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
-    : loop_(loop), context_(context) {
+    : loop_(loop),
+      context_(context),
+      dialer_(loop, context.job, MakeCredentials(context, ClientRole::kReplica)) {
   RunTimer();
   PollCommands();
   const HolderIndex index = MakeLogOptions(context, context.rank + 1).holder_index;
@@ -28,8 +30,7 @@ ReplicaServer::ReplicaServer(EventLoop& loop, const ProcessContext& context)
     DialMaster();
     return;
   }
-  listener_.emplace(loop, GetHolderAddress(context.job, index),
-                    MakeCredentials(context, ClientRole::kReplica),
+  listener_.emplace(loop, context.job.GetHolderAddress(index), MakeCredentials(context, ClientRole::kReplica),
                     [this](std::unique_ptr<Connection> connection) {
                       if (connection->GetPeer().role == ClientRole::kMaster)
                         AddConnection(std::move(connection));
@@ -85,7 +86,9 @@ void ReplicaServer::RunTimer() {
 
 void ReplicaServer::PollCommands() {
   poll_timer_.Start(kPollInterval, [this] { PollCommands(); });
-  if (replica_) replica_->PollCommands();
+  if (!replica_) return;
+  replica_->PollCommands();
+  ProcessRecord::Attach().SetSyncDuration(executor_->GetSyncDuration());
 }
 
 void ReplicaServer::DialMaster() {
@@ -93,8 +96,7 @@ void ReplicaServer::DialMaster() {
   const std::optional<HolderIndex> index = ProcessRecord::Attach().GetMasterIndex();
   if (std::exchange(dialed_index_, index) != index) connections_.clear();
   if (index.value_or(kOriginHolder) == kOriginHolder || !connections_.empty()) return;
-  AddConnection(Dial(loop_, GetHolderAddress(context_.job, *index),
-                     MakeCredentials(context_, ClientRole::kReplica).ExpectPeer({ClientRole::kMaster}), {}));
+  AddConnection(dialer_.DialHolder({*index, HolderService::kMaster}, {}));
 }
 
 void ReplicaServer::AddConnection(std::unique_ptr<Connection> connection) {

@@ -2,6 +2,7 @@
 
 #include "result_log/replication/log_replica.h"
 #include "result_log/storage/thread_executor.h"
+#include "transport/holder_dialer.h"
 #include "transport/listener.h"
 #include "transport/timer.h"
 
@@ -34,6 +35,7 @@ class ReplicaServer {
 
   EventLoop& loop_;
   const ProcessContext context_;
+  HolderDialer dialer_;
   std::optional<ThreadExecutor> executor_;
   std::map<uint64_t, std::unique_ptr<Connection>> connections_;
   std::optional<LogReplica> replica_;  // Empty while it waits for space.

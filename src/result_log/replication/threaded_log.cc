@@ -7,6 +7,7 @@
 #include "result_log/replication/holder_process.h"
 #include "result_log/replication/result_log.h"
 #include "result_log/storage/thread_executor.h"
+#include "transport/holder_dialer.h"
 #include "transport/listener.h"
 #include "transport/timer.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr Duration kTimerInterval = 50ms;
 constexpr Duration kSilenceTimeout = 10s;
+// An answer may wait for a window of records to cross a slow link. The gateways notice a cut sooner.
+constexpr Duration kRelayedSilenceTimeout = 5min;
 constexpr Duration kMaxRedialDelay = 500ms;
 // A shorter wait for a holder is not reported.
 constexpr Duration kWaitReportDelay = 2s;
@@ -43,14 +46,15 @@ class ThreadedLog : private LogResources, public ResultLog {
                    }},
                   std::move(log_options), options, std::move(callbacks), GetMonotonicTime()),
         loop_(loop),
-        credentials_(MakeCredentials(context, ClientRole::kMaster)) {
+        credentials_(MakeCredentials(context, ClientRole::kMaster)),
+        dialer_(loop, context.job, credentials_) {
     for (HolderIndex index = 0; index <= options.replica_count; ++index) {
       if (index == holder_index() || context.job.IsRetiredHolder(index)) continue;
-      links_[index].address = index == kOriginHolder ? SocketAddress() : GetHolderAddress(context.job, index);
+      links_[index].address = index == kOriginHolder ? SocketAddress() : context.job.GetHolderAddress(index);
     }
     if (holder_index() != kOriginHolder) {
       listener_.emplace(
-          loop, GetHolderAddress(context.job, holder_index()), credentials_,
+          loop, context.job.GetHolderAddress(holder_index()), credentials_,
           [this](std::unique_ptr<Connection> connection) { AcceptOrigin(std::move(connection)); });
     }
     RunTimer();
@@ -100,7 +104,8 @@ class ThreadedLog : private LogResources, public ResultLog {
       } else if (link.received_size != link.connection->GetReceivedSize()) {
         link.received_size = link.connection->GetReceivedSize();
         link.event_time = time;
-      } else if (time - link.event_time >= kSilenceTimeout) {
+      } else if (time - link.event_time >=
+                 (dialer_.IsAtOtherSite(index) ? kRelayedSilenceTimeout : kSilenceTimeout)) {
         CloseLink(index, "no answer");
       }
     }
@@ -108,6 +113,7 @@ class ThreadedLog : private LogResources, public ResultLog {
         std::exchange(is_origin_present_, ProcessRecord::Attach().IsOriginPresent());
     if (is_origin_present_ && !was_origin_present && links_.contains(kOriginHolder))
       ExpectHolder(kOriginHolder);
+    ProcessRecord::Attach().SetSyncDuration(executor.GetSyncDuration());
     HandleTimer(GetMonotonicTime());
     if (GetAwaitedHolders().empty() && !NeedsRecovery()) wait_start_time_ = time;
     const bool was_reported = std::exchange(is_wait_reported_, time - wait_start_time_ >= kWaitReportDelay);
@@ -131,8 +137,7 @@ class ThreadedLog : private LogResources, public ResultLog {
     Link& link = links_.at(index);
     link.event_time = clock_.GetTime();
     link.redial_delay = IsReady() ? std::min(link.redial_delay + kTimerInterval, kMaxRedialDelay) : 0s;
-    link.connection = Dial(loop_, link.address, credentials_.ExpectPeer({ClientRole::kReplica, index - 1}),
-                           MakeHandlers(index));
+    link.connection = dialer_.DialHolder({index, HolderService::kReplica}, MakeHandlers(index));
   }
 
   void AcceptOrigin(std::unique_ptr<Connection> connection) {
@@ -154,6 +159,7 @@ class ThreadedLog : private LogResources, public ResultLog {
 
   EventLoop& loop_;
   Credentials credentials_;
+  HolderDialer dialer_;
   std::map<HolderIndex, Link> links_;
   std::optional<Listener> listener_;  // For the origin, which has no address.
   Timer timer_{loop_};
@@ -165,15 +171,17 @@ class ThreadedLog : private LogResources, public ResultLog {
 
 ReplicationOptions MakeReplicationOptions(const ProcessContext& context) {
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
-  ReplicationOptions options{.replica_count = context.job.replicas.size(),
+  ReplicationOptions options{.replica_count = context.job.GetHolderCount() - 1,
+                             .sites = HolderSites(context.job),
                              .incarnation = context.incarnation,
                              .minimum_epoch = static_cast<uint64_t>(unix_time / 1ms),
                              .holder_timeout = LivenessTiming(context.job.reissue_timeout).holder_timeout,
                              .has_takeover = true};
-  for (HolderIndex index = 1; index <= context.job.replica_hosts.size(); ++index) {
+  for (HolderIndex index = 1; index <= options.replica_count; ++index) {
     if (context.job.IsRetiredHolder(index)) {
       options.retired_holders.insert(index);
-    } else if (context.job.replica_hosts[index - 1] == context.job.master_host) {
+    } else if (index <= context.job.replica_hosts.size() &&
+               context.job.replica_hosts[index - 1] == context.job.master_host) {
       options.colocated_holders.insert(index);
     }
   }
@@ -207,6 +215,7 @@ std::unique_ptr<ResultLog> ResultLog::Open(EventLoop& loop, const ProcessContext
   ReplicationOptions options = MakeReplicationOptions(context);
   options.accept_loss = accept_loss;
   options.launch_table = launch_table;
+  options.takes_over = LogDirectory(GetPosixFileSystem(), context.data_directory).HasTakeoverRequest();
   options.has_takeover = ProcessRecord::Attach().GetMasterIndex().has_value();
   for (std::unique_lock lock(loop.mutex());; std::this_thread::sleep_for(1s)) {
     try {

@@ -14,7 +14,10 @@ std::set<HolderIndex> VoterSelector::GetAbsentVoters(const HolderSet& holder_set
   const std::set<HolderIndex>& retired = options_.retired_holders;
   for (const auto& [index, follower] : followers_.entries()) {
     const bool is_first =
-        index < kVoterCount + std::ranges::distance(retired.begin(), retired.lower_bound(index));
+        options_.sites.HasVotePerSite()
+            ? options_.sites.IsFirstOfSite(index) && !IsLocal(index)
+            : IsLocal(index) &&
+                  index < kVoterCount + std::ranges::distance(retired.begin(), retired.lower_bound(index));
     // A log that has had no replicas, or does not name them, says nothing about the first ones.
     const bool is_voter = holder_set.HasIndex(index) || (holder_set.voters.size() <= 1 && is_first);
     if (is_voter && !follower.summary) absent_voters.insert(index);
@@ -81,6 +84,8 @@ bool VoterSelector::MayRestartVoting(const HolderSet& holder_set) const {
       !has_latest_marker_ || std::ranges::any_of(holder_set.voters, [this](const auto& voter) {
         return followers_.IsRetired(voter.first);
       });
+  if (options_.sites.HasVotePerSite() && options_.sites.CountSites(followers_.GetPresentHolders()) < 2)
+    return false;
   if (!HasHeardAllVoters(holder_set) || (needs_spares && !followers_.HaveAllAnswered(true))) return false;
   if (MayBeOutvotedByEmptyDisks(holder_set) && !(IsLossAccepted() && followers_.HaveAllAnswered(true)))
     return false;
@@ -89,6 +94,27 @@ bool VoterSelector::MayRestartVoting(const HolderSet& holder_set) const {
     return !follower.summary || followers_.HasConfirmed(index) ||
            (followers_.IsSilent(index) && !holder_set.HasIndex(index));
   });
+}
+
+bool VoterSelector::MayAddVoter(const HolderTokens& voters, HolderIndex index) const {
+  if (voters.size() >= kVoterCount) return false;
+  if (!options_.sites.HasVotePerSite()) return IsLocal(index);
+  return std::ranges::none_of(
+      voters, [&](const auto& voter) { return options_.sites.AreAtSameSite(voter.first, index); });
+}
+
+// The holders of this site are awaited, since any of them may have the longest copy.
+bool VoterSelector::MayBeginLineage(const HolderSet& holder_set) const {
+  const auto is_remote = [this](const auto& voter) { return !IsLocal(voter.first); };
+  return options_.takes_over && options_.sites.HasFollowingSite() && !holder_set.voters.empty() &&
+         (std::ranges::any_of(holder_set.voters, is_remote) ||
+          std::ranges::any_of(holder_set.previous_voters, is_remote)) &&
+         followers_.HaveAllAnswered(true);
+}
+
+void VoterSelector::BeginLineage() {
+  store_.Append(RecordType::kLineage, Serialize(store_.state().takeover_count + 1));
+  AppendHolderSet({.voters = {{own_index_, store_.token()}}});
 }
 
 // Replaces all voters. Those whose tokens were valid must store the change before anything is committed,
@@ -100,10 +126,10 @@ void VoterSelector::RestartVoting() {
   HolderSet next{.voters = {{own_index_, store_.token()}}, .needs_all_previous_voters = true};
   for (const auto& [index, token] : present_holders) {
     if (current.HasVoter(index, token)) next.previous_voters[index] = token;
-    if (current.voters.contains(index) && next.voters.size() < kVoterCount) next.voters[index] = token;
+    if (current.voters.contains(index) && MayAddVoter(next.voters, index)) next.voters[index] = token;
   }
   for (const auto& [index, token] : present_holders) {
-    if (next.voters.size() < kVoterCount) next.voters[index] = token;
+    if (MayAddVoter(next.voters, index)) next.voters[index] = token;
   }
   for (const auto& [index, token] : next.voters) {
     if (index != own_index_ && followers_.entries().at(index).summary.value().IsEmpty())
@@ -121,21 +147,39 @@ void VoterSelector::UpdateVoters() {
   const CommitPoint& commit = store_.commit_point();
   if (commit.epoch != followers_.epoch() || commit.position < holder_set_end_position_) return;
   if (!current.previous_voters.empty()) return AppendHolderSet({.voters = current.voters});
-  const HolderSet next{SelectVoters(), current.voters};
+  const HolderSet next{options_.sites.HasVotePerSite() ? SelectSiteVoters() : SelectVoters(), current.voters};
   if (next.voters != current.voters && next.IsQuorum(followers_.GetPresentHolders())) AppendHolderSet(next);
+}
+
+bool VoterSelector::IsCaughtUp(HolderIndex index) const {
+  const uint64_t position = streamer_.GetAcknowledgedPosition(index);
+  return index == own_index_ || (position != 0 && !streamer_.IsLost(index) &&
+                                 position + options_.window_size >= store_.commit_point().position);
+}
+
+// A vote stays at its site. It moves to the master's holder, to the origin, or away from a lost holder.
+HolderTokens VoterSelector::SelectSiteVoters() const {
+  HolderTokens voters = store_.state().holder_set.voters;
+  std::erase_if(voters, [this](const auto& voter) { return followers_.IsRetired(voter.first); });
+  for (const auto& [index, token] : followers_.GetPresentHolders()) {
+    if (!IsCaughtUp(index)) continue;
+    const bool is_preferred = index == own_index_ || (index == kOriginHolder && !IsLocal(index));
+    std::erase_if(voters, [&](const auto& voter) {
+      return options_.sites.AreAtSameSite(voter.first, index) &&
+             (is_preferred || voter.first == index || streamer_.IsLost(voter.first));
+    });
+    if (MayAddVoter(voters, index)) voters[index] = token;
+  }
+  return options_.sites.CountSites(voters) >= 2 ? voters : store_.state().holder_set.voters;
 }
 
 HolderTokens VoterSelector::SelectVoters() const {
   HolderTokens voters = store_.state().holder_set.voters;
+  if (options_.sites.HasFollowingSite())
+    std::erase_if(voters, [this](const auto& voter) { return !IsLocal(voter.first); });
   for (const auto& [index, token] : followers_.GetPresentHolders()) {
     const bool is_own = index == own_index_;
-    if (!is_own) {
-      const uint64_t acknowledged_position = streamer_.GetAcknowledgedPosition(index);
-      if (acknowledged_position == 0 || streamer_.IsLost(index) ||
-          acknowledged_position + options_.window_size < store_.commit_point().position) {
-        continue;
-      }
-    }
+    if (!IsCaughtUp(index) || !IsLocal(index)) continue;
     if (!voters.contains(index) && voters.size() >= kVoterCount) {
       auto replaced =
           std::ranges::find_if(voters, [&](const auto& voter) { return streamer_.IsLost(voter.first); });
@@ -158,19 +202,36 @@ void VoterSelector::AppendHolderSet(const HolderSet& holder_set) {
   on_progress_();
 }
 
-// Every copy is kept current. A spare gets one only while fewer than kVoterCount are in use.
+bool VoterSelector::IsRedundant(HolderIndex index) const {
+  const HolderSet& holder_set = store_.state().holder_set;
+  if (IsLocal(index) || index == kOriginHolder || holder_set.HasIndex(index)) return false;
+  return std::ranges::any_of(followers_.entries(), [&](const auto& entry) {
+    const auto& [other, follower] = entry;
+    if (other == index || !options_.sites.AreAtSameSite(other, index) || streamer_.IsLost(other))
+      return false;
+    // A site without a vote keeps its first holder current.
+    return holder_set.voters.contains(other) || (other < index && !options_.sites.HasVotePerSite()) ||
+           (other < index && follower.summary);
+  });
+}
+
+// Every copy is kept current. A spare gets one only while fewer than kVoterCount are in use. With a vote per
+// site, the master's site has one copy more than its vote, so that the loss of a host moves no site.
 bool VoterSelector::NeedsCopy(HolderIndex index) const {
+  if (IsRedundant(index)) return false;
   const HolderSet& holder_set = store_.state().holder_set;
   const LogSummary& summary = followers_.entries().at(index).summary.value();
   if (!summary.IsEmpty() || holder_set.HasVoter(index, summary.token)) return true;
   // A replaced master would make an empty disk look like a witness of its outdated log.
   if (!IsQuorumConfirmed()) return false;
-  if (index < kVoterCount || holder_set.HasIndex(index)) return true;
+  if (index < (options_.sites.HasVotePerSite() ? 1 : kVoterCount) || holder_set.HasIndex(index) ||
+      !IsLocal(index))
+    return true;
   const size_t follower_copy_count = std::ranges::count_if(followers_.entries(), [&](const auto& entry) {
     return (streamer_.IsStarted(entry.first) || holder_set.voters.contains(entry.first)) &&
-           !NeedsReplacement(entry.first);
+           !NeedsReplacement(entry.first) && IsLocal(entry.first);
   });
-  return 1 + follower_copy_count < kVoterCount;
+  return 1 + follower_copy_count < (options_.sites.HasVotePerSite() ? 2 : kVoterCount);
 }
 
 }  // namespace metacomm

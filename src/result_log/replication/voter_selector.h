@@ -28,6 +28,12 @@ class VoterSelector {
   bool MayRestartVoting(const HolderSet& holder_set) const;
   // Whether the follower, which has promised, is to be started.
   bool NeedsCopy(HolderIndex index) const;
+  // Whether the follower is at another site, whose link already carries the log to another holder.
+  bool IsRedundant(HolderIndex index) const;
+  // Whether this master is to give up the voters of `holder_set`, which are at the other site and silent.
+  bool MayBeginLineage(const HolderSet& holder_set) const;
+  // Appends the records for that, directly after the epoch record.
+  void BeginLineage();
 
  private:
   bool NeedsReplacement(HolderIndex index) const;
@@ -37,6 +43,11 @@ class VoterSelector {
   bool IsUnproven() const { return was_empty_ && !is_ready_; }
   void RestartVoting();
   HolderTokens SelectVoters() const;
+  HolderTokens SelectSiteVoters() const;
+  bool IsCaughtUp(HolderIndex index) const;
+  // Whether the placement rule of options_.sites lets the holder join `voters`.
+  bool MayAddVoter(const HolderTokens& voters, HolderIndex index) const;
+  bool IsLocal(HolderIndex index) const { return options_.sites.AreAtSameSite(index, own_index_); }
   void AppendHolderSet(const HolderSet& holder_set);
 
   LogStore& store_;

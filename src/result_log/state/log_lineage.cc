@@ -47,7 +47,8 @@ LogLineage GetLogLineage(const LogState& state) {
           .acceptance_id = state.steering.acceptance_id,
           .revision = state.generations.GetRevision(),
           .table = state.job ? TableVersion{state.job->attributes, state.job->unit_count} : TableVersion(),
-          .has_results = !state.saved_units.empty()};
+          .has_results = !state.saved_units.empty(),
+          .takeover_count = state.takeover_count};
 }
 
 void ThrowLineageConflict(const std::string& output_directory, const LogLineage& own,

@@ -29,7 +29,8 @@ struct LogLineage {
   uint32_t revision = 0;
   TableVersion table;
   bool has_results = false;
-  METACOMM_FIELDS(last_epoch, launch_epoch, acceptance_id, revision, table, has_results)
+  uint64_t takeover_count = 0;  // A log with a higher one replaces this one, and may lack its saved records.
+  METACOMM_FIELDS(last_epoch, launch_epoch, acceptance_id, revision, table, has_results, takeover_count)
 
   // Whether this log of an output directory has results, and `other` has a launch that was not made there.
   // `queue` has the directory's queued commands.

@@ -155,12 +155,15 @@ struct LogState {
   // version 3.
   uint64_t discard_position = 0;
 
+  uint64_t takeover_count = 0;  // Of the kLineage records: those of `metacomm takeover`.
+
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kGeneration, state.discard_position);
     visit(RecordType::kDrainedSites, state.steering.drained_sites);
     visit(RecordType::kEnvironment, state.environments);
     visit(RecordType::kFenceEpoch, state.fence_epochs);
+    visit(RecordType::kLineage, state.takeover_count);
   }
 
   void Write(ByteWriter& writer) const;

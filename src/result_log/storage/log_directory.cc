@@ -200,6 +200,20 @@ SteeringState LogDirectory::ReadRequestedSteering() const {
   return steering;
 }
 
+bool LogDirectory::HasTakeoverRequest() const {
+  return file_system_.OpenFile(path_ + "/takeover", OpenMode::kRead) != nullptr;
+}
+
+void LogDirectory::CreateTakeoverRequest() const {
+  file_system_.OpenFile(path_ + "/takeover", OpenMode::kWrite);
+}
+
+void LogDirectory::RemoveTakeoverRequest() const {
+  if (!HasTakeoverRequest()) return;
+  file_system_.RemoveFile(path_ + "/takeover");
+  file_system_.SyncDirectory(path_);
+}
+
 bool LogDirectory::HasLatestMarker() const {
   return file_system_.OpenFile(path_ + "/latest", OpenMode::kRead) != nullptr;
 }

@@ -83,6 +83,11 @@ class LogDirectory {
   void CreateLatestMarker() const;
   void RemoveLatestMarker() const;
 
+  // The request of `metacomm takeover`, until a master of this holder has committed.
+  bool HasTakeoverRequest() const;
+  void CreateTakeoverRequest() const;
+  void RemoveTakeoverRequest() const;
+
   // A file of zeros, whose removal frees space on a full disk. After a failure, the file does not exist.
   void CreateReserve(size_t size) const;
   // Ignores errors.

@@ -245,6 +245,9 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
       return ApplyWithdrawal(record, state);
     case RecordType::kGeneration:
       return ApplyGeneration(record, state);
+    case RecordType::kLineage:
+      state.takeover_count = Deserialize<uint64_t>(record.body);
+      return;
     case RecordType::kHolderSet:
       state.holder_set = Deserialize<HolderSet>(record.body);
       return;

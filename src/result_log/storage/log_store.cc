@@ -163,6 +163,8 @@ void LogStore::RemoveSnapshot() {
 void LogStore::Truncate(uint64_t position) {
   Drain();
   METACOMM_CHECK(position <= state_.end_position);
+  if (position < std::min(commit_point_.position, state_.end_position) && options_.keep_discarded_records)
+    options_.keep_discarded_records(position);
   SaveMemory(position);
   if (position < snapshot_position_) RemoveSnapshot();
   if (position < commit_point_.position) {

@@ -25,6 +25,8 @@ struct LogOptions {
   HolderIndex holder_index = kOriginHolder;
   uint64_t new_token = 1;
   std::function<void(const HolderMemory&)> save_memory;
+  // Optional. Called before saved records after `position` are discarded. It may throw.
+  std::function<void(uint64_t position)> keep_discarded_records;
 };
 
 // Consecutive whole records, as `head` followed by `body`, so that a large body is never copied.

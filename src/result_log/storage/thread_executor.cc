@@ -1,5 +1,6 @@
 #include "result_log/storage/thread_executor.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace metacomm {
@@ -8,11 +9,16 @@ void ThreadExecutor::Submit(Queue queue, std::function<void()> task, Completion 
   if (*is_stopped_) return;
   Worker& worker = workers_[static_cast<size_t>(queue)];
   worker.thread->Submit(
-      [this, &worker, task = std::move(task), completion = std::move(completion)]() mutable {
+      [this, &worker, queue, task = std::move(task), completion = std::move(completion)]() mutable {
         if (*is_stopped_) return;
+        const TimePoint start_time = GetMonotonicTime();
         std::optional<Error> error = RunTask(std::exchange(task, nullptr));
         {
           const std::lock_guard lock(mutex_);
+          if (queue == Queue::kCommit) {
+            sync_durations_.pop_front();
+            sync_durations_.push_back(GetMonotonicTime() - start_time);
+          }
           worker.completions.emplace_back(
               [completion = std::move(completion), error = std::move(error)] { completion(error); });
         }
@@ -28,6 +34,11 @@ void ThreadExecutor::Drain(Queue queue) {
     worker.thread->WaitForTasks();
     if (!RunCompletion(worker)) return;
   }
+}
+
+Duration ThreadExecutor::GetSyncDuration() {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::min(sync_durations_);
 }
 
 void ThreadExecutor::Stop() {

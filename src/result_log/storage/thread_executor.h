@@ -20,6 +20,8 @@ class ThreadExecutor : public Executor {
   void Drain(Queue queue) override;
   // Waits for the running tasks, and discards the other tasks and all completions.
   void Stop();
+  // The shortest of the three latest tasks of the commit queue, so that one stall does not count.
+  Duration GetSyncDuration();
 
  private:
   struct Worker {
@@ -32,6 +34,7 @@ class ThreadExecutor : public Executor {
 
   EventLoop& loop_;
   std::mutex mutex_;
+  std::deque<Duration> sync_durations_{3};  // Guarded by mutex_.
   std::array<Worker, kQueueCount> workers_;
   // Shared with posted callbacks, which may outlive this object.
   std::shared_ptr<std::atomic<bool>> is_stopped_ = std::make_shared<std::atomic<bool>>(false);
