@@ -86,6 +86,9 @@ void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) 
              "Large shared inputs that the site needs.");
   add_metric("site_received_shared_input_bytes", &SiteStatus::received_shared_input_bytes,
              "Those that it has.");
+  add_metric("site_store_bytes", &SiteStatus::store_bytes, "Stored fields and their copies at the site.");
+  add_metric("site_store_capacity_bytes", &SiteStatus::store_capacity_bytes,
+             "The room of a store that is in use.");
   add_metric("site_last_contact_seconds", &SiteStatus::last_contact_seconds,
              "Time since the master heard from the site.");
 }

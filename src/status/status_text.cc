@@ -52,6 +52,13 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
                         FormatSize(static_cast<double>(site.backlog_bytes)));
     if (IsReceivingSharedInputs(site))
       notes += fmt::format("site {} has received {}\n", site.name, FormatSharedInputProgress(site));
+    if (site.store_capacity_bytes) {
+      notes += fmt::format(
+          "the store of site {} holds {} of {}{}\n", site.name,
+          FormatSize(static_cast<double>(site.store_bytes)),
+          FormatSize(static_cast<double>(*site.store_capacity_bytes)),
+          site.store_refused_field.empty() ? "" : ", and has no room for " + site.store_refused_field);
+    }
     if (site.state == SiteState::kUnreachable && site.last_contact_at) {
       notes += fmt::format("site {} is shown as it last reported, at {} ({} ago)\n", site.name,
                            FormatUnixTime(*site.last_contact_at), FormatSeconds(site.last_contact_seconds));

@@ -35,6 +35,23 @@ bool IsValidChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) {
          chunk.checksum == ComputeChunkChecksum(id, index, chunk.contents);
 }
 
+void BlobReader::VisitChunkRange(
+    const BlobId& id, uint64_t offset, uint64_t size, const std::function<void(ByteView)>& consume,
+    const std::function<SharedBytes(uint64_t index, uint64_t end_index)>& read_chunk) {
+  if (offset > id.size || size > id.size - offset) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{} bytes at offset {} exceed a blob of {} bytes", size, offset, id.size));
+  }
+  const uint64_t end = offset + size, end_index = (end + kBlobChunkSize - 1) / kBlobChunkSize;
+  while (offset < end) {
+    const SharedBytes contents = read_chunk(offset / kBlobChunkSize, end_index);
+    const ByteView rest = contents.view().subspan(offset % kBlobChunkSize);
+    const ByteView block = rest.first(std::min<uint64_t>(rest.size(), end - offset));
+    consume(block);
+    offset += block.size();
+  }
+}
+
 SharedBytes BlobReader::ReadBlob(const BlobReference& reference) {
   Bytes contents;
   contents.reserve(reference.id.size);

@@ -25,8 +25,8 @@ std::string FormatBlobDigest(const BlobDigest& digest);
 // To compare data, compare only `digest`.
 struct BlobId {
   uint64_t unit_id = 0;
-  uint64_t generation = 0;  // In which the execution started.
-  uint32_t field_index = 0;
+  uint64_t generation = 0;   // In which the execution started.
+  uint32_t field_index = 0;  // Among the stored fields of the result.
   BlobDigest digest;
   uint64_t size = 0;  // Not 0.
   auto operator<=>(const BlobId&) const = default;
@@ -75,6 +75,12 @@ class BlobReader {
   virtual void ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                          const std::function<void(ByteView)>& consume) = 0;
   SharedBytes ReadBlob(const BlobReference& reference);
+
+ protected:
+  // Implements ReadRange with `read_chunk`, which is called for consecutive chunks below `end_index`.
+  static void VisitChunkRange(
+      const BlobId& id, uint64_t offset, uint64_t size, const std::function<void(ByteView)>& consume,
+      const std::function<SharedBytes(uint64_t index, uint64_t end_index)>& read_chunk);
 };
 
 }  // namespace metacomm

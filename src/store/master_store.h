@@ -1,6 +1,7 @@
 // The master's view of the sites' stores (docs/internals/store.md).
 #pragma once
 
+#include "base/range_set.h"
 #include "store/blob_reference.h"
 
 namespace metacomm {
@@ -15,7 +16,8 @@ struct StoreUsage {
   uint64_t blob_count = 0;
   uint64_t fetched_size = 0;  // Received from other sites since its gateways started, before compression.
   std::string refused_field;  // Of the latest write, if that found no room and none has been freed since.
-  METACOMM_FIELDS(used_size, copy_size, capacity, blob_count, fetched_size, refused_field)
+  bool is_reported = false;
+  METACOMM_FIELDS(is_reported, used_size, copy_size, capacity, blob_count, fetched_size, refused_field)
 };
 
 // Used on the master's progress thread, on which it also runs the callbacks.
@@ -30,6 +32,9 @@ class MasterStore {
   // now is committed; also at a site that returns later. A release is not stored, so a new master must repeat
   // those that follow from its log. It cannot be undone: discard the unit's outcome to get the data again.
   virtual void ReleaseBlobs(const std::vector<BlobReference>& references) = 0;
+  // The same for one stored field (BlobId::field_index) or all, of every execution of `units` until a
+  // generation discards them.
+  virtual void ReleaseUnits(const RangeSet& units, std::optional<uint32_t> field_index) = 0;
   // Reads a blob to the master. The callback gets nullopt if it is lost, or if its site has been out of reach
   // for reissue_timeout.
   virtual void FetchBlob(const BlobReference& reference,

@@ -171,15 +171,23 @@ TypePtr RestoreType(const TypePtr& type, const StoredFieldFilter& is_selected) {
 
 Bytes RestoreResult(const Type& type, ByteView packed, BlobReader& reader,
                     const StoredFieldFilter& is_selected) {
+  return RestoreResult(
+      type, packed, [&](const StoredField& field) { return ReadStoredField(field.reference, reader).bytes; },
+      is_selected);
+}
+
+Bytes RestoreResult(const Type& type, ByteView packed,
+                    const std::function<SharedBytes(const StoredField&)>& read_value,
+                    const StoredFieldFilter& is_selected) {
   if (!HasStoredFields(type)) return {packed.begin(), packed.end()};
   Bytes result;
   const std::vector<ByteView> values = SplitRecord(type, packed);
   for (size_t index = 0; index < values.size(); ++index) {
     const Field& field = type.fields()[index];
     if (GetStorePolicy(field) != StorePolicy::kMaster && is_selected && !is_selected(field.name)) continue;
-    const SharedBytes value = IsReference(field)
-                                  ? ReadStoredField(UnpackReference(values[index]), reader).bytes
-                                  : SharedBytes(nullptr, values[index]);
+    const SharedBytes value =
+        IsReference(field) ? read_value({field.name, GetStorePolicy(field), UnpackReference(values[index])})
+                           : SharedBytes(nullptr, values[index]);
     result.insert(result.end(), value.view().begin(), value.view().end());
   }
   return result;
@@ -189,6 +197,7 @@ TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blo
   const std::vector<ByteView> values = SplitRecord(type, packed);
   std::vector<Field> logged_fields;
   ByteWriter logged_result;
+  uint32_t stored_count = 0;
   for (size_t index = 0, end = 0; index < values.size(); index = end) {
     const Field& field = type.fields()[index];
     const StorePolicy policy = GetStorePolicy(field);
@@ -207,8 +216,7 @@ TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blo
     writer.WriteRaw(description);
     writer.WriteFixed(static_cast<uint32_t>(description.size()));
     const SharedBytes blob = writer.TakeBytes();
-    const BlobId id{
-        .field_index = static_cast<uint32_t>(index), .digest = ComputeBlobDigest(blob), .size = blob.size()};
+    const BlobId id{.field_index = stored_count++, .digest = ComputeBlobDigest(blob), .size = blob.size()};
     logged_result.WriteRaw(PackReference(write_blob(id, field.name, blob)));
     Field& reference = logged_fields.emplace_back(
         Field{field.name, Type::MakeArray(Type::MakeScalar(CType::kByte, Abi{}), {kPackedReferenceSize})});

@@ -51,6 +51,10 @@ using StoredFieldFilter = std::function<bool(const std::string& name)>;
 TypePtr RestoreType(const TypePtr& type, const StoredFieldFilter& is_selected = {});
 Bytes RestoreResult(const Type& type, ByteView packed, BlobReader& reader,
                     const StoredFieldFilter& is_selected = {});
+// `read_value` returns FieldValue::bytes.
+Bytes RestoreResult(const Type& type, ByteView packed,
+                    const std::function<SharedBytes(const StoredField&)>& read_value,
+                    const StoredFieldFilter& is_selected);
 
 // Makes `contents` durable. Of `id`, it must set the unit and the generation.
 using BlobWriter =

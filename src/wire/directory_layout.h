@@ -6,6 +6,7 @@ namespace metacomm {
 constexpr const char* kResultLogDirectory = "log";
 constexpr const char* kJobDirectory = "job";
 constexpr const char* kReplicasDirectory = "replicas";
+constexpr const char* kStoresDirectory = "stores";  // Has a store for each site and run.
 constexpr const char* kLogsDirectory = "logs";
 constexpr const char* kStandardOutputFile = "logs/stdout.log";
 constexpr const char* kStandardErrorFile = "logs/stderr.log";

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "ensemble/context/logged_sample.h"
 #include "ensemble/context/result_text.h"
 
 namespace metacomm {
@@ -234,7 +235,8 @@ void Reproduction::End(const Assessment& assessment) {
   outcome_.is_inconclusive = true;
 }
 
-void Reproduction::AddExecution(const std::optional<ValueSample>& sample, Duration duration) {
+void Reproduction::AddExecution(std::optional<ValueSample> sample, Duration duration) {
+  if (sample) RemoveOmittedFields(reference_, *sample);
   if (!sample && stage_ != kScaled) {
     stage_ = kEnded;
     return;

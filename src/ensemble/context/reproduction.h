@@ -28,7 +28,7 @@ class Reproduction {
   // For the unit's floating-point inputs at kScaled. Its effect bounds that of another build's rounding.
   double GetScaleFactor() const;
   // `sample` is nullopt if the execution has failed, or if the input has nothing to scale.
-  void AddExecution(const std::optional<ValueSample>& sample, Duration duration);
+  void AddExecution(std::optional<ValueSample> sample, Duration duration);
   // Valid at kEnded.
   const Outcome& outcome() const { return outcome_; }
 

@@ -41,6 +41,8 @@ struct FieldSample : ElementSample {
   // It is an array of a binary file. Another host may be unable to read that, so both samples must have it.
   bool is_decoded = false;
   METACOMM_FIELDS(values, halving_count, sketch, all_numbers, checksum, is_text, words, is_decoded)
+  // Of a saved result whose stored field is gone. No field at or below its path is compared.
+  bool is_omitted = false;
 };
 // By field path without indices, such as "reaches.length". A value that is no record has the path "result".
 using ValueSample = std::map<std::string, FieldSample>;

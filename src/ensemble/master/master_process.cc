@@ -14,6 +14,7 @@
 #include "ensemble/master/master_core.h"
 #include "ensemble/master/master_status.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/stores/master_store_service.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -46,7 +47,7 @@ class MasterProcess : private MasterResources, private MasterCore {
       RunCallbacks();
       ExitIfInputSentinelWasRead();
       // The loop now runs on this thread, so that its errors propagate.
-      for (std::unique_lock lock(loop.mutex()); !(final_state = CheckEnd());)
+      for (std::unique_lock lock(loop.mutex()); !(final_state = CheckEnd()) || !store_->FinishCollection();)
         loop.RunOnce(lock, kStatusInterval);
     } catch (const RestartRequired& restart) {
       ExitIfInputSentinelWasRead();
@@ -82,23 +83,37 @@ class MasterProcess : private MasterResources, private MasterCore {
     const auto start_time = std::filesystem::file_time_type::clock::now();
     opened_log = ResultLog::Open(
         loop, context_,
-        {[this](uint64_t sequence, const CommitPoint& point) { HandleCommit(sequence, point); },
+        {[this](uint64_t sequence, const CommitPoint& point) {
+           if (store_) store_->HandleCommit(point.position);
+           HandleCommit(sequence, point);
+         },
          [](const Error& error) { throw error; }, std::bind_front(&MasterProcess::ReportOpeningWait, this)},
         LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss,
         {ensemble_.attributes, std::bind_front(&MasterProcess::ExtendsTable, this)});
     Start(*opened_log, std::move(description), start_time);
+    store_.emplace(loop, context_, ensemble_, log_->state(), node_->scheduler().sites(),
+                   std::bind_front(&MasterProcess::Send, this));
+    guard_->contexts().SetBlobReader(store_->GetReader());
+    status_.store = &*store_;
+    if (ensemble_.accept_store) ensemble_.accept_store(*store_);
     if (ensemble_.make_unit_source) {
-      source_ = ensemble_.make_unit_source(
-          {loop, context_, *log_, *node_, [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }});
+      source_ =
+          ensemble_.make_unit_source({loop, context_, *log_, *node_,
+                                      [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }, *store_});
     }
-    client_.emplace(
-        loop, context_, ClientRole::kMaster,
-        SiteClient::Callbacks{.on_disconnected = [this](size_t index) { HandleDisconnected(index); },
-                              .on_frame = std::bind_front(&MasterProcess::HandleFrame, this),
-                              .on_fatal_error =
-                                  [](const Error& error) {
-                                    throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
-                                  }});
+    client_.emplace(loop, context_, ClientRole::kMaster,
+                    SiteClient::Callbacks{
+                        .on_connected = [this](size_t index) { store_->client().HandleConnected(index); },
+                        .on_disconnected =
+                            [this](size_t index) {
+                              store_->client().HandleDisconnected(index);
+                              HandleDisconnected(index);
+                            },
+                        .on_frame = std::bind_front(&MasterProcess::HandleFrame, this),
+                        .on_fatal_error =
+                            [](const Error& error) {
+                              throw RunStopped(JobState::kError, ErrorCode::kSystem, error.what());
+                            }});
     loop.StartPeriodicTimer(kStatusInterval, [this] { ReportStatus(); });
     progress_thread_ = std::thread([this] {
       try {
@@ -112,6 +127,7 @@ class MasterProcess : private MasterResources, private MasterCore {
   void HandleFrame(size_t gateway_index, FrameType type, const SharedBytes& frame) {
     if (type != FrameType::kEnsemble) return;
     const Message message = DecodeMessage(frame);
+    if (store_->HandleMessage(gateway_index, message)) return;
     const auto* request = std::get_if<SharedChunkRequest>(&message);
     if (request == nullptr) return HandleMessage(gateway_index, message);
     shared_files_.ReadChunk(request->id, [this, gateway_index](const SharedChunk& chunk) {
@@ -213,9 +229,12 @@ class MasterProcess : private MasterResources, private MasterCore {
     SendEnsembleMessage(*client_, gateway_index, message);
   }
 
+  bool ReadsPayloads() const override { return MasterCore::ReadsPayloads() || store_->ReadsPayloads(); }
+
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override {
     status_.RecordSave();
+    store_->HandleSaved(batch, units);
     MasterCore::HandleSaved(batch, units, positions);
   }
 
@@ -225,6 +244,7 @@ class MasterProcess : private MasterResources, private MasterCore {
   bool has_waited_ = false;
   bool is_writing_status_ = false;
   SharedFileServer shared_files_{ensemble_.shared_files};
+  std::optional<MasterStoreService> store_;
   TaskThread file_thread_;
   std::thread progress_thread_;
 };

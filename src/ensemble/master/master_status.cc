@@ -10,6 +10,7 @@
 #include "ensemble/master/generations/retry_request.h"
 #include "result_log/state/completeness.h"
 #include "status/status_derivation.h"
+#include "store/master_store.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -67,6 +68,12 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
   const Duration unit_time = scheduler.GetUnitTime(index);
   status.rate = site_rates_[index].AddSample(site.saved_count,
                                              std::clamp<Duration>(2 * unit_time, kMinRateWindow, 1h), now);
+  if (const StoreUsage usage = store != nullptr ? store->GetUsage(index) : StoreUsage(); usage.is_reported) {
+    status.store_bytes = usage.used_size;
+    status.store_capacity_bytes = usage.capacity;
+    status.store_fetched_bytes = usage.fetched_size;
+    status.store_refused_field = usage.refused_field;
+  }
   status.startable_count = scheduler.CountStartableUnits(index);
   if (site.contact == SiteContact::kWaiting) {
     const bool is_lost = status.state == SiteState::kUnreachable ||

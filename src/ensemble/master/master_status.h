@@ -11,6 +11,8 @@
 
 namespace metacomm {
 
+class MasterStore;
+
 // Builds master_status.json. Counters that the log does not have continue from the previous master's file.
 class MasterStatus {
  public:
@@ -31,6 +33,7 @@ class MasterStatus {
   std::string resume_warning;
   uint64_t conversion_refusal_count = 0;
   bool is_disk_full = false;
+  const MasterStore* store = nullptr;
 
  private:
   // The keys of master_status.json that only the next master reads.

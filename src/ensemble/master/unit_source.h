@@ -2,6 +2,7 @@
 
 #include "base/system/event_loop.h"
 #include "ensemble/master/master_node.h"
+#include "store/master_store.h"
 
 namespace metacomm {
 
@@ -12,6 +13,7 @@ struct UnitSourceMaster {
   MasterNode& node;
   // Lets the units below a count run. Also call it after a change to `node`, or of IsClosed.
   std::function<void(uint64_t unit_count)> open_units;
+  MasterStore& store;
 };
 
 // Adds units to a running job from outside of the master, and stores their inputs in the log. They depend on

@@ -20,6 +20,7 @@
 #include "ensemble/observer/tracer.h"
 #include "ensemble/observer/tracer_process.h"
 #include "ensemble/observer/wrapper_inputs.h"
+#include "store/blob_directory.h"
 #include "wire/command_tracing.h"
 #include "wire/directory_layout.h"
 #include "wire/job_description.h"
@@ -160,6 +161,9 @@ void Observer::StartInJob(Scope scope, const JobDescription& job) {
   for (const fs::path& directory : {fs::path(options.table_directory), launch_directory})
     fs::create_directories(directory, error);
   options.directories = ListRuleDirectories(working_directory_, options.table_directory);
+  AddDirectory(GetStoreDirectory(job, job.GetSiteIndex(site_name_), options.run_id,
+                                 fs::path(data_directory).parent_path().parent_path()),
+               options.directories.exempt);
   options.directories.ignored_paths = {job.ignored_paths, working_directory_};
   options.directories.has_other_sites = job.sites.size() > 1;
   options.directories.site_files = {job.site_files, working_directory_};

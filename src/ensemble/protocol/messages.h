@@ -17,6 +17,7 @@
 #include "ensemble/protocol/resource_messages.h"
 #include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
+#include "store/store_packet.h"
 #include "wire/identity.h"
 #include "wire/result_batch.h"
 
@@ -519,7 +520,7 @@ using Message =
                  MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
                  SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
                  CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest,
-                 FenceGrant, NodeInvitation>;
+                 FenceGrant, NodeInvitation, StorePacket>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

@@ -9,11 +9,13 @@
 #include "ensemble/ensemble_roles.h"
 #include "ensemble/identity/process_code.h"
 #include "ensemble/input/shared_file_client.h"
+#include "ensemble/stores/stored_results.h"
 #include "ensemble/worker/attempt_observation.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/member_processes.h"
 #include "ensemble/worker/peak_memory.h"
 #include "ensemble/worker/worker_admission.h"
+#include "store/stored_field.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -71,6 +73,7 @@ class WorkerProcess : private WorkerEnvironment {
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
         admission_(*this, context, code_.pin().ReadRevision()),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
+        store_(loop_, context, GetStoreDirectory(context), std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
             loop_, context,
             {.send = std::bind_front(&WorkerProcess::Send, this),
@@ -82,6 +85,7 @@ class WorkerProcess : private WorkerEnvironment {
                      [this](size_t index) {
                        admission_.HandleConnected(index);
                        shared_files_.HandleConnected(index);
+                       store_.client().HandleConnected(index);
                        checkpoints_.HandleConnected(index);
                        Update([&] { node_.HandleConnected(index); });
                      },
@@ -89,6 +93,7 @@ class WorkerProcess : private WorkerEnvironment {
                      [this](size_t index) {
                        admission_.HandleDisconnected(index);
                        shared_files_.HandleDisconnected(index);
+                       store_.client().HandleDisconnected(index);
                        checkpoints_.HandleDisconnected(index);
                        Update([&] { node_.HandleDisconnected(index); });
                      },
@@ -98,7 +103,7 @@ class WorkerProcess : private WorkerEnvironment {
                        Message message = DecodeMessage(frame);
                        Update([&] {
                          if (!admission_.HandleMessage(index, message) &&
-                             !shared_files_.HandleMessage(message) &&
+                             !shared_files_.HandleMessage(message) && !store_.HandleMessage(index, message) &&
                              !checkpoints_.HandleMessage(index, message))
                            node_.HandleMessage(index, std::move(message));
                          if (is_computing_ && !is_awaiting_verdict_)
@@ -108,6 +113,7 @@ class WorkerProcess : private WorkerEnvironment {
                  .on_fatal_error = [](const Error& error) { ExitWithError(error.what()); }}) {
     node_.SetContextId(admission_.context_id());
     WatchDrainSignal();
+    if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(store_);
     if (ensemble.accept_shared_file_reader)
       ensemble.accept_shared_file_reader(std::bind_front(&SharedFileClient::ReadFile, &shared_files_));
   }
@@ -254,14 +260,17 @@ class WorkerProcess : private WorkerEnvironment {
     }
   }
 
-  ExecutionOutcome Execute(const WorkerNode::Unit& unit, Bytes& result) {
+  ExecutionOutcome Execute(const WorkerNode::Unit& unit, uint64_t generation, Bytes& result) {
     has_executed_ = true;
     // It stays set until the result has left: a unit that corrupts the heap may crash the code that follows
     // it.
     record_.SetRunningUnit(unit.id);
     observation_.BeginAttempt(unit.id);
-    ExecutionOutcome outcome = ensemble_.compute_result(unit.id, input_type_, unit.input, result);
+    ExecutionOutcome outcome = ComputeUnit(ensemble_, unit.id, input_type_, unit.input, result);
     observation_.EndAttempt(outcome);
+    if (const TypePtr& type = outcome.result_type ? outcome.result_type : ensemble_.result_type;
+        outcome.kind == ExecutionOutcome::Kind::kSuccess && HasStoredFields(*type))
+      outcome = StoreResultFields(store_, unit.id, generation, *type, result, outcome);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
       outcome = {ExecutionOutcome::Kind::kFailure,
                  fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};
@@ -385,7 +394,7 @@ class WorkerProcess : private WorkerEnvironment {
     lock.unlock();
     Bytes result;
     observation_.BeginAttempt(task.unit_id);
-    ExecutionOutcome outcome = ensemble_.compute_result(task.unit_id, input_type_, *input, result);
+    ExecutionOutcome outcome = ComputeUnit(ensemble_, task.unit_id, input_type_, *input, result);
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
     std::vector<ObservedFile> files = observation_.ListCheckedFiles();
@@ -458,6 +467,7 @@ class WorkerProcess : private WorkerEnvironment {
       const uint64_t min_generation =
           std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
       checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
+      const uint64_t generation = node_.ensemble().generation;
       FlushFromComputeThread();
       is_computing_ = true;
       Observer::GetInstance().BeginFence(node_.DescribeExecution());
@@ -465,7 +475,7 @@ class WorkerProcess : private WorkerEnvironment {
       result.clear();
       ExecutionOutcome outcome =
           shared_input_refusal_ ? ExecutionOutcome{ExecutionOutcome::Kind::kRefusal, *shared_input_refusal_}
-                                : Execute(unit, result);
+                                : Execute(unit, generation, result);
       now = GetMonotonicTime();
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
@@ -524,6 +534,7 @@ class WorkerProcess : private WorkerEnvironment {
   PeakMemoryMeter memory_meter_;
   WorkerAdmission admission_;
   SharedFileClient shared_files_;
+  StoreConnection store_;
   CheckpointSession checkpoints_;
   SiteClient client_;
   uint32_t revision_ = 0;  // In which this worker was admitted.

@@ -9,6 +9,7 @@
 #include "gateway/holders/master_site_tracker.h"
 #include "gateway/server/bandwidth_probe.h"
 #include "gateway/server/link_totals.h"
+#include "gateway/server/store_service.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
 #include "wire/process_record.h"
@@ -40,11 +41,13 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         streams_(scheduler, context, router,
                  {.deliver =
                       [this](GatewayId gateway, Message message) {
+                        if (store_ && store_->HandleMessage(gateway, message)) return;
                         node_.HandleGatewayMessage(gateway, std::move(message), BeginEvent());
                       },
                   .on_progress = [this] { BeginEvent(); },
                   .on_results_compressed = std::bind_front(&LinkTotals::RecordCompression, &link_totals_)}),
         submit_storage_task_(std::move(disk.submit_task)) {
+    if (disk.has_store) store_.emplace(scheduler, context, static_cast<GatewayEnvironment&>(*this));
     storage_.RecoverBatches(node_.relay());
     node_.RecoverWork(file_system_);
     rank_server.SetCallbacks({
@@ -54,10 +57,16 @@ class EnsembleService::Implementation : private GatewayEnvironment {
               if (identity.role == ClientRole::kMaster && context_.site != context_.job.master_site)
                 SendKnownEpoch(client);
               node_.HandleClientConnected(client, identity, BeginEvent());
+              if (store_ && identity.role == ClientRole::kMaster)
+                store_->server().HandleMasterConnected(client);
             },
         .on_frame = [this](ClientId client,
                            const SharedBytes& frame) { HandleClientMessage(client, DecodeMessage(frame)); },
-        .on_disconnected = [this](ClientId client) { node_.HandleClientDisconnected(client, BeginEvent()); },
+        .on_disconnected =
+            [this](ClientId client) {
+              node_.HandleClientDisconnected(client, BeginEvent());
+              if (store_) store_->server().HandlePeerReset(client);
+            },
         .on_rank_died =
             [this](Rank rank, Incarnation incarnation, const std::optional<ExitNotice>& notice) {
               if (notice && notice->running_unit && notice->IsCrash())
@@ -65,22 +74,25 @@ class EnsembleService::Implementation : private GatewayEnvironment {
               node_.HandleRankDeath({rank, incarnation}, notice, BeginEvent());
             },
     });
-    router.SetHandlers(
-        Service::kEnsemble,
-        {
-            .on_session =
-                [this](GatewayId gateway) {
-                  streams_.ResetStreams(gateway);
-                  node_.HandleGatewaySession(gateway, BeginEvent());
-                },
-            .on_message =
-                [this](GatewayId gateway, TrafficClass, const SharedBytes& bytes) {
-                  streams_.HandleUncompressedMessage(gateway, DecodeMessage(bytes));
-                },
-            .on_reachability_changed =
-                [this](GatewayId gateway) { node_.HandleReachabilityChange(gateway, BeginEvent()); },
-            .on_writable = [this](GatewayId) { BeginEvent(); },
-        });
+    router.SetHandlers(Service::kEnsemble,
+                       {
+                           .on_session =
+                               [this](GatewayId gateway) {
+                                 streams_.ResetStreams(gateway);
+                                 node_.HandleGatewaySession(gateway, BeginEvent());
+                                 if (store_) store_->server().HandlePeerReset(gateway);
+                               },
+                           .on_message =
+                               [this](GatewayId gateway, TrafficClass, const SharedBytes& bytes) {
+                                 streams_.HandleUncompressedMessage(gateway, DecodeMessage(bytes));
+                               },
+                           .on_reachability_changed =
+                               [this](GatewayId gateway) {
+                                 node_.HandleReachabilityChange(gateway, BeginEvent());
+                                 if (store_) store_->server().HandleReachabilityChange(gateway);
+                               },
+                           .on_writable = [this](GatewayId) { BeginEvent(); },
+                       });
     BeginEvent();
   }
 
@@ -90,6 +102,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   TimePoint GetRunningTime() const { return clock_.GetTime(scheduler_.GetTime()); }
 
   void HandleClientMessage(ClientId client, Message message) {
+    if (store_ && store_->HandleMessage(client, message)) return;
     if (const auto* query = std::get_if<CheckpointQuery>(&message);
         query != nullptr && checkpoints_ != nullptr) {
       Send(client, TrafficClass::kControl, checkpoints_->AnswerQuery(*query));
@@ -125,6 +138,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     if (pause > 0s) node_.HandlePause(pause, now);
     node_.Tick(now);
     node_.Flush(now);
+    if (store_) store_->server().Tick();
     streams_.AdjustEncoders(now);
     rank_server_.SetRunState({node_.has_master(), node_.is_finished(), node_.is_aborted()});
     if (rank_server_.HasMpiJobEnded()) ProcessRecord::Attach().SetFinished();
@@ -251,6 +265,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   Duration tick_interval_ = kMaxTickInterval;
   bool has_had_event_ = false;  // Since the tick timer started.
   CompressedStreams streams_;
+  std::optional<StoreService> store_;
   std::function<void(std::function<void()>)> submit_storage_task_;
 };
 

@@ -19,6 +19,7 @@ class EnsembleService {
     // Runs tasks in order, beside the scheduler's thread. Destroying the last copy waits for them.
     std::function<void(std::function<void()>)> submit_task;
     CheckpointServer* checkpoints = nullptr;  // Null in a simulator, whose units have none.
+    bool has_store = false;                   // It uses the real disk.
   };
 
   EnsembleService(EventScheduler& scheduler, const ProcessContext& context, Router& router,

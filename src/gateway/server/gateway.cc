@@ -53,7 +53,7 @@ void RunGatewayServices(const ProcessContext& context, const FileDescriptor& ter
        [thread = std::make_shared<TaskThread>()](std::function<void()> task) {
          thread->Submit(std::move(task));
        },
-       &checkpoint_server},
+       &checkpoint_server, true},
       &master_site_tracker);
   const Listener listener(loop, context.job.sites[context.site].gateways[context.rank].site_address,
                           MakeCredentials(context, ClientRole::kGateway),

@@ -191,6 +191,11 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   site.worker_count = site.has_automatic_workers ? kMaximumWorkerCount
                                                  : table.GetInteger("workers", 0, 0, kMaximumWorkerCount);
   site.cores_per_worker = table.GetInteger("cores_per_worker", 1, 1, 4096);
+  site.store_directory = ParsePath(table, "store_directory");
+  if (!site.store_directory.empty() && !site.store_directory.starts_with('/'))
+    table.RejectKey("store_directory", "expected an absolute path, found " + site.store_directory);
+  site.store_size = table.GetParsed("store_size", site.store_size, ParseSize);
+  if (table.Contains("store_size") && site.store_size == 0) table.RejectKey("store_size", "must not be 0");
   ParsePlacement(table, site);
   ParseEmulatedSite(table, site);
   if (!table.Contains("workers") && !site.emulation) {
@@ -422,6 +427,8 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "ssh_command",
                                                                        "slurm",
                                                                        "send_program",
+                                                                       "store_directory",
+                                                                       "store_size",
                                                                        "emulate_hosts",
                                                                        "emulate_batch"});
   if (site_tables.empty() || site_tables.size() > kMaximumSiteCount) {

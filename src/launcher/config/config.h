@@ -72,6 +72,8 @@ struct SiteConfig {
   uint16_t first_port = 0;          // 0 selects free ports.
   bool is_dial_only = false;        // Its gateways accept no connections from other sites.
   std::string directory;            // For job files, spools and logs on its hosts.
+  std::string store_directory;
+  uint64_t store_size = 0;
   std::string working_directory;
   std::string metacomm_path;
   CommandLine ssh_command = {"ssh"};

@@ -33,6 +33,8 @@ SiteDescription DescribeSite(const SiteConfig& site, Rank first_rank, PortReserv
   SiteDescription description{site.name,      first_rank, site.worker_count,
                               site.transport, site.abi,   site.address};
   description.cores_per_worker = site.cores_per_worker;
+  description.store_directory = site.store_directory;
+  description.store_size = site.store_size;
   description.unobserved = site.unobserved;
   description.program_word_count = site.program.size();
   description.starts_at_launch = site.launcher == LauncherKind::kSsh;

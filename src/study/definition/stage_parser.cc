@@ -352,6 +352,7 @@ class StageParser {
       stage_.fields.push_back({.name = output.name,
                                .kind = output.kind,
                                .is_scalar = !is_file && !output.has_variable_length && output.shape.empty(),
+                               .store = static_cast<StageField::Store>(output.store),
                                .file_field_name = is_file ? output.name : ""});
     }
     if (stage_.job.definition.discards_standard_output) return;

@@ -167,7 +167,9 @@ ExecutionOutcome OutputCollector::CollectOutputs(const FinishedAttempt& attempt,
       subject = declarations_[index].file == OutputDeclaration::kStandardOutputFile
                     ? "the standard output"
                     : "output " + EscapeUnprintable(path);
+      const size_t field_index = fields.size();
       CollectOutput(declarations_[index], path, attempt, fields, output);
+      SetStorePolicy(fields[field_index], declarations_[index].store);
     }
     fields.push_back(MakeDigestField());
     output.insert(output.end(), attempt.executable_digest.begin(), attempt.executable_digest.end());

@@ -18,12 +18,12 @@ namespace {
 constexpr const char* kOptionNames[] = {"--output-file", "--output-array", "--output-column"};
 
 std::vector<std::string_view> ListKeys(OutputKind kind) {
-  if (kind == OutputKind::kFile) return {"size"};
+  if (kind == OutputKind::kFile) return {"size", "store"};
   if (kind == OutputKind::kArray)
-    return {"format",      "variable", "type",    "shape",  "units",   "missing",   "precision",
-            "coordinates", "crs",      "records", "offset", "trailer", "row_header"};
+    return {"format",      "variable", "type",    "shape",  "units",   "missing",    "precision",
+            "coordinates", "crs",      "records", "offset", "trailer", "row_header", "store"};
   return {"column", "type",      "shape",   "units",  "missing", "precision", "skip",
-          "footer", "delimiter", "decimal", "widths", "ragged",  "comment"};
+          "footer", "delimiter", "decimal", "widths", "ragged",  "comment",   "store"};
 }
 
 // Splits at commas, except after a backslash, or in double quotes that enclose a whole part or its value.
@@ -118,6 +118,12 @@ class DeclarationParser {
     if (key == "offset" || key == "skip") declaration_.header_size = ParseCount(value, 0);
     if (key == "trailer" || key == "footer") declaration_.trailer_size = ParseCount(value, 0);
     if (key == "missing") declaration_.missing_value = value;
+    if (key == "store") {
+      const std::optional<StorePolicy> policy = ParseStorePolicy(value);
+      if (!policy)
+        ThrowInvalidArgument(fmt::format("unknown store '{}'; expected master, site or temporary", value));
+      declaration_.store = policy.value_or(StorePolicy::kMaster);
+    }
     if (key == "precision") {
       declaration_.precision = ParseNumber<double>(value).value_or(0);
       if (!IsValidPrecision(declaration_.precision))
@@ -181,6 +187,8 @@ class DeclarationParser {
     if (!output.missing_value.empty() && !ParseElement(format, output.missing_value))
       ThrowInvalidArgument(
           fmt::format("missing={} is not a number of the output's type", output.missing_value));
+    if (output.store != StorePolicy::kMaster && !output.has_variable_length && output.shape.empty())
+      ThrowInvalidArgument("a scalar is always saved at the master; remove store=");
     if (output.precision > 0 && !CanHavePrecision(format))
       ThrowInvalidArgument("precision needs the type float or double");
   }

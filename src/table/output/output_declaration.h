@@ -2,6 +2,7 @@
 #pragma once
 
 #include "datatype/type.h"
+#include "store/stored_field.h"
 #include "table/input/table_job.h"
 
 namespace metacomm {
@@ -31,6 +32,8 @@ struct OutputDeclaration {
   bool has_declared_type = false, has_declared_shape = false;
   double precision = 0;
   std::string missing_value;  // A number, or empty.
+
+  StorePolicy store = StorePolicy::kMaster;
 
   // kArray.
   std::optional<ArrayFormat> format;  // Detected if absent.

@@ -1,20 +1,21 @@
 #include "ensemble/master/contexts/context_service.h"
 
 #include "ensemble/context/environment.h"
+#include "ensemble/context/logged_sample.h"
 #include "ensemble/master/run_stopped.h"
 
 namespace metacomm {
 
 std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
-                                         const ResultFileDecoder& decode_file) {
+                                         const ResultFileDecoder& decode_file, BlobReader* blob_reader) {
   std::optional<CheckedUnit> reference;
   units.ForEach([&](uint64_t unit_id) {
     if (reference && HasNonzeroNumber(reference->sample)) return;
     const StoredResult result = reader.ReadResult(unit_id);
     // A model's restart file may not have its whole state.
     if (result.cost.restart_count > 0) return;
-    ValueSample sample =
-        SampleValues(*ParseType(reader.state().types.at(result.type_id)), result.bytes, decode_file);
+    ValueSample sample = SampleLoggedResult(ParseType(reader.state().types.at(result.type_id)), result.bytes,
+                                            decode_file, blob_reader);
     if (!reference || HasNonzeroNumber(sample)) reference = {unit_id, {}, std::move(sample)};
   });
   return reference;
@@ -49,7 +50,7 @@ void ContextService::LoadReference(const RangeSet& units) {
   const auto read_reference = [this, units] {
     try {
       ResultReader reader(GetPosixFileSystem(), context_.data_directory, UnitScope::kAll);
-      loop_.Post([this, reference = ReadReference(reader, units, decode_file_)] {
+      loop_.Post([this, reference = ReadReference(reader, units, decode_file_, blob_reader_.get())] {
         if (!reference) return checker_.HandleReference(std::nullopt);
         MakeInput(*reference);
       });

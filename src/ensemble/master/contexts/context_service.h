@@ -6,6 +6,7 @@
 #include "ensemble/master/master_node.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/reader/result_reader.h"
+#include "store/blob_reference.h"
 
 namespace metacomm {
 
@@ -23,6 +24,8 @@ class ContextService : private CheckEnvironment {
 
   ContextChecker& checker() { return checker_; }
   const ContextChecker& checker() const { return checker_; }
+  // For the stored fields of reference units. It is used on another thread.
+  void SetBlobReader(std::shared_ptr<BlobReader> reader) { blob_reader_ = std::move(reader); }
   // Returns false unless the request was this object's.
   bool HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs);
   // As in MasterEnvironment.
@@ -58,13 +61,16 @@ class ContextService : private CheckEnvironment {
   ContextChecker checker_;
   CheckedUnit reference_;  // While its input is being made.
   SpillBuffer spill_buffer_{context_.data_directory};
+  std::shared_ptr<BlobReader> blob_reader_;
   std::optional<TaskThread> reader_thread_;
   RangeSet task_units_;  // This master has sent a task for each.
 };
 
 // Returns the first of the saved `units` whose result has a nonzero number, or else the first. Its input is
-// not set. Units that were continued from a checkpoint are left out.
+// not set. Units that were continued from a checkpoint are left out. The sample omits the stored fields that
+// are gone, or all without `blob_reader`. Throws BlobUnavailable if their site is out of reach.
 std::optional<CheckedUnit> ReadReference(ResultReader& reader, const RangeSet& units,
-                                         const ResultFileDecoder& decode_file = {});
+                                         const ResultFileDecoder& decode_file = {},
+                                         BlobReader* blob_reader = nullptr);
 
 }  // namespace metacomm

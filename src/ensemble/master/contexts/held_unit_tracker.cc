@@ -4,6 +4,7 @@
 
 #include "ensemble/master/contexts/reference_units.h"
 #include "result_log/state/completeness.h"
+#include "store/stored_field.h"
 
 namespace metacomm {
 
@@ -48,7 +49,9 @@ BatchDecision HeldUnitTracker::CheckBatch(const ResultBatch& batch, const Contex
 
 void HeldUnitTracker::KeepResult(const ResultBatch& batch, uint64_t unit_id) {
   // A model's restart file may not have its whole state.
-  if (!batch.fragment && batch.cost.restart_count == 0) held_results_[batch.context_id] = {unit_id, batch};
+  if (!batch.fragment && batch.cost.restart_count == 0 &&
+      !HasStoredFields(*ParseType(registry_.state().types.at(batch.type_id))))
+    held_results_[batch.context_id] = {unit_id, batch};
 }
 
 ValueSample HeldUnitTracker::SampleHeldResult(uint32_t context_id) const {

@@ -1,0 +1,129 @@
+#include "ensemble/stores/store_connection.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <thread>
+
+#include "ensemble/input/checked_record.h"
+
+namespace metacomm {
+namespace {
+
+// The deletion of released blobs takes about a second to reach a store.
+constexpr Duration kFullStoreTimeout = 5s;
+constexpr Duration kWriteRetryDelay = 200ms;
+
+}  // namespace
+
+StoreConnection::StoreConnection(EventLoop& loop, const ProcessContext& context,
+                                 std::optional<std::string> directory, const SendFunction& send)
+    : loop_(loop), context_(context), client_([send](uint16_t gateway_index, const StoreMessage& message) {
+        send(gateway_index, EncodeStoreMessage(message));
+      }) {
+  if (directory) directory_.emplace(GetPosixFileSystem(), std::move(*directory));
+}
+
+bool StoreConnection::HandleMessage(uint16_t gateway_index, const Message& message) {
+  const auto* packet = std::get_if<StorePacket>(&message);
+  if (packet != nullptr) client_.HandleMessage(gateway_index, DecodeStoreMessage(*packet));
+  return packet != nullptr;
+}
+
+void StoreConnection::CancelReads() {
+  const std::lock_guard lock(loop_.mutex());
+  is_cancelled_ = true;
+  answered_.notify_all();
+}
+
+std::shared_ptr<StoreConnection::PendingChunk> StoreConnection::RequestChunk(const BlobReference& reference,
+                                                                             uint64_t index) {
+  auto pending = std::make_shared<PendingChunk>();
+  const std::lock_guard lock(loop_.mutex());
+  if (is_cancelled_) return pending;
+  loop_.RunInline([&] {
+    client_.ReadChunk(reference, index, [this, pending](ChunkReply::Status status, const BlobChunk& chunk) {
+      *pending = {status, chunk};
+      answered_.notify_all();
+    });
+  });
+  return pending;
+}
+
+SharedBytes StoreConnection::WaitForChunk(const BlobReference& reference, const PendingChunk& pending) {
+  std::unique_lock lock(loop_.mutex());
+  answered_.wait(lock, [&] { return pending.status || is_cancelled_; });
+  if (pending.status == ChunkReply::kFound) return pending.chunk.contents;
+  const bool is_lost = pending.status == ChunkReply::kMissing;
+  throw BlobUnavailable(is_lost ? ErrorCode::kNotFound : ErrorCode::kSystem, reference,
+                        fmt::format("a stored field of unit {} at site {} is {}", reference.id.unit_id,
+                                    context_.job.sites.at(reference.site).name,
+                                    is_lost ? "missing or damaged" : "out of reach"));
+}
+
+void StoreConnection::ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
+                                const std::function<void(ByteView)>& consume) {
+  std::deque<std::shared_ptr<PendingChunk>> window;  // From the current chunk on.
+  VisitChunkRange(reference.id, offset, size, consume, [&](uint64_t index, uint64_t end_index) {
+    if (window.empty() && directory_) {
+      if (const std::optional<BlobChunk> chunk = directory_->ReadChunk(reference.id, index))
+        return chunk->contents;
+    }
+    while (index + window.size() < std::min(end_index, index + kReadWindowChunkCount))
+      window.push_back(RequestChunk(reference, index + window.size()));
+    SharedBytes contents = WaitForChunk(reference, *window.front());
+    window.pop_front();
+    return contents;
+  });
+}
+
+std::optional<WriteReply> StoreConnection::RequestWrite(const BlobId& id, const std::string& field_name,
+                                                        const SharedBytes& contents,
+                                                        bool may_write_directly) {
+  std::unique_lock lock(loop_.mutex());
+  const std::optional<uint16_t> gateway = client_.gateway();
+  if (!gateway) return std::nullopt;
+  lock.unlock();
+  const uint64_t token = may_write_directly && directory_ ? directory_->ReadToken(*gateway) : 0;
+  lock.lock();
+  if (client_.gateway() != gateway) return std::nullopt;
+  std::optional<WriteReply> reply;
+  bool is_answered = false;
+  loop_.RunInline([&] {
+    client_.StartWrite(id, field_name, contents, token, [&](const std::optional<WriteReply>& answer) {
+      reply = answer;
+      is_answered = true;
+      answered_.notify_all();
+    });
+  });
+  answered_.wait(lock, [&] { return is_answered; });
+  return reply;
+}
+
+BlobReference StoreConnection::WriteBlob(const BlobId& id, const std::string& field_name,
+                                         const SharedBytes& contents) {
+  std::optional<TimePoint> full_deadline;
+  for (bool may_write_directly = true;; std::this_thread::sleep_for(kWriteRetryDelay)) {
+    const std::optional<WriteReply> reply = RequestWrite(id, field_name, contents, may_write_directly);
+    if (!reply) continue;
+    bool is_stored = reply->status == WriteReply::kStored;
+    if (reply->status == WriteReply::kWriteDirectly) {
+      // After a failure the gateway writes it, and so learns whether the disk is full.
+      is_stored = TryStorageOperation([&] { directory_.value().WriteOriginal(id, contents); });
+      may_write_directly = false;
+      const std::lock_guard lock(loop_.mutex());
+      loop_.RunInline([&] { client_.EndDirectWrite(id, is_stored); });
+    }
+    if (is_stored) return {id, context_.site};
+    if (reply->status == WriteReply::kWriteDirectly) continue;
+    const bool is_full = reply->status == WriteReply::kFull;
+    if (!full_deadline) full_deadline = GetMonotonicTime() + kFullStoreTimeout;
+    if (is_full && GetMonotonicTime() < *full_deadline) continue;
+    throw Error(
+        is_full ? ErrorCode::kDiskFull : ErrorCode::kSystem,
+        fmt::format("the store of site {} {} the field {}\n{}", context_.job.sites[context_.site].name,
+                    is_full ? "has no room for" : "cannot write", field_name, reply->message));
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,36 @@
+#include "ensemble/stores/stored_results.h"
+
+#include <thread>
+
+#include "store/stored_field.h"
+
+namespace metacomm {
+
+ExecutionOutcome ComputeUnit(const EnsembleDefinition& ensemble, uint64_t unit_id, const TypePtr& input_type,
+                             ByteView input, Bytes& result) {
+  try {
+    return ensemble.compute_result(unit_id, input_type, input, result);
+  } catch (const BlobUnavailable& error) {
+    LogMessage(error.what());
+    std::this_thread::sleep_for(1s);
+    return {ExecutionOutcome::Kind::kUnstarted, error.what()};
+  }
+}
+
+ExecutionOutcome StoreResultFields(StoreConnection& store, uint64_t unit_id, uint64_t generation,
+                                   const Type& type, Bytes& result, ExecutionOutcome success) {
+  try {
+    success.result_type =
+        StoreFields(type, result, [&](BlobId id, const std::string& field_name, const SharedBytes& contents) {
+          id.unit_id = unit_id;
+          id.generation = generation;
+          return store.WriteBlob(id, field_name, contents);
+        });
+    return success;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kDiskFull && error.code() != ErrorCode::kSystem) throw;
+    return {ExecutionOutcome::Kind::kHostFault, error.what()};
+  }
+}
+
+}  // namespace metacomm

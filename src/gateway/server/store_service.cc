@@ -1,0 +1,28 @@
+#include "gateway/server/store_service.h"
+
+#include "ensemble/input/checked_record.h"
+
+namespace metacomm {
+
+StoreService::StoreService(EventScheduler& scheduler, const ProcessContext& context,
+                           GatewayEnvironment& gateway)
+    : scheduler_(scheduler), gateway_(gateway), server_(context, GetStoreDirectory(context), *this) {}
+
+bool StoreService::HandleMessage(const Peer& peer, const Message& message) {
+  const auto* packet = std::get_if<StorePacket>(&message);
+  if (packet != nullptr) server_.HandleMessage(peer, DecodeStoreMessage(*packet));
+  return packet != nullptr;
+}
+
+void StoreService::SendStoreMessage(const StorePeer& peer, const StoreMessage& message) {
+  const StorePacket packet = EncodeStoreMessage(message);
+  gateway_.Send(peer, packet.tail.empty() ? TrafficClass::kControl : TrafficClass::kBulk, packet);
+}
+
+void StoreService::RunDiskTask(DiskTask task) {
+  disk_thread_->Submit([this, task = std::move(task)] { scheduler_.Post(task(GetPosixFileSystem())); });
+}
+
+uint64_t StoreService::MeasureFreeSpace(const std::string& path) { return GetAvailableSize(path); }
+
+}  // namespace metacomm

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/event_scheduler.h"
+#include "base/system/task_thread.h"
+#include "ensemble/site/gateway_environment.h"
+#include "store/server/store_server.h"
+
+namespace metacomm {
+
+// Runs a gateway's StoreServer, with a thread of its own for the disk, so that blobs do not delay the spool.
+class StoreService : private StoreEnvironment {
+ public:
+  StoreService(EventScheduler& scheduler, const ProcessContext& context, GatewayEnvironment& gateway);
+  // The tasks use the server.
+  ~StoreService() override { disk_thread_.reset(); }
+
+  StoreServer& server() { return server_; }
+  // Returns false for a message that is not about the store.
+  bool HandleMessage(const Peer& peer, const Message& message);
+
+ private:
+  TimePoint GetTime() const override { return scheduler_.GetTime(); }
+  void SendStoreMessage(const StorePeer& peer, const StoreMessage& message) override;
+  bool IsReachable(GatewayId gateway) override { return gateway_.IsReachable(gateway); }
+  void RunDiskTask(DiskTask task) override;
+  uint64_t MeasureFreeSpace(const std::string& path) override;
+
+  EventScheduler& scheduler_;
+  GatewayEnvironment& gateway_;
+  std::unique_ptr<TaskThread> disk_thread_ = std::make_unique<TaskThread>();
+  StoreServer server_;
+};
+
+}  // namespace metacomm

@@ -1,0 +1,127 @@
+#include "store/server/chunk_router.h"
+
+namespace metacomm {
+namespace {
+
+// While a gateway that may have the original is out of reach.
+constexpr Duration kSearchRetryDelay = 500ms;
+
+}  // namespace
+
+void ChunkRouter::HandleRequest(const StorePeer& peer, const ChunkRequest& request) {
+  if (request.scope > ChunkScope::kAllSites || request.reference.site >= context_.job.sites.size())
+    throw Error(ErrorCode::kProtocol, "a request for a chunk has an unknown scope or site");
+  const Key key{request.reference.id, request.index, request.scope};
+  const auto [search, is_new] = searches_.try_emplace(key, Search{request, {}, environment_.GetTime()});
+  search->second.waiters.insert(peer);
+  if (is_new) ReadDisk(key);
+}
+
+void ChunkRouter::ReadDisk(const Key& key) {
+  Search& search = searches_.at(key);
+  search = {search.request, std::move(search.waiters), search.start_time};
+  const auto chunk = std::make_shared<std::optional<BlobChunk>>();
+  store_.RunTask(
+      [chunk, request = search.request](const BlobDirectory& directory) {
+        *chunk = directory.ReadChunk(request.reference.id, request.index);
+      },
+      [this, chunk, key](const std::optional<Error>&) {
+        if (const std::optional<BlobChunk>& found = *chunk) return Finish(key, ChunkReply::kFound, *found);
+        ListCandidates(searches_.at(key));
+        AskNextCandidate(key);
+      });
+}
+
+void ChunkRouter::ListCandidates(Search& search) {
+  if (search.request.scope == ChunkScope::kDisk) return;
+  const std::vector<SiteDescription>& sites = context_.job.sites;
+  const SiteIndex home_site = search.request.reference.site;
+  for (size_t index = 0; index < sites[context_.site].gateways.size(); ++index) {
+    const GatewayId sibling{context_.site, static_cast<uint16_t>(index)};
+    if (index == context_.rank || store_.IsSharedWith(sibling.index)) continue;
+    if (environment_.IsReachable(sibling)) {
+      search.candidates.push_back(sibling);
+    } else if (home_site == context_.site && !sites[home_site].IsSpareGateway(index)) {
+      search.has_skipped_sibling = true;
+    }
+  }
+  if (search.request.scope == ChunkScope::kSite) return;
+  for (size_t offset = 0; offset < sites.size(); ++offset) {
+    const auto site = static_cast<SiteIndex>((home_site + offset) % sites.size());
+    if (site == context_.site) continue;
+    GatewayId gateway{site, 0};
+    while (gateway.index < sites[site].gateways.size() && !environment_.IsReachable(gateway)) ++gateway.index;
+    if (gateway.index < sites[site].gateways.size()) {
+      search.candidates.push_back(gateway);
+    } else if (site == home_site && !sites[site].IsRetired()) {
+      search.has_skipped_site = true;
+    }
+  }
+}
+
+void ChunkRouter::AskNextCandidate(const Key& key) {
+  Search& search = searches_.at(key);
+  search.is_asking = !search.candidates.empty();
+  if (search.is_asking) {
+    ChunkRequest request = search.request;
+    const GatewayId gateway = search.candidates.front();
+    request.scope = gateway.site == context_.site ? ChunkScope::kDisk : ChunkScope::kSite;
+    return environment_.SendStoreMessage(gateway, request);
+  }
+  const TimePoint now = environment_.GetTime();
+  if ((search.has_skipped_sibling || search.has_skipped_site) &&
+      now < search.start_time + context_.job.reissue_timeout) {
+    search.retry_time = now + kSearchRetryDelay;
+    return;
+  }
+  // The disk of a gateway that stays away counts as lost, as its spool does.
+  Finish(key, search.has_skipped_site ? ChunkReply::kUnreachable : ChunkReply::kMissing);
+}
+
+void ChunkRouter::HandleReply(GatewayId gateway, const ChunkReply& reply) {
+  const BlobChunk chunk{reply.checksum, reply.tail};
+  const bool is_found = reply.status == ChunkReply::kFound && IsValidChunk(reply.id, reply.index, chunk);
+  for (const ChunkScope scope : {ChunkScope::kSite, ChunkScope::kAllSites}) {
+    const auto entry = searches_.find({reply.id, reply.index, scope});
+    if (entry == searches_.end() || !entry->second.is_asking) continue;
+    const Key key = entry->first;
+    if (is_found) {
+      if (gateway.site != context_.site) store_.WriteCopyChunk(reply.id, reply.index, chunk);
+      Finish(key, ChunkReply::kFound, chunk);
+    } else if (entry->second.candidates.front() == gateway) {
+      entry->second.candidates.pop_front();
+      AskNextCandidate(key);
+    }
+  }
+}
+
+void ChunkRouter::Finish(const Key& key, ChunkReply::Status status, const BlobChunk& chunk) {
+  const Search search = std::move(searches_.extract(key).mapped());
+  const ChunkRequest& request = search.request;
+  if (status == ChunkReply::kMissing && request.scope == ChunkScope::kAllSites)
+    lost_blobs_.insert(request.reference);
+  for (const StorePeer& waiter : search.waiters) {
+    environment_.SendStoreMessage(waiter, ChunkReply{request.reference.id, request.index, request.scope,
+                                                     status, chunk.checksum, chunk.contents});
+  }
+}
+
+void ChunkRouter::RestartSearches(const std::function<bool(GatewayId)>& should_restart) {
+  for (auto& [key, search] : searches_) {
+    if (search.is_asking && should_restart(search.candidates.front())) ReadDisk(key);
+  }
+}
+
+void ChunkRouter::HandlePeerReset(const StorePeer& peer) {
+  for (auto& [key, search] : searches_) search.waiters.erase(peer);
+  RestartSearches([&](GatewayId gateway) { return peer == StorePeer(gateway); });
+}
+
+void ChunkRouter::Tick() {
+  RestartSearches([&](GatewayId gateway) { return !environment_.IsReachable(gateway); });
+  for (auto& [key, search] : searches_) {
+    if (search.retry_time && environment_.GetTime() >= *search.retry_time) ReadDisk(key);
+  }
+}
+
+}  // namespace metacomm

@@ -1,0 +1,192 @@
+#include "store/server/local_store.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace metacomm {
+namespace {
+
+// A listing finds the blobs of workers that died before their DirectWriteEnd, and those that were purged.
+constexpr Duration kListingInterval = 1min;
+constexpr uint64_t kMaxSpareDiskSize = uint64_t{1} << 30;
+
+}  // namespace
+
+LocalStore::LocalStore(const ProcessContext& context, std::string path, StoreEnvironment& environment)
+    : context_(context), path_(std::move(path)), environment_(environment) {}
+
+void LocalStore::RunTask(std::function<void(const BlobDirectory&)> task,
+                         std::function<void(const std::optional<Error>&)> complete) {
+  environment_.RunDiskTask(
+      [this, task = std::move(task), complete = std::move(complete)](FileSystem& file_system) {
+        std::optional<Error> failure;
+        try {
+          task(BlobDirectory(file_system, path_));
+        } catch (const Error& error) {
+          LogMessage(error.what());
+          failure = error;
+        }
+        return [complete, failure] { complete(failure); };
+      });
+}
+
+void LocalStore::Open() {
+  if (!std::exchange(is_open_, true)) ListFiles();
+}
+
+void LocalStore::ListFiles() {
+  struct Listing {
+    std::vector<BlobFile> files;
+    std::set<UnfinishedWrite> unfinished_writes;
+    uint64_t free_size = 0;
+  };
+  is_listing_ = true;
+  copies_added_in_listing_.clear();
+  const auto listing = std::make_shared<Listing>();
+  RunTask(
+      [this, listing, previous_writes = unfinished_writes_](const BlobDirectory& directory) {
+        listing->files = directory.ListBlobs();
+        // A file that has not grown since the previous listing is abandoned.
+        for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {
+          if (previous_writes.contains(write)) {
+            directory.RemoveUnfinishedWrite(write);
+          } else {
+            listing->unfinished_writes.insert(write);
+          }
+        }
+        if (directory.ReadToken(context_.rank) != context_.incarnation)
+          directory.WriteToken(context_.rank, context_.incarnation);
+        listing->free_size = environment_.MeasureFreeSpace(path_);
+      },
+      [this, listing](const std::optional<Error>& failure) {
+        is_listing_ = false;
+        is_listed_ = true;
+        next_listing_time_ = environment_.GetTime() + kListingInterval;
+        if (failure && listing->files.empty()) return;
+        std::set<BlobFile> listed_files(listing->files.begin(), listing->files.end());
+        listed_files.merge(copies_added_in_listing_);
+        for (const BlobFile& file : std::set(files_)) {
+          if (!listed_files.contains(file)) RemoveFile(file);
+        }
+        for (const BlobFile& file : listed_files) AddFile(file);
+        if (failure) return;
+        unfinished_writes_ = std::move(listing->unfinished_writes);
+        disk_size_ = usage_.used_size + listing->free_size;
+        for (size_t index = 0; index < context_.job.sites[context_.site].gateways.size(); ++index)
+          AnnounceToSibling({context_.site, static_cast<uint16_t>(index)});
+      });
+}
+
+void LocalStore::AnnounceToSibling(GatewayId sibling) {
+  if (is_listed_ && sibling.site == context_.site && sibling.index != context_.rank &&
+      environment_.IsReachable(sibling))
+    environment_.SendStoreMessage(sibling, StoreAnnouncement{context_.incarnation});
+}
+
+void LocalStore::HandleAnnouncement(GatewayId sibling, const StoreAnnouncement& announcement) {
+  const auto token = std::make_shared<uint64_t>();
+  RunTask([token, sibling](const BlobDirectory& directory) { *token = directory.ReadToken(sibling.index); },
+          [this, token, sibling, announcement](const std::optional<Error>&) {
+            sharing_gateways_.erase(sibling.index);
+            if (*token == announcement.token) sharing_gateways_.insert(sibling.index);
+            Tick();
+          });
+  Open();
+}
+
+void LocalStore::Tick() {
+  if (!is_open_) return;
+  const bool is_passive = std::ranges::any_of(sharing_gateways_, [&](uint16_t index) {
+    return index < context_.rank && environment_.IsReachable({context_.site, index});
+  });
+  if (std::exchange(is_passive_, is_passive) && !is_passive && !is_listing_) {
+    // The other gateway has changed the directory since the latest listing.
+    is_listed_ = false;
+    ListFiles();
+  }
+  if (!is_listing_ && environment_.GetTime() >= next_listing_time_) ListFiles();
+}
+
+void LocalStore::AddFile(const BlobFile& file) {
+  if (!files_.insert(file).second) return;
+  unreported_files_.insert(file);
+  usage_.used_size += file.id.size;
+  if (!file.is_copy) return;
+  copies_.insert(file);
+  usage_.copy_size += file.id.size;
+}
+
+void LocalStore::RemoveFile(const BlobFile& file) {
+  if (files_.erase(file) == 0) return;
+  unreported_files_.erase(file);
+  usage_.used_size -= file.id.size;
+  if (copies_.erase(file) > 0) {
+    usage_.copy_size -= file.id.size;
+  } else {
+    usage_.refused_field.clear();
+  }
+}
+
+// A tenth of a small disk is left to the log, the spool and the scratch directories.
+uint64_t LocalStore::GetCapacity() const {
+  const uint64_t store_size = context_.job.sites[context_.site].store_size;
+  return std::min(store_size == 0 ? UINT64_MAX : store_size,
+                  disk_size_ - std::min(disk_size_ / 10, kMaxSpareDiskSize));
+}
+
+bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
+  if (usage_.used_size - usage_.copy_size + reserved_size_ + size > GetCapacity()) {
+    RecordRefusal(field_name);
+    return false;
+  }
+  std::vector<BlobFile> evicted_files;
+  while (!HasRoom(size)) RemoveFile(evicted_files.emplace_back(*copies_.begin()));
+  if (!evicted_files.empty()) DeleteFiles(std::move(evicted_files));
+  reserved_size_ += size;
+  usage_.refused_field.clear();
+  return true;
+}
+
+void LocalStore::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) {
+  usage_.fetched_size += chunk.contents.size();
+  const BlobFile file{id, true};
+  if (!files_.contains(file) && !HasRoom(id.size)) return;
+  AddFile(file);
+  if (is_listing_) copies_added_in_listing_.insert(file);
+  RunTask([id, index, chunk](const BlobDirectory& directory) { directory.WriteCopyChunk(id, index, chunk); },
+          [this, file](const std::optional<Error>&) { AddFile(file); });
+}
+
+void LocalStore::DeleteFiles(std::vector<BlobFile> files, std::function<void()> complete) {
+  const auto removed_count = std::make_shared<size_t>();
+  RunTask(
+      [files, removed_count](const BlobDirectory& directory) {
+        for (; *removed_count < files.size(); ++*removed_count) directory.RemoveBlob(files[*removed_count]);
+      },
+      [this, files, removed_count, complete = std::move(complete)](const std::optional<Error>&) {
+        for (size_t index = 0; index < files.size(); ++index) {
+          RemoveFile(files[index]);
+          // The master is asked again about a file that could not be removed.
+          if (index >= *removed_count) AddFile(files[index]);
+        }
+        if (complete) complete();
+      });
+}
+
+StoreUsage LocalStore::GetUsage() const {
+  StoreUsage usage = usage_;
+  usage.used_size += reserved_size_;
+  usage.capacity = GetCapacity();
+  usage.is_reported = true;
+  usage.blob_count = files_.size();
+  return usage;
+}
+
+std::vector<BlobFile> LocalStore::TakeUnreportedFiles(size_t max_count) {
+  std::vector<BlobFile> files;
+  while (files.size() < max_count && !unreported_files_.empty())
+    files.push_back(unreported_files_.extract(unreported_files_.begin()).value());
+  return files;
+}
+
+}  // namespace metacomm

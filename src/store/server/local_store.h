@@ -1,0 +1,67 @@
+#pragma once
+
+#include <set>
+
+#include "store/server/store_environment.h"
+
+namespace metacomm {
+
+// A gateway's knowledge of the store on its disk: the files, the space, and the gateways that see the same
+// directory. A job without stored fields never opens it.
+class LocalStore {
+ public:
+  LocalStore(const ProcessContext& context, std::string path, StoreEnvironment& environment);
+
+  // Creates and lists the directory. Only the first call has an effect.
+  void Open();
+  bool is_open() const { return is_open_; }
+  bool is_listed() const { return is_listed_; }
+  void Tick();
+  void AnnounceToSibling(GatewayId sibling);
+  void HandleAnnouncement(GatewayId sibling, const StoreAnnouncement& announcement);
+  bool IsSharedWith(uint16_t gateway_index) const { return sharing_gateways_.contains(gateway_index); }
+  // Whether a reachable gateway with a lower index has the same directory. Workers then write through that.
+  bool is_passive() const { return is_passive_; }
+
+  // Runs `task` in the background, and then `complete` with the error that it has thrown, if any.
+  void RunTask(std::function<void(const BlobDirectory&)> task,
+               std::function<void(const std::optional<Error>&)> complete);
+
+  // Evicts copies if that makes room. Returns false, and remembers the field, if the store is full.
+  bool ReserveSpace(uint64_t size, const std::string& field_name);
+  void ReleaseSpace(uint64_t size) { reserved_size_ -= size; }
+  void RecordRefusal(const std::string& field_name) { usage_.refused_field = field_name; }
+  // Call it from the completion of a task, so that an earlier listing does not undo it.
+  void AddFile(const BlobFile& file);
+  // Keeps a chunk from another site if there is room.
+  void WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk);
+  void DeleteFiles(std::vector<BlobFile> files, std::function<void()> complete = {});
+
+  StoreUsage GetUsage() const;
+  const std::string& path() const { return path_; }
+  // Makes every file unreported.
+  void RestartReports() { unreported_files_ = files_; }
+  std::vector<BlobFile> TakeUnreportedFiles(size_t max_count);
+  bool HasUnreportedFiles() const { return !unreported_files_.empty(); }
+
+ private:
+  void ListFiles();
+  void RemoveFile(const BlobFile& file);
+  uint64_t GetCapacity() const;
+  bool HasRoom(uint64_t size) const { return usage_.used_size + reserved_size_ + size <= GetCapacity(); }
+
+  const ProcessContext& context_;
+  const std::string path_;
+  StoreEnvironment& environment_;
+  bool is_open_ = false, is_listed_ = false, is_listing_ = false, is_passive_ = false;
+  TimePoint next_listing_time_;
+  std::set<BlobFile> files_, unreported_files_, copies_;
+  std::set<BlobFile> copies_added_in_listing_;
+  std::set<UnfinishedWrite> unfinished_writes_;  // Of the previous listing.
+  StoreUsage usage_;                             // Without the reserved size and the capacity.
+  uint64_t reserved_size_ = 0;
+  uint64_t disk_size_ = UINT64_MAX;  // The files and the free space, at the latest measurement.
+  std::set<uint16_t> sharing_gateways_;
+};
+
+}  // namespace metacomm

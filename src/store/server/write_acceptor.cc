@@ -1,0 +1,129 @@
+#include "store/server/write_acceptor.h"
+
+#include <fmt/format.h>
+
+#include "base/quantity.h"
+
+namespace metacomm {
+namespace {
+
+// Together they bound a gateway's buffers for uploads to 64 MiB.
+constexpr size_t kMaxUploadCount = 32;
+constexpr uint64_t kUploadWindowChunkCount = 8;
+
+}  // namespace
+
+void WriteAcceptor::HandleRequest(uint64_t connection, const WriteRequest& request) {
+  if (request.id.size == 0 || request.id.size > UINT64_MAX / 4)
+    throw Error(ErrorCode::kProtocol, fmt::format("a blob has the invalid size {}", request.id.size));
+  EndWrite(connection);
+  writes_[connection] = {request};
+  if (store_.is_listed() && request.token == context_.incarnation) return StartWrite(connection);
+  waiting_connections_.push_back(connection);
+  StartWrites();
+}
+
+void WriteAcceptor::StartWrites() {
+  while (store_.is_listed() && !waiting_connections_.empty() && upload_count_ < kMaxUploadCount) {
+    const uint64_t connection = waiting_connections_.front();
+    waiting_connections_.pop_front();
+    if (const auto write = writes_.find(connection); write != writes_.end() && !write->second.is_reserved)
+      StartWrite(connection);
+  }
+}
+
+void WriteAcceptor::StartWrite(uint64_t connection) {
+  Write& write = writes_.at(connection);
+  const WriteRequest& request = write.request;
+  write.is_reserved = store_.ReserveSpace(request.id.size, request.field_name);
+  if (!write.is_reserved) {
+    const StoreUsage usage = store_.GetUsage();
+    return EndWrite(connection,
+                    WriteReply{.status = WriteReply::kFull,
+                               .message = fmt::format("{} of {} are in use", FormatSize(usage.used_size),
+                                                      FormatSize(usage.capacity))});
+  }
+  if (request.token == context_.incarnation)
+    return environment_.SendStoreMessage(connection,
+                                         WriteReply{request.write_id, WriteReply::kWriteDirectly});
+  write.upload = std::make_shared<Upload>();
+  ++upload_count_;
+  environment_.SendStoreMessage(connection,
+                                WriteReply{request.write_id, WriteReply::kUpload, kUploadWindowChunkCount});
+}
+
+void WriteAcceptor::HandleChunk(uint64_t connection, const UploadChunk& upload) {
+  // The rest of the window follows a failure.
+  const auto entry = writes_.find(connection);
+  if (entry == writes_.end() || !entry->second.upload) return;
+  Write& write = entry->second;
+  const uint64_t index = write.received_count++;
+  store_.RunTask(
+      [state = write.upload, id = write.request.id, index,
+       chunk = BlobChunk{upload.checksum, upload.tail}](const BlobDirectory& directory) {
+        if (std::exchange(state->has_failed, true))
+          throw Error(ErrorCode::kSystem, "an earlier chunk of the blob was not written");
+        if (!IsValidChunk(id, index, chunk))
+          throw Error(ErrorCode::kProtocol, "a chunk has a wrong checksum after its transfer to the gateway");
+        if (!state->writer) state->writer.emplace(directory, id);
+        state->writer->AppendChunk(chunk);
+        if (index + 1 == id.CountChunks()) state->writer->Commit();
+        state->has_failed = false;
+      },
+      std::bind_front(&WriteAcceptor::HandleWrittenChunk, this, connection, write.request, index));
+}
+
+void WriteAcceptor::HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,
+                                       const std::optional<Error>& failure) {
+  const bool is_stored = !failure && index + 1 == request.id.CountChunks();
+  if (is_stored) store_.AddFile({request.id});
+  const auto write = writes_.find(connection);
+  if (write == writes_.end() || write->second.request.write_id != request.write_id) return;
+  if (failure) {
+    const bool is_full = failure->code() == ErrorCode::kDiskFull;
+    if (is_full) store_.RecordRefusal(request.field_name);
+    EndWrite(connection, WriteReply{.status = is_full ? WriteReply::kFull : WriteReply::kFailed,
+                                    .message = failure->what()});
+  } else if (is_stored) {
+    EndWrite(connection, WriteReply{.status = WriteReply::kStored});
+  } else if (index + kUploadWindowChunkCount < request.id.CountChunks()) {
+    environment_.SendStoreMessage(
+        connection, WriteReply{request.write_id, WriteReply::kUpload, index + 1 + kUploadWindowChunkCount});
+  }
+  StartWrites();
+}
+
+void WriteAcceptor::HandleDirectWriteEnd(uint64_t connection, const DirectWriteEnd& end) {
+  uint64_t reserved_size = 0;
+  if (const auto write = writes_.find(connection); write != writes_.end()) {
+    if (std::exchange(write->second.is_reserved, false)) reserved_size = write->second.request.id.size;
+    EndWrite(connection);
+  }
+  // A gateway that has replaced the granting one may have another directory.
+  const auto is_present = std::make_shared<bool>();
+  store_.RunTask(
+      [end, is_present](const BlobDirectory& directory) {
+        *is_present = end.is_stored && directory.HasOriginal(end.id);
+      },
+      [this, end, is_present, reserved_size](const std::optional<Error>&) {
+        store_.ReleaseSpace(reserved_size);
+        if (*is_present) store_.AddFile({end.id});
+      });
+}
+
+void WriteAcceptor::EndWrite(uint64_t connection, const std::optional<WriteReply>& reply) {
+  auto entry = writes_.extract(connection);
+  if (!entry) return;
+  Write& write = entry.mapped();
+  if (write.is_reserved) store_.ReleaseSpace(write.request.id.size);
+  if (write.upload) {
+    --upload_count_;
+    store_.RunTask([upload = write.upload](const BlobDirectory&) { upload->writer.reset(); },
+                   [](const std::optional<Error>&) {});
+  }
+  if (!reply) return;
+  environment_.SendStoreMessage(connection,
+                                WriteReply{write.request.write_id, reply->status, 0, reply->message});
+}
+
+}  // namespace metacomm

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "result_log/state/log_state.h"
+#include "store/store_messages.h"
+
+namespace metacomm {
+
+// The store's protocol in the master, without I/O. It knows the files of every store, and has those deleted
+// that no result can ever need. Such a verdict is final once the log's records that it rests on are
+// committed, so it does not matter when, or from which master, it reaches a gateway.
+class StoreCollector {
+ public:
+  // `state` is that of the master's log. `first_session` is random and not 0.
+  StoreCollector(const JobDescription& job, const LogState& state, uint64_t first_session)
+      : job_(job), state_(state), next_session_(first_session) {}
+
+  // Returns the answer.
+  StoreDirective HandleReport(const StoreReport& report, TimePoint now);
+  void HandleCommit(uint64_t position) { committed_position_ = position; }
+  // The blobs of a unit's committed result, which has started in `generation`.
+  void SetSavedBlobs(uint64_t unit_id, uint64_t generation, std::vector<BlobReference> references);
+  void ReleaseBlobs(const std::vector<BlobReference>& references);
+  void ReleaseUnits(const RangeSet& units, std::optional<uint32_t> field_index);
+  // The blobs of these units are kept, although they are released.
+  void SetPinnedUnits(const RangeSet& units);
+  void SetLossHandler(std::function<void(const BlobReference&)> handle_loss) {
+    handle_loss_ = std::move(handle_loss);
+  }
+
+  StoreUsage GetUsage(SiteIndex site) const;
+  // Whether a gateway of the site has reported since `time`.
+  bool HasReportedSince(SiteIndex site, TimePoint time) const;
+  // Whether the site has files that are judged and not yet deleted.
+  bool HasPendingDeletions(SiteIndex site) const;
+  // Whether each gateway that has reported since `live_time` has done so since `time`, and has no garbage.
+  bool IsSettled(TimePoint live_time, TimePoint time) const;
+
+ private:
+  enum class Verdict : uint8_t { kUndecided, kKeep, kDelete };
+  struct Gateway {
+    uint64_t session = 0, sequence = 0;
+    TimePoint report_time;
+    bool is_passive = false, has_more_files = false;
+    StoreUsage usage;
+    std::set<BlobFile> undecided_files, kept_files;
+    std::deque<std::pair<uint64_t, BlobFile>> garbage;  // With the log position that must be committed first.
+    std::vector<BlobFile> deleted_files;                // Of the latest directive.
+  };
+  struct SavedBlobs {
+    uint64_t generation = 0;
+    std::vector<BlobReference> references;
+  };
+
+  // Returns null unless the unit has a saved result, and SetSavedBlobs was called for that one.
+  const SavedBlobs* FindSavedBlobs(uint64_t unit_id) const;
+  bool IsDiscardedAfter(uint64_t unit_id, uint64_t generation) const;
+  bool IsReleased(const BlobId& id) const;
+  Verdict JudgeFile(SiteIndex site, const BlobFile& file) const;
+  void ReconsiderUnits(uint64_t begin, uint64_t end);
+  void ApplyNewGenerations();
+
+  const JobDescription& job_;
+  const LogState& state_;
+  uint64_t next_session_;
+  uint64_t committed_position_ = 0;
+  size_t generation_count_ = state_.generations.generations().size();
+  std::map<GatewayId, Gateway> gateways_;
+  std::map<uint64_t, SavedBlobs> saved_blobs_;                  // By unit.
+  std::map<std::optional<uint32_t>, RangeSet> released_units_;  // By field index, or for all fields.
+  RangeSet pinned_units_;
+  std::function<void(const BlobReference&)> handle_loss_;
+};
+
+}  // namespace metacomm
