@@ -4,8 +4,6 @@
 #include "base/system/executable.h"
 #include "cli/command.h"
 #include "ensemble/observer/command_tracer.h"
-#include "launcher/agent/allocation_task.h"
-#include "launcher/batch/allocation_release.h"
 #include "launcher/ownership/copy_confirmation.h"
 #include "launcher/ownership/replica_retirement.h"
 #include "launcher/process/output_pipe.h"
@@ -81,31 +79,6 @@ CommandAction DefineForwardInput(CLI::App& command) {
   };
 }
 
-CommandAction DefineAllocationTask(CLI::App& command) {
-  const auto program = std::make_shared<CommandLine>();
-  const auto share = std::make_shared<AllocationShare>();
-  command.group("");
-  command.add_option("--job-name", share->job_name)->required();
-  command.add_option("--first-rank", share->first_rank)->required();
-  command.add_option("--count", share->worker_count)->required();
-  command.add_option("--additional-workers", share->has_additional_workers);
-  command.add_option("--working-directory", share->working_directory);
-  AddProgramOption(command, *program);
-  return [share, program] { return RunAllocationTask(*share, *program); };
-}
-
-CommandAction DefineReleaseAllocation(CLI::App& command) {
-  const auto release_command = std::make_shared<CommandLine>();
-  const auto job_id = std::make_shared<std::string>();
-  command.group("");
-  command.add_option("--job-id", *job_id)->required();
-  AddProgramOption(command, *release_command);
-  return [release_command, job_id] {
-    RunAllocationRelease(*release_command, *job_id);
-    return 0;
-  };
-}
-
 CommandAction DefineTracePaths(CLI::App& command) {
   const auto log_path = std::make_shared<std::string>();
   const auto program = std::make_shared<CommandLine>();
@@ -131,10 +104,6 @@ CommandAction DefineReplay(CLI::App& command) {
 }
 
 const CommandRegistration kReplay(kReplayCommand, "Run a restarted MPI worker", DefineReplay);
-const CommandRegistration kReleaseAllocation("release-allocation", "Release a Slurm allocation",
-                                             DefineReleaseAllocation);
-const CommandRegistration kAllocationTask("allocation-task", "Run the workers of one Slurm node",
-                                          DefineAllocationTask);
 const CommandRegistration kAgent("agent", "Connect to the node agent of this host", DefineAgent);
 const CommandRegistration kForwardInput("forward-input", "Copy standard input to the master",
                                         DefineForwardInput);

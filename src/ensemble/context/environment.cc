@@ -29,6 +29,15 @@ constexpr const char* kIgnoredVariablePatterns[] = {
     "HOSTNAME", "TMPDIR", "TMP", "TEMP", "DISPLAY", "XAUTHORITY", "TERM", "TERM_*", "TERMCAP", "COLORTERM",
     "COLUMNS", "LINES", "LS_COLORS", "TMUX*", "STY", "WINDOW", "WINDOWID", "SHELL", "SHLVL", "PWD", "OLDPWD",
     "PS1", "_"};
+// These names could be a user's, so they are ignored only in a job that has the first variable.
+constexpr std::pair<const char*, std::string_view> kJobVariablePatterns[] = {
+    {"SGE_JOB_SPOOL_DIR", "ARC JOB_NAME JOB_SCRIPT NHOSTS NQUEUES NSLOTS PE PE_HOSTFILE QUEUE QRSH_* REQNAME "
+                          "REQUEST RESTARTED TASK_ID"},
+    {"PBS_JOBID", "NCPUS"},
+    {"LSB_JOBID", "__LSF_* BINARY_TYPE_HPC HOSTTYPE JOB_TERMINATE_INTERVAL LSFUSER RM_*TASK* "
+                  "CUDA_VISIBLE_DEVICES*"},
+    {"_CONDOR_MACHINE_AD", "_CHIRP_* APPTAINER_CACHEDIR BATCH_SYSTEM CUBACORES GOMAXPROCS OMP_THREAD_LIMIT "
+                           "PYTHON_CPU_COUNT ROOT_MAX_THREADS SINGULARITY_CACHEDIR TF_LOOP_PARALLEL_ITERATIONS"}};
 // clang-format on
 
 // A shorter job id is also part of many ordinary values.
@@ -54,8 +63,11 @@ bool MatchesVariable(const std::vector<std::string>& patterns, const std::string
 }
 
 Variables SelectSettings(Variables variables, const std::string& host) {
-  static const std::vector<std::string> patterns(std::begin(kIgnoredVariablePatterns),
-                                                 std::end(kIgnoredVariablePatterns));
+  std::vector<std::string> patterns(std::begin(kIgnoredVariablePatterns), std::end(kIgnoredVariablePatterns));
+  for (const auto& [name, job_patterns] : kJobVariablePatterns) {
+    if (!variables.contains(name)) continue;
+    for (const std::string_view pattern : SplitText(job_patterns, ' ')) patterns.emplace_back(pattern);
+  }
   std::string job_id;
   for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID", "OAR_JOB_ID"}) {
     if (job_id.empty()) job_id = variables[name];

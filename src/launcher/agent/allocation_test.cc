@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "launcher/agent/task_messages.h"
+
 namespace metacomm {
 namespace {
 
@@ -29,10 +31,9 @@ TEST(AllocationTest, IsRenewedForAnEnsembleButNotForMpi) {
   for (const ProcessMode mode : {ProcessMode::kEnsemble, ProcessMode::kMpi}) {
     ProcessState state{.index = 1, .pid = 100, .mode = mode};
     std::map<Rank, ProcessState> states;
-    Allocation allocation({.on_state = [&](const ProcessState& reported) { state = reported; }}, states);
-    const FileDescriptor input = allocation.PrepareStart({});
-    allocation.HandleOutput(FormatTaskMessage(0, AgentMessageType::kState, Serialize(state)));
-    allocation.HandleExit();
+    Allocation allocation([&](const ProcessState& reported) { state = reported; }, states);
+    allocation.UpdateState(state, {});
+    allocation.HandleExit({});
     EXPECT_EQ(state.pid, 0);
     EXPECT_EQ(state.has_ended, mode == ProcessMode::kMpi);
     EXPECT_EQ(allocation.HasFinished(), mode == ProcessMode::kMpi);

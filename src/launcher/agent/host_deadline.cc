@@ -35,9 +35,9 @@ std::optional<TimePoint> HostDeadline::GetDeadline() const {
 
 void HostDeadline::QuerySlurm(const std::string& job_id) {
   const TimePoint query_time = GetMonotonicTime();
-  query_.StartCommand(MakeTimeLeftQuery(job_id), kBatchCommandTimeout, [=, this](const std::string& output) {
+  query_.StartCommand(MakeTimeLeftQuery(job_id), kBatchCommandTimeout, [=, this](const auto& result) {
     Duration interval = 5 * kMinDeadlineQueryInterval;
-    if (const std::optional<Duration> time_left = ParseTimeLeft(output, job_id)) {
+    if (const std::optional<Duration> time_left = ParseTimeLeft(result.output, job_id)) {
       slurm_deadline_ = *time_left == Duration::max() ? std::nullopt : std::optional(query_time + *time_left);
       interval = std::clamp(*time_left / 2, kMinDeadlineQueryInterval, kMaxDeadlineQueryInterval);
       on_change_();

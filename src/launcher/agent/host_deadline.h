@@ -13,7 +13,7 @@ class HostDeadline {
 
   std::optional<TimePoint> GetDeadline() const;
   // Call for each child that exits.
-  void HandleChildExit(pid_t pid) { query_.HandleChildExit(pid); }
+  void HandleChildExit(pid_t pid, ExitCode exit) { query_.HandleChildExit(pid, exit); }
 
  private:
   void QuerySlurm(const std::string& job_id);

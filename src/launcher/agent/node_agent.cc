@@ -59,7 +59,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
       options_(std::move(options)),
       callbacks_(std::move(callbacks)),
       job_(ReadJobDescription(options_.job_directory)),
-      allocations_(loop, options_.plan,
+      allocations_(loop, options_, job_,
                    {callbacks_,
                     [this](const ProcessRange& range, const ProcessState& state) {
                       return MakeSpawnOptions(options_, job_, range, state, nullptr);
@@ -350,7 +350,7 @@ void NodeAgent::StartProcess(Process& process) {
 
 void NodeAgent::HandleChildExit(pid_t pid, ExitCode exit) {
   allocations_.HandleChildExit(pid, exit);
-  if (host_deadline_) host_deadline_->HandleChildExit(pid);
+  if (host_deadline_) host_deadline_->HandleChildExit(pid, exit);
   if (const auto entry = running_processes_.find(pid); entry != running_processes_.end()) {
     entry->second->remaining_processes.reset();
     ReadRecord(*entry->second);
@@ -591,7 +591,7 @@ void NodeAgent::SetOutputPaused(bool is_paused) {
 
 bool NodeAgent::IsStopped() const {
   if (directive_.stop_stage < StopStage::kTerminating || !running_processes_.empty() ||
-      allocations_.HasRunningSrun() ||
+      allocations_.HasRequests() ||
       std::ranges::any_of(
           holder_slots_,
           [](HolderSlot* slot) {

@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "launcher/agent/agent_uplink.h"
-#include "launcher/agent/allocation_manager.h"
+#include "launcher/agent/allocation_runner.h"
 #include "launcher/agent/holder_slot.h"
 #include "launcher/agent/host_deadline.h"
 #include "launcher/agent/master_site_probe.h"
@@ -114,7 +114,7 @@ class NodeAgent {
   std::unique_ptr<AgentUplink> site_client_;
   std::optional<MasterSiteProbe> master_site_probe_;
   std::optional<SiteMonitor> site_monitor_;  // Set with site_client_.
-  AllocationManager allocations_;
+  AllocationRunner allocations_;
   std::optional<HostDeadline> host_deadline_;  // If it has workers.
   std::vector<std::string> worker_variables_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -27,6 +27,11 @@ struct AllocationPlan {
   CommandLine rank_command;
   CommandLine release_command, query_command;  // See slurm_commands.h; empty for pilots.
   uint16_t pilot_port = 0;
+
+  uint32_t GetWorkersPerNode() const {
+    return (share.worker_count + share.node_count - 1) / share.node_count;
+  }
+  uint32_t GetCoresPerNode() const { return GetWorkersPerNode() * cores_per_worker; }
   METACOMM_FIELDS(config, share, cores_per_worker, rank_command, release_command, query_command, pilot_port)
 };
 

@@ -4,6 +4,7 @@
 
 #include "launcher/batch/slurm_commands.h"
 #include "launcher/config/host.h"
+#include "launcher/process/background_command.h"
 
 namespace metacomm {
 namespace {
@@ -16,11 +17,9 @@ ExitCode RunWithArgument(CommandLine command, const std::string& argument) {
   return RunCommand(command, "", kBatchCommandTimeout).exit;
 }
 
-}  // namespace
-
-void StartAllocationRelease(const CommandLine& release_command, const std::string& job_id) {
-  CommandLine command = {GetExecutablePath(), kCommandName, "--job-id=" + job_id, "--"};
-  AppendWords(command, release_command);
+void StartReleaseDaemon(const CommandLine& arguments) {
+  CommandLine command = {GetExecutablePath(), kCommandName};
+  AppendWords(command, arguments);
   try {
     const pid_t pid = SpawnProcess({.command = command, .is_daemon = true});
     // Its arguments appear shortly after the exec, and an agent that ends kills every other child.
@@ -30,8 +29,15 @@ void StartAllocationRelease(const CommandLine& release_command, const std::strin
   }
 }
 
+}  // namespace
+
+void StartAllocationRelease(const CommandLine& release_command, const std::string& job_id) {
+  CommandLine arguments = {"--job-id=" + job_id, "--"};
+  AppendWords(arguments, release_command);
+  StartReleaseDaemon(arguments);
+}
+
 void RunAllocationRelease(const CommandLine& release_command, const std::string& job_id) {
-  constexpr int kCommandNotFoundStatus = 127;
   CloseInheritedDescriptors();
   for (const TimePoint deadline = GetMonotonicTime() + kReleaseTimeout; GetMonotonicTime() < deadline;
        std::this_thread::sleep_for(kRetryInterval)) {
@@ -39,6 +45,35 @@ void RunAllocationRelease(const CommandLine& release_command, const std::string&
     const ExitCode probe = RunWithArgument(release_command, "--name=metacomm-controller-probe");
     if (probe.status == kCommandNotFoundStatus) return;
     if (probe.IsSuccess()) return static_cast<void>(RunWithArgument(release_command, job_id));
+  }
+}
+
+bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, Duration timeout) {
+  const BatchSystem& commands = GetBatchSystem(system);
+  CommandLine list_command = {"sh", "-c", R"(exec "$@" 2>&1)", "sh"};
+  AppendWords(list_command, commands.MakeListCommand());
+  const CommandResult list = RunCommand(list_command, "", timeout);
+  if (list.exit.status == kCommandNotFoundStatus) return true;
+  const auto jobs = commands.ParseJobList(list.exit.IsSuccess(), list.output, "");
+  if (!jobs) return false;
+  std::vector<std::string> job_ids;
+  for (const ListedJob& job : *jobs) {
+    if (names.IsOwnName(job.name)) job_ids.push_back(job.id);
+  }
+  return job_ids.empty() || RunCommand(commands.MakeCancelCommand(job_ids), "", timeout).exit.IsSuccess();
+}
+
+void StartPilotRelease(BatchSystemKind system, const JobNames& names) {
+  StartReleaseDaemon({"--system=" + std::to_string(static_cast<int>(system)), "--prefix=" + names.prefix,
+                      "--agent-id=" + std::to_string(names.agent_id)});
+}
+
+void RunPilotRelease(BatchSystemKind system, const JobNames& names) {
+  CloseInheritedDescriptors();
+  // The first interval lets a submission that the agent has interrupted take effect.
+  for (const TimePoint deadline = GetMonotonicTime() + kReleaseTimeout; GetMonotonicTime() < deadline;) {
+    std::this_thread::sleep_for(kRetryInterval);
+    if (CancelPilotJobs(system, names, kBatchCommandTimeout)) return;
   }
 }
 

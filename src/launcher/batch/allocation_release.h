@@ -1,6 +1,8 @@
-// Releases an allocation whose srun has ended, also if Slurm's controller is down until after the job's end.
+// Releases what an agent leaves behind, also if the batch system's controller is down until after the job's
+// end.
 #pragma once
 
+#include "launcher/batch/job_tracker.h"
 #include "launcher/process/child_process.h"
 
 namespace metacomm {
@@ -10,7 +12,15 @@ namespace metacomm {
 void StartAllocationRelease(const CommandLine& release_command, const std::string& job_id);
 // Returns once the controller has answered, or after a day.
 void RunAllocationRelease(const CommandLine& release_command, const std::string& job_id);
-// Whether the process is such a daemon.
+// Cancels the listed pilot jobs that have one of `names`. Returns whether the controller has answered, and
+// has none of them left or has accepted their cancellation. Each command gets `timeout`.
+bool CancelPilotJobs(BatchSystemKind system, const JobNames& names, Duration timeout);
+// Starts a daemon that calls RunPilotRelease. Logs errors.
+void StartPilotRelease(BatchSystemKind system, const JobNames& names);
+// Repeats CancelPilotJobs until it succeeds, for at most a day.
+void RunPilotRelease(BatchSystemKind system, const JobNames& names);
+
+// Whether the process is one of these daemons.
 bool IsAllocationRelease(pid_t pid);
 
 }  // namespace metacomm

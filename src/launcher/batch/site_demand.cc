@@ -30,6 +30,7 @@ void DemandTracker::RecordDemand(const SiteDemand& demand, TimePoint now) {
   idle_expiry_time_ = demand.startable_count == 0U && !demand.is_stalled ? now + kDemandLifetime : now;
   expiry_time_ = demand.startable_count ? now + kDemandLifetime : now;
   has_new_demand_ = true;
+  is_draining_ = demand.is_draining;
   excluded_hosts_ = demand.excluded_hosts;
   quarantined_ranks_ = demand.quarantined_ranks;
 }

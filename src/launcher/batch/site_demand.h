@@ -42,6 +42,7 @@ class DemandTracker {
   bool TakeRequestOpportunity(TimePoint now);
   // Whether the site is known to have nothing to start. An outage or a stall never shows that.
   bool IsSiteIdle(TimePoint now) const { return now < idle_expiry_time_; }
+  bool is_draining() const { return is_draining_; }
   // False if the worker is known to be excluded or quarantined.
   bool IsWorkerUsable(uint64_t rank, const std::string& host, TimePoint now) const;
   bool AreHostsExcluded(const std::set<std::string>& hosts) const;
@@ -51,7 +52,7 @@ class DemandTracker {
   std::set<uint64_t> quarantined_ranks_;
   uint64_t startable_count_ = UINT64_MAX;
   TimePoint idle_expiry_time_, expiry_time_;
-  bool has_new_demand_ = false;
+  bool has_new_demand_ = false, is_draining_ = false;
 };
 
 }  // namespace metacomm

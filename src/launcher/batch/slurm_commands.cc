@@ -11,6 +11,7 @@
 #include <regex>
 #include <sstream>
 
+#include "launcher/batch/batch_system.h"
 #include "launcher/ssh/ssh_wrapper.h"
 
 namespace metacomm {
@@ -86,7 +87,8 @@ CommandLine MakeTaskCommand(const SiteConfig& site, const AllocationShare& share
       site, /*is_remote=*/true,
       {"allocation-task", "--job-name=" + share.job_name, fmt::format("--first-rank={}", share.first_rank),
        fmt::format("--count={}", share.worker_count),
-       fmt::format("--additional-workers={}", site.has_automatic_workers)});
+       fmt::format("--additional-workers={}", site.has_automatic_workers),
+       fmt::format("--idle-seconds={}", ToSeconds(site.batch.idle_timeout))});
   // The nodes may have a directory that the submit host lacks. srun passes on a relative one that it has.
   if (site.working_directory.starts_with('/'))
     task_command.push_back("--working-directory=" + site.working_directory);
@@ -116,9 +118,14 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
                          "--propagate=NONE"};
   if (!site.has_automatic_workers)
     command.push_back(fmt::format("--cpus-per-task={}", workers_per_node * site.cores_per_worker));
+  CommandLine options;
+  if (site.batch.time_limit)
+    options = {
+        fmt::format("--time={}", std::chrono::ceil<std::chrono::minutes>(*site.batch.time_limit).count())};
+  AppendWords(options, site.batch.options);
   const CommandLine name_option = {"--job-name=" + share.job_name};
   const CommandLine task_command = MakeTaskCommand(site, share, rank_command);
-  std::vector<CommandLine> parts = {command, site.batch.options, name_option, task_command};
+  std::vector<CommandLine> parts = {command, options, name_option, task_command};
   const bool takes_whole_nodes =
       site.has_automatic_workers && !FindOption(site.batch.options, "-c", "--cpus-per-task");
   if (takes_whole_nodes && site.batch.submit_host.empty() && std::getenv("SLURM_JOB_ID") != nullptr) {
@@ -127,7 +134,7 @@ CommandLine MakeAllocationCommand(const SiteConfig& site, const AllocationShare&
     // The --exclusive of srun implies --exact, which gives the task only one of its node's processors.
     const CommandLine allocation = {"salloc", "--exclusive", "--no-kill",
                                     fmt::format("--nodes={}", share.node_count)};
-    parts = {allocation, site.batch.options, name_option, command, task_command};
+    parts = {allocation, options, name_option, command, task_command};
   }
   command.clear();
   for (const CommandLine& words : parts) AppendWords(command, words);
@@ -163,6 +170,14 @@ void ExcludeNodes(CommandLine& allocation_command, const std::set<std::string>& 
     items.push_back(value);
   }
   allocation_command.insert(options_end, fmt::format("--exclude={}", fmt::join(items, ",")));
+}
+
+void RequestResources(CommandLine& allocation_command, const NodeResources& resources) {
+  CommandLine options;
+  if (resources.memory_size != 0)
+    options.push_back(fmt::format("--mem={}M", RoundUpToMebibytes(resources.memory_size)));
+  if (resources.gpu_count != 0) options.push_back(fmt::format("--gres=gpu:{}", resources.gpu_count));
+  allocation_command.insert(FindOptionsEnd(allocation_command), options.begin(), options.end());
 }
 
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {

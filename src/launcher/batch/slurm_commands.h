@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "launcher/batch/allocation_plan.h"
+#include "launcher/batch/request_sizer.h"
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
 
@@ -26,6 +26,8 @@ void ExportTaskVariables(CommandLine& allocation_command, const std::vector<std:
 // Adds `nodes` to the --exclude of such a command, which may name a file relative to `working_directory`.
 void ExcludeNodes(CommandLine& allocation_command, const std::set<std::string>& nodes,
                   const Path& working_directory);
+// Adds the options for `resources` to such a command.
+void RequestResources(CommandLine& allocation_command, const NodeResources& resources);
 // Releases the running and pending jobs of `share`.
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share);
 // ParsePendingReason returns why a job of `share` is pending, in Slurm's words, or an empty string.

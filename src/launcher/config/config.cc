@@ -8,6 +8,7 @@
 
 #include "base/quantity.h"
 #include "datatype/abi.h"
+#include "launcher/config/batch_table.h"
 #include "launcher/config/config_table.h"
 #include "launcher/config/emulated_site.h"
 #include "launcher/config/host.h"
@@ -37,12 +38,7 @@ HostList ParseHosts(const ConfigTable& table, std::string_view key) {
 }
 
 std::string ParseHost(const ConfigTable& table, std::string_view key) {
-  return table.GetParsed(key, std::string(), [](const std::string& text) {
-    if (ExpandHostPattern(text) != HostList{text}) {
-      throw Error(ErrorCode::kInvalidArgument, "expected one host name or address, found " + text);
-    }
-    return text;
-  });
+  return table.GetParsed(key, std::string(), ParseSingleHost);
 }
 
 // Returns `count` hosts, taken from `hosts` in rotation.
@@ -86,16 +82,17 @@ std::string ParsePath(const ConfigTable& table, std::string_view key) {
   return path;
 }
 
-std::vector<std::string> ParseSlurmOptions(const ConfigTable& table) {
-  static const std::regex reserved_syntax(R"(-[ino].*|--(input|output|pty|ntasks|multi-prog)(=.*)?|:)");
-  std::vector<std::string> options = table.GetStrings("options");
-  for (const std::string& option : options) {
-    if (!std::regex_match(option, reserved_syntax)) continue;
-    table.RejectKey(
-        "options",
-        option + " is not allowed: metacomm sets the tasks of srun, and uses its standard input and output");
+void ParseLauncher(const ConfigTable& table, SiteConfig& site) {
+  std::vector<std::string> names = {"local", "ssh", "manual"};
+  for (const BatchSystemKind system : kLauncherBatchSystems) names.emplace_back(GetBatchTableName(system));
+  const std::string name = table.GetChoice("launcher", names);
+  site.launcher = name == "local"    ? LauncherKind::kLocal
+                  : name == "ssh"    ? LauncherKind::kSsh
+                  : name == "manual" ? LauncherKind::kManual
+                                     : LauncherKind::kBatch;
+  for (const BatchSystemKind system : kLauncherBatchSystems) {
+    if (name == GetBatchTableName(system)) site.batch.system = system;
   }
-  return options;
 }
 
 void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
@@ -103,13 +100,14 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     if (table.Contains(key) && !is_allowed)
       table.RejectKey(key, fmt::format("needs launcher = {}", launchers));
   };
-  const bool is_slurm = site.launcher == LauncherKind::kBatch;
-  const bool is_remote = site.launcher == LauncherKind::kSsh || is_slurm;
-  require_launcher("hosts", site.launcher != LauncherKind::kLocal && !is_slurm, R"("ssh" or "manual")");
-  require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal, R"("ssh", "slurm" or "manual")");
-  require_launcher("slurm", is_slurm, R"("slurm")");
+  const bool is_batch = site.launcher == LauncherKind::kBatch;
+  const bool is_remote = site.launcher == LauncherKind::kSsh || is_batch;
+  require_launcher("hosts", site.launcher != LauncherKind::kLocal && !is_batch, R"("ssh" or "manual")");
+  require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal,
+                   R"("ssh", "manual" or a batch system)");
+  ParseBatchTable(table, site);
   for (const char* key : {"directory", "metacomm_path", "ssh_command", "send_program"}) {
-    require_launcher(key, is_remote, R"("ssh" or "slurm")");
+    require_launcher(key, is_remote, R"("ssh" or a batch system)");
   }
   if (site.launcher == LauncherKind::kLocal) return;
 
@@ -125,15 +123,6 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.RejectKey("ssh_command", "must not be empty");
-  if (const auto slurm = table.GetTable(
-          "slurm", {"submit_host", "nodes", "nodes_per_allocation", "options", "idle_timeout"})) {
-    site.batch = {.submit_host = ParseHost(*slurm, "submit_host"),
-                  .node_count = slurm->GetInteger("nodes", 1, 1, std::max(site.worker_count, 1U)),
-                  .nodes_per_allocation =
-                      slurm->GetInteger("nodes_per_allocation", kMaximumWorkerCount, 1, kMaximumWorkerCount),
-                  .options = ParseSlurmOptions(*slurm),
-                  .idle_timeout = ParseBoundedDuration(*slurm, "idle_timeout", site.batch.idle_timeout, 1s)};
-  }
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
   site.has_named_gateway_hosts = !candidates.empty();
@@ -144,7 +133,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
     table.RejectKey("gateway_hosts", fmt::format("lists more hosts than gateways = {}", site.gateway_count));
   }
   if (candidates.empty()) candidates = site.hosts;
-  if (candidates.empty() && is_slurm) {
+  if (candidates.empty() && is_batch) {
     candidates = {site.batch.submit_host.empty() ? GetHostName() : site.batch.submit_host};
   }
   if (candidates.empty() && !site.address.empty()) candidates = {site.address};
@@ -172,9 +161,7 @@ SiteConfig ParseSite(const ConfigTable& table, SiteIndex index) {
   if (!std::regex_match(site.name, name_syntax)) {
     table.RejectKey("name", "each site needs a name of 1 to 48 letters, digits, '_', '.' and '-'");
   }
-  const std::vector<std::string> launchers = {"local", "ssh", "slurm", "manual"};
-  site.launcher = static_cast<LauncherKind>(
-      std::ranges::find(launchers, table.GetChoice("launcher", launchers)) - launchers.begin());
+  ParseLauncher(table, site);
   site.gateway_count = table.GetInteger("gateways", site.gateway_count, 1, kMaximumGatewayCount);
   site.transport = table.GetChoice("transport", {"tcp", "shm", "ofi"});
   site.abi = ParseSiteAbi(table);
@@ -327,7 +314,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   }
   const std::string master_host = config.master_host.empty() ? GetHostName() : config.master_host;
   for (auto host = hosts.rbegin(); host != hosts.rend() && candidates.size() < kMaximumReplicaCount; ++host) {
-    // A Slurm site's default gateway host has the local name, whatever master_host is.
+    // A batch site's default gateway host has the local name, whatever master_host is.
     if (*host == master_host || (site.launcher == LauncherKind::kBatch && *host == GetHostName())) continue;
     if (std::ranges::count(candidates, *host) == 0) candidates.push_back(*host);
   }
@@ -339,7 +326,7 @@ void ParseReplicas(const ConfigTable& root, const ConfigTable& site_table, Confi
   if (!hosts.empty()) {
     config.replica_hosts = SelectHosts(candidates.empty() ? hosts : candidates, config.replica_count);
   }
-  // The gateways of a Slurm site would otherwise all be lost with the submit host. `address` and
+  // The gateways of a batch site would otherwise all be lost with the submit host. `address` and
   // `public_addresses` bind them to it.
   if (site.launcher == LauncherKind::kBatch && root.Contains("replica_hosts") && config.replica_count != 0 &&
       site.gateway_count > 1 && !site_table.Contains("gateway_hosts") && site.address.empty() &&
@@ -426,6 +413,10 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "metacomm_path",
                                                                        "ssh_command",
                                                                        "slurm",
+                                                                       "pbs",
+                                                                       "gridengine",
+                                                                       "htcondor",
+                                                                       "lsf",
                                                                        "send_program",
                                                                        "store_directory",
                                                                        "store_size",

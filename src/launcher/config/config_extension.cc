@@ -29,15 +29,17 @@ toml::table GetSubtable(toml::node_view<const toml::node> node) {
 std::string FindSiteChange(const SiteConfig& current, const SiteConfig& next,
                            const toml::table& current_table, const toml::table& next_table) {
   if (next.name != current.name) return "has moved or is missing; new sites go last";
-  std::string key = FindChangedKey(current_table, next_table, {"workers", "hosts", "slurm"});
+  const char* batch_key = GetBatchTableName(current.batch.system);
+  std::string key = FindChangedKey(current_table, next_table, {"workers", "hosts", batch_key});
   if (key.empty())
-    key = FindChangedKey(GetSubtable(current_table["slurm"]), GetSubtable(next_table["slurm"]), {"nodes"});
+    key =
+        FindChangedKey(GetSubtable(current_table[batch_key]), GetSubtable(next_table[batch_key]), {"nodes"});
   if (!key.empty()) return "has another " + key;
   if (next.has_automatic_workers != current.has_automatic_workers) return R"(differs in workers = "auto")";
   if (next.worker_count < current.worker_count) return "has fewer workers";
   if (next.batch.node_count < current.batch.node_count) return "has fewer nodes";
   if (next.batch.node_count > current.batch.node_count && next.worker_count == current.worker_count)
-    return "has more slurm.nodes for the same workers; raise workers too";
+    return fmt::format("has more {}.nodes for the same workers; raise workers too", batch_key);
   const std::set next_hosts(next.hosts.begin(), next.hosts.end());
   for (const std::string& host : current.hosts) {
     if (!next_hosts.contains(host)) return "lacks the host " + host;

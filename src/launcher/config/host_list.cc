@@ -61,4 +61,10 @@ std::vector<std::string> ExpandHostPattern(std::string_view pattern) {
   return hosts;
 }
 
+std::string ParseSingleHost(const std::string& text) {
+  if (ExpandHostPattern(text) != std::vector{text})
+    throw Error(ErrorCode::kInvalidArgument, "expected one host name or address, found " + text);
+  return text;
+}
+
 }  // namespace metacomm

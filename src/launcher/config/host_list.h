@@ -10,4 +10,7 @@ namespace metacomm {
 // character that a host name or address cannot have.
 std::vector<std::string> ExpandHostPattern(std::string_view pattern);
 
+// Returns `text`. Throws kInvalidArgument unless it is one host name or address.
+std::string ParseSingleHost(const std::string& text);
+
 }  // namespace metacomm

@@ -48,6 +48,31 @@ workers = {}
 #workers = 5440
 #slurm = {{ submit_host = "login.arm.example", nodes = 170, options = ["--partition=batch", "--time=12:00:00"] }}
 
+# The other batch systems have the same keys. Each job is renewed before its time_limit.
+#[[site]]
+#name = "campus"
+#launcher = "pbs"
+#workers = 128
+#pbs = {{ submit_host = "login.campus.example", nodes = 4, time_limit = "12h", options = ["-q", "workq"] }}
+
+#[[site]]
+#name = "institute"
+#launcher = "gridengine"
+#workers = 64
+#gridengine = {{ submit_host = "login.institute.example", nodes = 8, time_limit = "12h", parallel_environment = "smp" }}
+
+#[[site]]
+#name = "pool"
+#launcher = "htcondor"
+#workers = 200
+#htcondor = {{ submit_host = "submit.pool.example", nodes = 50, shared_file_system = false, transfer_files = ["model"] }}
+
+#[[site]]
+#name = "agency"
+#launcher = "lsf"
+#workers = 256
+#lsf = {{ submit_host = "login.agency.example", nodes = 8, time_limit = "12h", memory = "120GiB", gpus = 2 }}
+
 # Without any [[link]], every pair of sites is linked. `emulate` shapes a link for tests.
 #[[link]]
 #sites = ["local", "legacy"]
