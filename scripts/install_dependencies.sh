@@ -136,6 +136,18 @@ install_case_python() {
   fi
 }
 
+# For tests/test_batch_systems.py. The packages are only unpacked, because their scripts would start daemons.
+unpack_gridengine() {
+  local package_root=$cache_directory/gridengine package
+  [[ ! -e $package_root/complete ]] || return 0
+  mkdir -p "$package_root/downloads"
+  (cd "$package_root/downloads" && apt-get -qq -o APT::Sandbox::User="$(id -un)" download \
+    gridengine-{common,client,master,exec} libjemalloc2 libhwloc15 libmunge2 libtirpc3 libdb5.3)
+  for package in "$package_root"/downloads/*.deb; do dpkg-deb --extract "$package" "$package_root"; done
+  rm -r "$package_root/downloads"
+  touch "$package_root/complete"
+}
+
 # Debian 12 does not package ruff. scripts/lint.sh adds tool_prefix to PATH.
 install_ruff() {
   local tool_prefix=$cache_directory/tools
@@ -173,6 +185,7 @@ install_packages "${packages[@]}"
 if [[ " $* " == *" test "* ]]; then
   install_latest_python
   install_case_python
+  unpack_gridengine
 fi
 if [[ " $* " == *" lint "* ]]; then
   install_ruff

@@ -62,10 +62,7 @@ class HtCondorSystem : public BatchSystem {
   }
 
   CommandLine MakeListCommand() const override {
-    return {
-        "sh", "-c",
-        R"sh(exec condor_q -constraint "Owner == \"$(id -un)\"" -af:t ClusterId JobBatchName JobStatus )sh"
-        "HoldReasonCode HoldReason"};
+    return {"condor_q", "-af:t", "ClusterId", "JobBatchName", "JobStatus", "HoldReasonCode", "HoldReason"};
   }
 
   std::optional<std::vector<ListedJob>> ParseJobList(bool is_success, const std::string& output,

@@ -79,6 +79,14 @@ workers = {}
 #emulate = {{ bandwidth = "20Mbit/s", delay = "80ms", queue = "500ms" }}
 #[[link]]
 #sites = ["local", "arm"]
+#[[link]]
+#sites = ["local", "campus"]
+#[[link]]
+#sites = ["local", "institute"]
+#[[link]]
+#sites = ["local", "pool"]
+#[[link]]
+#sites = ["local", "agency"]
 )",
       worker_count);
 }

@@ -28,6 +28,9 @@ uint32_t CountAutomaticWorkers(uint32_t cores_per_worker, const Path& root) {
   uint32_t processor_count = std::min<uint32_t>(
       GetProcessorCount(),
       ParseNumber<uint32_t>(GetEnvironmentVariable("SLURM_CPUS_ON_NODE")).value_or(UINT32_MAX));
+  processor_count = std::min(
+      processor_count,
+      ParseNumber<uint32_t>(GetEnvironmentVariable("METACOMM_ALLOCATED_CORES")).value_or(UINT32_MAX));
   std::ifstream lines(root / "proc/self/cgroup");
   for (std::string id, controllers, path;
        std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, path);) {

@@ -9,8 +9,8 @@ namespace metacomm {
 
 constexpr uint32_t kMaximumAutomaticWorkerCount = 1000;
 
-// The processors that the affinity mask, the cgroup's quota and Slurm allow this process, divided by
-// `cores_per_worker`. From 1 to kMaximumAutomaticWorkerCount. The files are read below `root`.
+// The processors that the affinity mask, the cgroup's quota and the batch system allow this process, divided
+// by `cores_per_worker`. From 1 to kMaximumAutomaticWorkerCount. The files are read below `root`.
 uint32_t CountAutomaticWorkers(uint32_t cores_per_worker, const Path& root = "/");
 
 // The rank of additional worker `index` on the host of the planned worker `rank`. It is above every planned
