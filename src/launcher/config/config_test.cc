@@ -148,7 +148,7 @@ TEST(ConfigTest, TemplateIsValidWithAndWithoutItsCommentedSettings) {
   for (size_t offset = 0; (offset = text.find("\n#", offset)) != std::string::npos; ++offset) {
     if (text[offset + 2] != ' ') text[offset + 1] = ' ';
   }
-  EXPECT_EQ(ParseConfig(text, "f").sites.size(), 3);
+  EXPECT_EQ(ParseConfig(text, "f").sites.size(), 7);
 }
 
 TEST(HostListTest, ExpandsRanges) {
