@@ -89,7 +89,7 @@ class CsvFormatter {
     VariableParts parts;
     for (const UnitOutcome& outcome : block.outcomes) {
       output += std::to_string(outcome.unit_id);
-      output += outcome.layout ? ",saved" : ",failed";
+      output.append(",").append(kUnitStatusNames.at(static_cast<size_t>(outcome.status)));
       if (const MemberTable* members = results_.GetMembers()) {
         SplitPackedRow(members->GetPackedRow(outcome.unit_id), cells);
         for (const std::string_view cell : cells) AppendCell(cell, output);

@@ -14,22 +14,11 @@
 #include "export/unit_blocks.h"
 #include "export/variable_union.h"
 #include "table/input/logged_table.h"
+#include "table/output/output_collector.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
-
-std::unique_ptr<ResultReader> OpenReader(const std::string& output_directory, UnitScope scope) {
-  try {
-    auto reader = std::make_unique<ResultReader>(output_directory, scope);
-    WarnOfPendingRetry(output_directory, reader->state());
-    if (reader->state().job) return reader;
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kNotFound) throw;
-  }
-  throw Error(ErrorCode::kInvalidArgument,
-              output_directory + " has no result log; expected the --output directory of an ensemble run");
-}
 
 // A float keeps a decimal point, so that its column is not taken for one of integers.
 std::string FormatCell(const Type& type, ByteView value) {
@@ -67,6 +56,18 @@ MemberTable TabulateRows(const python::CallRows& rows, uint64_t row_count) {
 
 }  // namespace
 
+std::unique_ptr<ResultReader> OpenResultReader(const std::string& output_directory, UnitScope scope) {
+  try {
+    auto reader = std::make_unique<ResultReader>(output_directory, scope);
+    WarnOfPendingRetry(output_directory, reader->state());
+    if (reader->state().job) return reader;
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kNotFound) throw;
+  }
+  throw Error(ErrorCode::kInvalidArgument,
+              output_directory + " has no result log; expected the --output directory of an ensemble run");
+}
+
 void WarnOfPendingRetry(const std::string& output_directory, const LogState& state) {
   if (!ListPendingRetries(output_directory, state).empty()) {
     fmt::print(
@@ -76,24 +77,36 @@ void WarnOfPendingRetry(const std::string& output_directory, const LogState& sta
   }
 }
 
-RunResults::RunResults(const std::string& output_directory, UnitScope scope)
-    : output_directory_(output_directory), reader_(OpenReader(output_directory, scope)) {
+RunResults::RunResults(const std::string& output_directory, std::shared_ptr<const StageView> stage,
+                       UnitScope scope)
+    : output_directory_(output_directory),
+      stage_(std::move(stage)),
+      reader_(stage_ ? std::make_unique<ResultReader>(stage_->reader)
+                     : OpenResultReader(output_directory, scope)) {
   const JobRecord& job = *state().job;
-  TypePtr job_type = ParseType(job.result_type);
+  if (!stage_ && scope != UnitScope::kAll && AreStudyAttributes(job.attributes)) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        output_directory + " has a study, which this command reads only with --stage and its table.bin");
+  }
+  TypePtr job_type = stage_ ? MakeResultType(stage_->job.definition) : ParseType(job.result_type);
   if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
     job_type = ParseType(state().types.at(reader_->ReadResult(state().saved_units.front()).type_id));
-  const bool is_table_run = AreTableJobAttributes(job.attributes);
+  const bool is_table_run = stage_ || AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
     const TypePtr type = ParseType(description);
     // A later revision of a program may declare other units.
     if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
       layouts_.emplace(type_id, type);
   }
+  if (stage_) RemoveOtherStagesLayouts();
   is_self_describing_ = is_table_run || job.attributes == python::kJobAttributes;
   if (is_self_describing_) UniteLayouts();
   if (!is_self_describing_ || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
   job_layout_ = is_self_describing_ ? &layouts_.begin()->second : &layouts_.at(job_type->id());
-  if (is_table_run) {
+  if (stage_) {
+    table_job_ = stage_->job;
+  } else if (is_table_run) {
     if (std::optional<StoredTable> table = LoadLoggedTable(output_directory, job.attributes))
       table_job_ = std::move(table->job);
     if (!table_job_) {
@@ -109,6 +122,32 @@ RunResults::RunResults(const std::string& output_directory, UnitScope scope)
       site_names_.push_back(site.name);
     }
   }
+}
+
+void RunResults::RemoveOtherStagesLayouts() {
+  const TypePtr declared_type = MakeResultType(stage_->job.definition);
+  std::erase_if(layouts_, [&](const auto& entry) {
+    return std::ranges::any_of(declared_type->fields(), [&](const Field& field) {
+      return std::ranges::count(entry.second.type()->fields(), field.name, &Field::name) == 0;
+    });
+  });
+  // Another stage may have fields of the same names. Only the results tell them apart.
+  if (layouts_.size() > 1 || state().saved_units.empty()) RemoveUnusedLayouts(state().saved_units);
+}
+
+RangeSet RunResults::ListUnitsWithoutResult() const {
+  RangeSet units = state().failed_units;
+  if (stage_) units.Insert(stage_->skipped_units);
+  if (stage_) units.Insert(stage_->blocked_units);
+  return units;
+}
+
+UnitStatus RunResults::GetUnitStatus(uint64_t unit_id) const {
+  if (state().failed_units.Contains(unit_id)) return UnitStatus::kFailed;
+  if (!stage_) return UnitStatus::kSaved;
+  if (stage_->provisional_units.Contains(unit_id)) return UnitStatus::kProvisional;
+  if (stage_->skipped_units.Contains(unit_id)) return UnitStatus::kSkipped;
+  return stage_->blocked_units.Contains(unit_id) ? UnitStatus::kBlocked : UnitStatus::kSaved;
 }
 
 std::vector<uint64_t> RunResults::RemoveUnusedLayouts(const RangeSet& saved_units) {

@@ -13,18 +13,44 @@ namespace metacomm {
 // Prints a warning if `state` has outcomes that a queued `metacomm retry` will discard.
 void WarnOfPendingRetry(const std::string& output_directory, const LogState& state);
 
+// Throws kInvalidArgument if the directory has no ensemble.
+std::unique_ptr<ResultReader> OpenResultReader(const std::string& output_directory, UnitScope scope);
+
+// The values are those of a NetCDF export. Only a study has the last three.
+enum class UnitStatus : int8_t { kSaved, kFailed, kSkipped, kBlocked, kProvisional };
+constexpr std::array<std::string_view, 5> kUnitStatusNames = {"saved", "failed", "skipped", "blocked",
+                                                              "provisional"};
+
+// One stage of a study as a table run, whose unit ids are the stage's rows.
+struct StageView {
+  std::string name;
+  TableJob job;
+  ResultReader reader;
+  RangeSet skipped_units, blocked_units;
+  RangeSet provisional_units;  // Among the saved and the skipped ones.
+};
+
 // A snapshot of an output directory: the log, the table of a table run, and the names of the sites.
 // The const methods are thread-safe.
 class RunResults {
  public:
-  // Throws kInvalidArgument if the directory has no ensemble.
-  explicit RunResults(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
+  // Both throw kInvalidArgument if the directory has no ensemble. A study needs a `stage`, except with kAll,
+  // which gives the units of its log.
+  explicit RunResults(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit)
+      : RunResults(output_directory, nullptr, scope) {}
+  RunResults(const std::string& output_directory, std::shared_ptr<const StageView> stage,
+             UnitScope scope = UnitScope::kBelowLimit);
 
   const std::string& output_directory() const { return output_directory_; }
   ResultReader& reader() { return *reader_; }
   const LogState& state() const { return reader_->state(); }
   uint64_t unit_count() const { return state().job->unit_count; }
-  // Null unless this is a table run. Otherwise it has a row for each unit.
+  const std::shared_ptr<const StageView>& stage() const { return stage_; }
+  // Returns the units that have ended without a result: the failed, skipped and blocked ones.
+  RangeSet ListUnitsWithoutResult() const;
+  // For a unit that is saved, or one of those.
+  UnitStatus GetUnitStatus(uint64_t unit_id) const;
+  // Null unless this is a table run or a stage. Otherwise it has a row for each unit.
   const TableJob* table_job() const { return table_job_ ? &*table_job_ : nullptr; }
   // The rows of metacomm.map, or null. They are read at the first call.
   const python::CallRows* GetCallRows() const;
@@ -55,11 +81,13 @@ class RunResults {
   std::string GetSiteName(SiteIndex site) const;
 
  private:
+  void RemoveOtherStagesLayouts();
   void UniteLayouts();
   // Returns the ids of the remaining layouts, in the order of their first results.
   std::vector<uint64_t> RemoveUnusedLayouts(const RangeSet& saved_units);
 
   std::string output_directory_;
+  std::shared_ptr<const StageView> stage_;
   std::unique_ptr<ResultReader> reader_;
   std::optional<TableJob> table_job_;
   std::map<uint64_t, ResultLayout> layouts_;

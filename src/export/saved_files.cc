@@ -16,7 +16,8 @@ SavedFiles::SavedFiles(const TableJob& job, const std::vector<std::string>& fiel
   if (!job.definition.discards_standard_output) files.emplace(kStandardOutputField, kStandardOutputField);
   for (const OutputDeclaration& output : ParseOutputDeclarations(job.definition.outputs)) {
     const bool is_standard_output = output.file == OutputDeclaration::kStandardOutputFile;
-    if (output.kind == OutputKind::kFile) files[output.name] = is_standard_output ? output.name : output.file;
+    if (output.kind == OutputKind::kFile && !output.name.starts_with(kKeptFilePrefix))
+      files[output.name] = is_standard_output ? output.name : output.file;
   }
   for (const std::string& name : field_names) {
     if (files.contains(name)) continue;

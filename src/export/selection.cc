@@ -137,8 +137,14 @@ RangeSet RankUnits(RunResults& results, const RangeSet& units, const UnitFilter&
 
 RangeSet SelectUnits(RunResults& results, const UnitFilter& filter) {
   RangeSet units;
-  if (filter.status != "failed") units = results.state().saved_units;
-  if (filter.status != "saved") units.Insert(results.state().failed_units);
+  if (filter.status.empty() || filter.status == "saved") units = results.state().saved_units;
+  if (filter.status.empty()) units.Insert(results.ListUnitsWithoutResult());
+  if (filter.status == "failed") units = results.state().failed_units;
+  if (const auto& stage = results.stage()) {
+    if (filter.status == "skipped") units = stage->skipped_units.Subtract(stage->provisional_units);
+    if (filter.status == "blocked") units = stage->blocked_units;
+    if (filter.status == "provisional") units = stage->provisional_units;
+  }
   if (!filter.unit_list.empty())
     units = units.Intersect(ParseUnitList(filter.unit_list, results.unit_count()));
   for (const std::string& condition : filter.conditions)
@@ -159,7 +165,7 @@ std::vector<size_t> SelectVariables(const RunResults& results, const std::vector
   std::vector<std::string_view> available_names;
   const std::optional<size_t> digest_index = FindExecutableDigestVariable(results);
   for (size_t index = 0; index < variables.size(); ++index) {
-    if (index == digest_index ||
+    if (index == digest_index || (results.stage() && variables[index].name.starts_with(kKeptFilePrefix)) ||
         (variables[index].IsCoordinate() && std::ranges::count(field_names, variables[index].name) == 0))
       continue;
     const std::string_view name = available_names.emplace_back(variables[index].name);

@@ -8,7 +8,7 @@ namespace metacomm {
 
 struct UnitFilter {
   std::string unit_list;                // Such as "0-99,250"; empty for all units.
-  std::string status;                   // "saved", "failed", or empty for both.
+  std::string status;                   // One of kUnitStatusNames, or empty for all.
   std::vector<std::string> conditions;  // Such as "nse>=0.6"; a result field or a table column.
   // Keeps the units with the highest or lowest values of `ranking_field`, if it is not empty.
   std::string ranking_field;
@@ -16,7 +16,8 @@ struct UnitFilter {
   uint64_t lowest_count = 0;
 };
 
-// Returns units that have an outcome. A condition on a result field excludes failed units.
+// Returns units that have ended. A condition on a result field excludes those without a result. The status
+// "saved" includes provisional results, since commands use it to select what they can read.
 RangeSet SelectUnits(RunResults& results, const UnitFilter& filter);
 
 // Of the units that the filter's unit_list allows. A unit without a result might have passed the conditions.

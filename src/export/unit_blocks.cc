@@ -79,21 +79,35 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                         .site = failure.site,
                         .host = failure.host,
                         .revision = results.state().generations.GetUnitRevision(unit_id),
-                        .cost = {.attempt_count = failure.attempt_count}});
+                        .cost = {.attempt_count = failure.attempt_count},
+                        .status = UnitStatus::kFailed});
   });
   const auto get_row_size = [job = results.table_job()](uint64_t unit_id) {
     return job ? job->members.GetPackedRow(unit_id).size() +
                      job->members.column_names().size() * sizeof(std::string_view)
                : 0;
   };
-  const auto append_failures_before = [&](uint64_t unit_id) {
-    for (; !failures.empty() && failures.front().unit_id < unit_id; failures.pop_front()) {
-      const uint64_t size = results.job_layout().type()->size() + get_row_size(failures.front().unit_id);
-      pipeline.AppendOutcome(std::move(failures.front()), size);
+  std::vector<uint64_t> empty_units;  // Without a result.
+  units.Intersect(results.ListUnitsWithoutResult()).ForEach([&](uint64_t unit_id) {
+    empty_units.push_back(unit_id);
+  });
+  auto next_empty_unit = empty_units.begin();
+  const auto append_empty_units_before = [&](uint64_t unit_id) {
+    for (; next_empty_unit != empty_units.end() && *next_empty_unit < unit_id; ++next_empty_unit) {
+      UnitOutcome outcome{.unit_id = *next_empty_unit,
+                          .revision = results.state().generations.GetRevision(),
+                          .cost = {.attempt_count = 0},
+                          .status = results.GetUnitStatus(*next_empty_unit)};
+      if (outcome.status == UnitStatus::kFailed) {
+        outcome = std::move(failures.front());
+        failures.pop_front();
+      }
+      pipeline.AppendOutcome(std::move(outcome),
+                             results.job_layout().type()->size() + get_row_size(*next_empty_unit));
     }
   };
   results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
-    append_failures_before(unit_id);
+    append_empty_units_before(unit_id);
     // A copy, because a small slice would retain the reader's whole buffer.
     const ByteView bytes = result.bytes;
     pipeline.AppendOutcome({.unit_id = unit_id,
@@ -103,10 +117,11 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                             .host = result.host,
                             .rank = result.rank,
                             .revision = results.state().generations.GetUnitRevision(unit_id),
-                            .cost = result.cost},
+                            .cost = result.cost,
+                            .status = results.GetUnitStatus(unit_id)},
                            bytes.size() + get_row_size(unit_id));
   });
-  append_failures_before(UINT64_MAX);
+  append_empty_units_before(UINT64_MAX);
   pipeline.Finish();
 }
 

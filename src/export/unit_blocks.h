@@ -10,13 +10,13 @@ namespace metacomm {
 
 // What an export writes.
 struct ExportContents {
-  RangeSet units;                        // Each has an outcome.
+  RangeSet units;                        // Each has an outcome, or is skipped or blocked.
   std::vector<size_t> variable_indices;  // Into job_layout().variables().
 };
 
 struct UnitOutcome {
   uint64_t unit_id = 0;
-  const ResultLayout* layout = nullptr;  // Null for a failed unit.
+  const ResultLayout* layout = nullptr;  // Null for a unit without a result.
   Bytes result;
   std::string failure_message;  // Its first line.
   std::string site;
@@ -24,6 +24,7 @@ struct UnitOutcome {
   Rank rank = kMasterRank;  // kMasterRank for a failed unit.
   uint32_t revision = 1;
   ResultCost cost;  // Of a failed unit, only the attempt count.
+  UnitStatus status = UnitStatus::kSaved;
 };
 
 struct UnitBlock {

@@ -32,8 +32,11 @@ class NetcdfExporter {
     const bool has_failures = !contents_.units.Intersect(results_.state().failed_units).empty();
     for (NetcdfVariable& variable : DescribeOutcomeVariables(has_failures))
       DefineVariable(std::move(variable), {});
-    constexpr int8_t kStatusValues[] = {0, 1};
-    file_.SetAttribute(variables_[1].id, "flag_values", NC_BYTE, std::size(kStatusValues), kStatusValues);
+    constexpr int8_t kStatusValues[] = {0, 1, 2, 3, 4};
+    const auto status_names =
+        std::span(kUnitStatusNames).first(results_.stage() ? kUnitStatusNames.size() : 2);
+    file_.SetText(variables_[1].id, "flag_meanings", fmt::to_string(fmt::join(status_names, " ")));
+    file_.SetAttribute(variables_[1].id, "flag_values", NC_BYTE, status_names.size(), kStatusValues);
     // Dimensions and coordinates come first, so that they keep their names.
     const std::vector<VariablePlan> plans = PlanResultVariables();
     if (const MemberTable* members = results_.GetMembers()) DefineParameters(*members);
@@ -54,11 +57,10 @@ class NetcdfExporter {
   }
 
   std::vector<DeferredVariable> DeferUnits() {
-    const bool has_failures = !contents_.units.Intersect(results_.state().failed_units).empty();
     std::vector<DeferredVariable> deferred;
     for (DefinedVariable& variable : variables_) {
       if (variable.rows == Rows::kConstant) continue;
-      variable.has_fill_values = has_failures || variable.description.is_ragged;
+      variable.has_fill_values = HasUnitsWithoutResult() || variable.description.is_ragged;
       const bool is_masked = DeclareMissingValue(variable);
       deferred.push_back({variable.id, std::move(variable.description), is_masked});
     }
@@ -115,6 +117,10 @@ class NetcdfExporter {
     std::vector<size_t> shape;
   };
 
+  bool HasUnitsWithoutResult() const {
+    return !contents_.units.Subtract(results_.state().saved_units).empty();
+  }
+
   void WriteGlobalAttributes() {
     const auto set_attribute = [&](const char* name, const std::string& text) {
       file_.SetText(NC_GLOBAL, name, EscapeUnprintable(text));
@@ -131,6 +137,7 @@ class NetcdfExporter {
     set_count("unit_count", results_.unit_count());
     set_count("saved_count", state.saved_units.size());
     set_count("failed_count", state.failed_units.size());
+    if (results_.stage()) set_attribute("stage", results_.stage()->name);
     if (const TableJob* job = results_.table_job()) {
       set_attribute("table_path", job->table_path);
       set_attribute("table_sha256", job->table_sha256);
@@ -271,7 +278,7 @@ class NetcdfExporter {
     const ResultVariable& variable = results_.job_layout().variables()[plan.variable_index];
     const bool has_padding = plan.survey.total_length < plan.survey.maximum_length * contents_.units.size();
     return plan.rows == Rows::kPerUnit && !variable.is_text && variable.c_type != CType::kByte &&
-           (has_padding || !contents_.units.Intersect(results_.state().failed_units).empty()) &&
+           (has_padding || HasUnitsWithoutResult()) &&
            HasDefaultFillValue(results_, contents_.units, plan.variable_index);
   }
 

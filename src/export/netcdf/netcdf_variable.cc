@@ -312,7 +312,7 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
           [](const UnitOutcome& outcome, Parts) { return static_cast<int64_t>(outcome.unit_id); }),
       DescribeScalarVariable(
           "status", NC_BYTE, "outcome of the unit",
-          [](const UnitOutcome& outcome, Parts) { return int8_t{outcome.layout == nullptr}; }),
+          [](const UnitOutcome& outcome, Parts) { return static_cast<int8_t>(outcome.status); }),
       DescribeScalarVariable(
           "site", NC_STRING, "site that ran the unit",
           [](const UnitOutcome& outcome, Parts) { return EscapeUnprintable(outcome.site); }),
@@ -325,7 +325,6 @@ std::vector<NetcdfVariable> DescribeOutcomeVariables(bool has_failures) {
                              [](const UnitOutcome& outcome, Parts) { return outcome.revision; })};
   variables[0].attributes.insert(variables[0].attributes.end(),
                                  {{"standard_name", "realization"}, {"units", "1"}});
-  variables[1].attributes.emplace_back("flag_meanings", "saved failed");
   StoreAsCharacters(variables[2]);
   StoreAsCharacters(variables[3]);
   if (has_failures) {

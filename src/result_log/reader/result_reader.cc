@@ -177,16 +177,42 @@ ResultReader::ResultReader(FileSystem& file_system, const std::string& log_direc
           LogDirectory(file_system, log_directory), scope == UnitScope::kBelowLimit))) {}
 
 ResultReader::ResultReader(const ResultReader& other)
-    : implementation_(std::make_unique<Implementation>(other.implementation_->view())) {}
+    : implementation_(std::make_unique<Implementation>(other.implementation_->view())),
+      renumbering_(other.renumbering_) {}
 
 ResultReader::~ResultReader() = default;
 
+void ResultReader::RenumberUnits(std::vector<uint64_t> unit_ids, const RangeSet& withdrawn_units) {
+  METACOMM_CHECK(!renumbering_);
+  const auto renumber = [&](RangeSet& units) {
+    RangeSet indices;
+    for (uint64_t index = 0; index < unit_ids.size() && !units.empty(); ++index) {
+      if (unit_ids[index] != kNoUnitId && units.Contains(unit_ids[index])) indices.Insert(index);
+    }
+    units = std::move(indices);
+  };
+  LogState renumbered = state();
+  RangeSet rewritten_units = renumbered.ListPendingRewrites();
+  for (RangeSet* units : {&renumbered.saved_units, &renumbered.failed_units, &rewritten_units})
+    renumber(*units);
+  renumbered.generations.VisitOutcomes(renumber);
+  renumbered.contexts.VisitResults(renumber);
+  renumbered.attempts.clear();
+  rewritten_units.ForEach([&](uint64_t index) { renumbered.attempts[index].loss_count = 1; });
+  renumbered.job.value().unit_count = unit_ids.size();
+  renumbered.withdrawn_units = withdrawn_units;
+  renumbering_ = std::make_shared<Renumbering>(Renumbering{std::move(unit_ids), std::move(renumbered)});
+}
+
 void ResultReader::Refresh() {
+  renumbering_.reset();
   implementation_ = std::make_unique<Implementation>(std::make_shared<LogView>(
       implementation_->view()->directory(), implementation_->view()->applies_limit()));
 }
 
-const LogState& ResultReader::state() const { return implementation_->view()->state(); }
+const LogState& ResultReader::state() const {
+  return renumbering_ ? renumbering_->state : implementation_->view()->state();
+}
 
 const LogDirectory& ResultReader::directory() const { return implementation_->view()->directory(); }
 
@@ -203,11 +229,32 @@ UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
   if (!state().failed_units.Contains(unit_id)) {
     throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no recorded failure", unit_id));
   }
-  return implementation_->ReadFailure(unit_id, implementation_->view()->GetIndex().FindFailure(unit_id));
+  const uint64_t logged_id = renumbering_ ? renumbering_->unit_ids[unit_id] : unit_id;
+  UnitFailure failure =
+      implementation_->ReadFailure(logged_id, implementation_->view()->GetIndex().FindFailure(logged_id));
+  failure.unit_id = unit_id;
+  return failure;
 }
 
 void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
-  implementation_->ScanResults(units, visit_result);
+  if (!renumbering_) return implementation_->ScanResults(units, visit_result);
+  // Units whose order is that of the log are read in one scan.
+  RangeSet logged_units;
+  std::vector<uint64_t> indices;
+  const auto scan_units = [&] {
+    size_t count = 0;
+    implementation_->ScanResults(
+        logged_units, [&](uint64_t, const StoredResult& result) { visit_result(indices[count++], result); });
+    logged_units = {};
+    indices.clear();
+  };
+  units.Intersect(state().saved_units).ForEach([&](uint64_t index) {
+    const uint64_t logged_id = renumbering_->unit_ids[index];
+    if (!indices.empty() && logged_id < logged_units.back()) scan_units();
+    logged_units.Insert(logged_id);
+    indices.push_back(index);
+  });
+  if (!indices.empty()) scan_units();
 }
 
 }  // namespace metacomm

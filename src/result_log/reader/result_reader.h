@@ -38,8 +38,13 @@ class ResultReader {
   ResultReader& operator=(const ResultReader&) = delete;
   ~ResultReader();
 
-  // Extends the view to what is saved now.
+  // Extends the view to what is saved now, and ends a renumbering.
   void Refresh();
+
+  // From now on, the job seems to have one unit for each of `unit_ids`, with the outcome of that unit of the
+  // log, or none for kNoUnitId. `withdrawn_units` have the new numbers.
+  static constexpr uint64_t kNoUnitId = UINT64_MAX;
+  void RenumberUnits(std::vector<uint64_t> unit_ids, const RangeSet& withdrawn_units);
 
   // The job record, the types, and the saved and failed units.
   const LogState& state() const;
@@ -54,7 +59,13 @@ class ResultReader {
 
  private:
   class Implementation;
+  struct Renumbering {
+    std::vector<uint64_t> unit_ids;
+    LogState state;
+  };
+
   std::unique_ptr<Implementation> implementation_;
+  std::shared_ptr<const Renumbering> renumbering_;  // Optional.
 };
 
 }  // namespace metacomm

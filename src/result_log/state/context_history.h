@@ -74,6 +74,11 @@ class ContextHistory {
   // A new revision keeps only the failed contexts that still have results.
   void ApplyGeneration(const RangeSet& discarded_units, bool is_new_revision);
 
+  // Passes Context::units of each context to `visit`, which may renumber them.
+  void VisitResults(const auto& visit) {
+    for (auto& [id, context] : contexts_) visit(context.units);
+  }
+
   const Context* FindContext(uint32_t id) const;
   // Whether the context computed a batch of `generation` before it failed.
   bool IsStale(uint32_t context_id, uint64_t generation) const;

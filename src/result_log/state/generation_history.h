@@ -53,6 +53,11 @@ class GenerationHistory {
   // Returns those of `units` for which GetUnitRevision returns `revision`.
   RangeSet SelectUnitsOfRevision(RangeSet units, uint32_t revision) const;
 
+  // Passes the outcomes of each earlier revision to `visit`, which may renumber them.
+  void VisitOutcomes(const auto& visit) {
+    for (auto& [revision, units] : outcomes_by_revision_) visit(units);
+  }
+
   const std::vector<Generation>& generations() const { return generations_; }
 
  private:

@@ -14,8 +14,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::string_view kStudyAttributePrefix = R"({"study_version":1,)";
-
 // Passes the members of a stage that are stored beside its job and its rows.
 void VisitStage(auto& stage, const auto& visit) {
   visit(stage.name, stage.checkpoint, stage.group_column, stage.fields, stage.references, stage.conditions,
@@ -142,10 +140,6 @@ std::string FormatStudyAttributes(const StudyDefinition& study) {
   for (const StageDefinition& stage : study.stages)
     attributes["stages"].push_back(DescribeStage(stage, stage.row_count(), stage.unit_count()));
   return attributes.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
-bool AreStudyAttributes(const std::string& attributes) {
-  return attributes.starts_with(kStudyAttributePrefix);
 }
 
 std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,

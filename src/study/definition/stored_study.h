@@ -16,7 +16,6 @@ StudyDefinition LoadLoggedStudy(const std::string& output_directory, const std::
 
 // The job attributes for the result log: JSON with each stage's name, checksums and number of units.
 std::string FormatStudyAttributes(const StudyDefinition& study);
-bool AreStudyAttributes(const std::string& attributes);
 // Lists the differences that need --accept-changes; appended rows are none. Throws kInvalidArgument for those
 // that need another output directory: other stages or another order of them, and fewer units.
 std::vector<std::string> CompareStudyAttributes(const StudyDefinition& study,

@@ -29,6 +29,15 @@ std::string GetTableJobPath(const std::string& output_directory) {
   return output_directory + "/" + kTableFile;
 }
 
+bool HasTableFilePrefix(const std::string& directory, std::string_view expected_prefix) {
+  const std::string path = GetTableJobPath(directory);
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  std::string prefix(expected_prefix.size(), '\0');
+  std::ifstream(path).read(prefix.data(), static_cast<std::streamsize>(prefix.size()));
+  return prefix == expected_prefix;
+}
+
 // Passes the members of a MemberDefinition or CommandFiles that METACOMM_FIELDS omits to `visit`.
 template <typename T>
 void VisitMetadata(T& value, const auto& visit) {
@@ -246,14 +255,10 @@ void StoreStudyJobs(const StoredJobs& stored, const std::string& output_director
 }
 
 bool HasTableJob(const std::string& directory) {
-  const std::string path = GetTableJobPath(directory);
-  std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error)) return false;
-  const std::string_view expected_prefix = kSignature.substr(0, kSignature.rfind(' '));
-  std::string prefix(expected_prefix.size(), '\0');
-  std::ifstream(path).read(prefix.data(), static_cast<std::streamsize>(prefix.size()));
-  return prefix == expected_prefix;
+  return HasTableFilePrefix(directory, kSignature.substr(0, kSignature.rfind(' ')));
 }
+
+bool HasStoredStudy(const std::string& directory) { return HasTableFilePrefix(directory, kStudySignature); }
 
 std::optional<TableJob> LoadTableJob(const std::string& output_directory) {
   std::optional<StoredJobs> stored = LoadTableJobs(output_directory);
@@ -291,6 +296,10 @@ std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row
 }
 
 bool AreTableJobAttributes(const std::string& attributes) { return attributes.starts_with(kAttributePrefix); }
+
+bool AreStudyAttributes(const std::string& attributes) {
+  return attributes.starts_with(R"({"study_version":1,)");
+}
 
 AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");

@@ -156,6 +156,7 @@ T DeserializeWithMetadata(const SharedBytes& bytes);
 void StoreTableJob(const TableJob& job, const std::string& output_directory);
 // Whether `directory` has a table.bin of any version. A model may have a file of that name too.
 bool HasTableJob(const std::string& directory);
+bool HasStoredStudy(const std::string& directory);
 // Returns nullopt if the file does not exist, or has a study. Throws kCorruption if it is damaged or of a
 // later version.
 std::optional<TableJob> LoadTableJob(const std::string& output_directory);
@@ -175,6 +176,7 @@ std::optional<StoredJobs> LoadTableJobs(const std::string& output_directory);
 // With `row_count`, those of the job before the later rows were appended.
 std::string FormatJobAttributes(const TableJob& job, std::optional<uint64_t> row_count = std::nullopt);
 bool AreTableJobAttributes(const std::string& attributes);
+bool AreStudyAttributes(const std::string& attributes);
 
 struct AttributeComparison {
   uint64_t stored_row_count = 0;
