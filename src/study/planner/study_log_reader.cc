@@ -5,7 +5,7 @@
 namespace metacomm {
 
 StudyLogReader::StudyLogReader(LogDirectory directory, StudyPlanner& planner)
-    : directory_(std::move(directory)), planner_(planner), costs_(planner.graph().stage_count()) {}
+    : directory_(std::move(directory)), planner_(planner), layouts_(planner.graph().stage_count()), costs_(layouts_.size()) {}
 
 void StudyLogReader::ReplayLog(const LogState& state) {
   while (const std::optional<LogEntry> entry = scanner_.ReadEntry(state.end_position)) {
@@ -64,10 +64,7 @@ template <typename Function>
 void StudyLogReader::HandleResult(uint64_t unit_id, const LogEntry& entry, Duration duration,
                                   Function&& read_bytes) {
   if (unit_id >= planner_.unit_count()) return;
-  if (unit_id >= positions_.size()) {
-    positions_.resize(unit_id + 1);
-    layout_indices_.resize(unit_id + 1);
-  }
+  if (unit_id >= positions_.size()) positions_.resize(unit_id + 1);
   positions_[unit_id] = entry.record.position;
   const std::optional<MemberId> member = planner_.FindMember(unit_id);
   if (!member) {
@@ -79,14 +76,11 @@ void StudyLogReader::HandleResult(uint64_t unit_id, const LogEntry& entry, Durat
   if (!planner_.GetOpenUnits(member->stage_index).Contains(unit_id)) return;
   ++costs_[member->stage_index].result_count;
   costs_[member->stage_index].total_seconds += ToSeconds(duration);
-  BlobLayout layout;
+  BlobLayout& layout = layouts_[member->stage_index];
   ResultFacts facts = ReadResultFacts(
       planner_.graph(), *member, GetType(entry.batch->type_id),
       NeedsResultBytes(planner_.graph(), member->stage_index) ? read_bytes() : ByteView(), layout);
   facts.site = entry.batch->site;
-  const auto known_layout = std::ranges::find(layouts_, layout);
-  layout_indices_[unit_id] = known_layout - layouts_.begin();
-  if (known_layout == layouts_.end()) layouts_.push_back(std::move(layout));
   planner_.HandleResult(unit_id, facts);
 }
 
@@ -103,20 +97,16 @@ StudyLogReader::ResultLocation StudyLogReader::LocateResult(uint64_t unit_id) co
           position()};
 }
 
-std::optional<uint32_t> StudyLogReader::FindBlobField(uint64_t unit_id, uint32_t blob_index) const {
-  const BlobLayout& layout = layouts_[unit_id < layout_indices_.size() ? layout_indices_[unit_id] : 0];
-  const auto field = layout.find(blob_index);
-  return field == layout.end() ? std::nullopt : std::optional(field->second);
+std::optional<uint32_t> StudyLogReader::FindBlobField(uint32_t stage_index, uint32_t blob_index) const {
+  const auto field = layouts_[stage_index].find(blob_index);
+  return field == layouts_[stage_index].end() ? std::nullopt : std::optional(field->second);
 }
 
 void StudyLogReader::AddBlobReleases(const FieldReleases& fields, BlobReleases& releases) const {
   for (const auto& [field, units] : fields) {
-    units.Intersect({0, layout_indices_.size()})
-        .ForEach([&, released_index = field.field_index](uint64_t unit_id) {
-          for (const auto& [blob_index, field_index] : layouts_[layout_indices_[unit_id]]) {
-            if (field_index == released_index) releases[blob_index].Insert(unit_id);
-          }
-        });
+    for (const auto& [blob_index, field_index] : layouts_.at(field.stage_index)) {
+      if (field_index == field.field_index) releases[blob_index].Insert(units);
+    }
   }
 }
 

@@ -37,8 +37,8 @@ class StudyLogReader {
 
   // For a unit whose result has been read.
   ResultLocation LocateResult(uint64_t unit_id) const;
-  // Returns the index in StageDefinition::fields of the field to which a blob of a member belongs.
-  std::optional<uint32_t> FindBlobField(uint64_t unit_id, uint32_t blob_index) const;
+  // Returns the index in StageDefinition::fields of the field to which a blob of the stage belongs.
+  std::optional<uint32_t> FindBlobField(uint32_t stage_index, uint32_t blob_index) const;
   void AddBlobReleases(const FieldReleases& fields, BlobReleases& releases) const;
   // These two are of ReplayLog.
   BlobReleases TakeLoggedReleases() { return std::exchange(logged_releases_, {}); }
@@ -62,8 +62,7 @@ class StudyLogReader {
   std::map<uint64_t, TypePtr> types_;
   std::deque<uint64_t> positions_;                                // By unit id.
   std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;  // Likewise, of the large results.
-  std::vector<BlobLayout> layouts_ = {{}};
-  std::deque<uint16_t> layout_indices_;  // By unit id.
+  std::vector<BlobLayout> layouts_;  // By stage.
   std::vector<StageCost> costs_;
   BlobReleases logged_releases_;
   RangeSet discarded_units_;

@@ -1,0 +1,129 @@
+#include "study/master/planner_driver.h"
+
+#include "datatype/conversion.h"
+#include "study/folds/study_folds.h"
+
+namespace metacomm {
+
+PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext& context)
+    : study_(study),
+      planner_(graph_, {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
+      log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
+      input_builder_(study, context.output_directory) {}
+
+void PlannerDriver::UpdateSites(PlannerStepInput& input) {
+  std::erase_if(lost_sites_, [&](SiteIndex site) { return !input.overdue_sites.contains(site); });
+  const auto set_sites = [&] {
+    for (const SiteIndex site : lost_sites_) input.sites[site].contact = PlannerSite::Contact::kLost;
+    planner_.SetSites(input.sites, input.stranded_units);
+  };
+  set_sites();
+  if (lost_sites_ == input.overdue_sites || planner_.CountRunnableUnits(input.slot_count) == input.slot_count)
+    return;
+  lost_sites_ = input.overdue_sites;
+  set_sites();
+}
+
+PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
+  const std::scoped_lock lock(mutex_);
+  if (input.stored_state) log_reader_.ReplayLog(*input.stored_state);
+  log_reader_.FollowLog(input.commit_position);
+  planner_.UpdateStates();
+  for (const BlobId& blob : input.lost_blobs) {
+    const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
+    if (const auto field_index = member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0)
+      planner_.HandleLostField(blob.unit_id, *field_index);
+  }
+  UpdateSites(input);
+  planner_.DeferUnits(input.unstarted_units);
+
+  PlannerStepOutput output{planner_.PlanUnits(input.now)};
+  RangeSet opened_units(output.plan.first_unit_id, planner_.unit_count());
+  if (input.stored_state) {
+    output.plan.withdrawn_units.Insert(log_reader_.discarded_units());
+    output.releases = log_reader_.TakeLoggedReleases();
+    opened_units.Insert(planner_.summaries().open_units());
+    for (uint32_t index = 0; index < graph_.stage_count(); ++index)
+      opened_units.Insert(planner_.GetOpenUnits(index));
+  }
+  ClassifyUnits(opened_units, output.classes);
+  for (; named_unit_count_ < planner_.unit_count(); ++named_unit_count_)
+    output.new_members.push_back(planner_.FindMember(named_unit_count_));
+  log_reader_.AddBlobReleases(output.plan.record.releases, output.releases);
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index)
+    output.full_sites.push_back(planner_.ListFullSites(index));
+  output.is_finished = planner_.IsFinished();
+  if (!output.is_finished) output.stop_reason = planner_.GetStopReason();
+  output.progress =
+      progress_meter_.Measure(planner_, log_reader_, output.is_finished || !output.stop_reason.empty());
+  return output;
+}
+
+PlannerDriver::ResultLocations PlannerDriver::LocateInputs(MemberId member) const {
+  ResultLocations locations{planner_.members().ListPassingRows(member)};
+  for (const StageReference& reference : graph_.GetStage(member.stage_index).references) {
+    if (!reference.field) continue;
+    for (const uint32_t row_index : locations.row_indices) {
+      const MemberId source = graph_.GetSource({member.stage_index, row_index}, reference.field->stage_index);
+      const MemberTracker::Member& state = planner_.members().GetMember(source);
+      if (state.state == MemberState::kCommitted && !locations.upstream_results.contains(source))
+        locations.upstream_results[source] = log_reader_.LocateResult(state.unit_id);
+    }
+  }
+  return locations;
+}
+
+UnitClass PlannerDriver::ComputeDeclaredClass(MemberId /*member*/) { return {}; }
+
+void PlannerDriver::ClassifyUnits(const RangeSet& units, UnitClasses& classes) {
+  units.ForEach([&](uint64_t unit_id) {
+    const std::optional<MemberId> member = planner_.FindMember(unit_id);
+    // A fold releases data, and is short.
+    UnitClass unit_class = member ? ComputeDeclaredClass(*member) : UnitClass{.priority = INT32_MAX};
+    unit_class.rank = member ? graph_.GetNode(member->stage_index).rank : graph_.GetFoldRank();
+    unit_class.preferred_site = planner_.FindPreferredSite(unit_id);
+    classes[unit_class].Insert(unit_id);
+  });
+}
+
+UpstreamResult PlannerDriver::ReadResult(const StudyLogReader::ResultLocation& location) {
+  auto [type_id, bytes] = input_result_reader_.ReadResult(location);
+  const std::scoped_lock lock(mutex_);
+  return {log_reader_.GetType(type_id), std::move(bytes)};
+}
+
+void PlannerDriver::MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output) {
+  const auto read_plan = [&](uint64_t fold_unit_id) {
+    const std::scoped_lock plan_lock(mutex_);
+    return planner_.summaries().folds().at(fold_unit_id).plan;
+  };
+  const auto locate_result = [&](uint64_t input_unit_id) {
+    const std::scoped_lock location_lock(mutex_);
+    return log_reader_.LocateResult(input_unit_id);
+  };
+  lock.unlock();
+  const auto read_result = [&](uint64_t input_unit_id) { return ReadResult(locate_result(input_unit_id)); };
+  PackFoldInput(BuildFoldInput(study_, read_plan(unit_id), read_result, read_plan), output);
+}
+
+void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
+  std::unique_lock lock(mutex_);
+  if (!planner_.CanRunUnit(unit_id)) return PackVariableArray(0, {}, output);
+  const std::optional<MemberId> member = planner_.FindMember(unit_id);
+  if (!member) return MakeFoldInput(unit_id, lock, output);
+  const ResultLocations locations = LocateInputs(*member);
+  lock.unlock();
+  const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
+    const auto location = locations.upstream_results.find({stage_index, static_cast<uint32_t>(index)});
+    if (location == locations.upstream_results.end()) return std::nullopt;
+    return ReadResult(location->second);
+  };
+  PackStageInput(input_builder_.BuildInput(member->stage_index, member->index, locations.row_indices, read_upstream),
+                 output);
+}
+
+std::string PlannerDriver::GetWithholdingReason(ByteView input) {
+  return input.size() > kArrayLengthSize ? "" : "the study has replaced this unit or one of its inputs";
+}
+
+}  // namespace metacomm

@@ -1,0 +1,81 @@
+// Runs a StudyPlanner on the master's log, and makes the inputs of its units.
+#pragma once
+
+#include <mutex>
+
+#include "ensemble/protocol/unit_class.h"
+#include "store/blob_reference.h"
+#include "study/master/stage_progress.h"
+
+namespace metacomm {
+
+// What has happened at the master since the previous step.
+struct PlannerStepInput {
+  std::shared_ptr<const LogState> stored_state;  // Only in the first step: the state at the master's start.
+  uint64_t commit_position = 0;
+  TimePoint now;
+  std::vector<PlannerSite> sites;
+  std::set<SiteIndex> overdue_sites;  // Silent for reissue_timeout.
+  uint64_t slot_count = 0;            // The units that the reachable sites run, and their idle workers.
+  RangeSet stranded_units;            // See StudyPlanner::SetSites.
+  RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
+  std::vector<BlobId> lost_blobs;
+};
+
+struct PlannerStepOutput {
+  StudyPlan plan;
+  UnitClasses classes;  // Of the added units, and in the first step of all open ones.
+  // The members of the units that earlier steps have not named, up to the last added one.
+  std::vector<std::optional<MemberId>> new_members;
+  BlobReleases releases;
+  std::vector<std::set<SiteIndex>> full_sites;  // By stage.
+  std::vector<StageProgress> progress;          // Empty if it is not due.
+  bool is_finished = false;
+  std::string stop_reason;
+};
+
+// RunStep is for one thread, and the methods for inputs are for another one.
+class PlannerDriver {
+ public:
+  // The arguments must outlive this object.
+  PlannerDriver(const StudyDefinition& study, const ProcessContext& context);
+
+  PlannerStepOutput RunStep(PlannerStepInput input);
+
+  // As in EnsembleDefinition. The input of a unit that is withdrawn, or whose data is gone, is withheld.
+  void MakeInput(uint64_t unit_id, Bytes& output);
+  static std::string GetWithholdingReason(ByteView input);
+
+  const StudyGraph& graph() const { return graph_; }
+
+ private:
+  // Where the upstream results of one unit are. It stays valid while the planner goes on.
+  struct ResultLocations {
+    std::vector<uint32_t> row_indices;
+    std::map<MemberId, StudyLogReader::ResultLocation> upstream_results;
+  };
+
+  void UpdateSites(PlannerStepInput& input);
+  ResultLocations LocateInputs(MemberId member) const;
+  UnitClass ComputeDeclaredClass(MemberId member);
+  void ClassifyUnits(const RangeSet& units, UnitClasses& classes);
+  UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
+  void MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output);
+
+  const StudyDefinition& study_;
+  const StudyGraph graph_{study_};
+
+  std::mutex mutex_;
+  StudyPlanner planner_;
+  StudyLogReader log_reader_;
+  std::set<SiteIndex> lost_sites_;
+  uint64_t named_unit_count_ = 0;
+  ProgressMeter progress_meter_;
+  LocatedResultReader class_result_reader_{log_reader_.directory()};
+
+  // ---- Of the thread that makes inputs. ----
+  StageInputBuilder input_builder_;
+  LocatedResultReader input_result_reader_{log_reader_.directory()};
+};
+
+}  // namespace metacomm

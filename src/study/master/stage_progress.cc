@@ -1,0 +1,150 @@
+#include "study/master/stage_progress.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "study/planner/provisional_members.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+// The search for provisional members takes at most one part in this many of the planner's time.
+constexpr int kSearchTimeRatio = 20;
+
+std::string DescribeStageWait(const StudyPlanner& planner, uint32_t stage_index) {
+  const MemberTracker& members = planner.members();
+  std::vector<std::string> causes;
+  if (members.CountMembers(stage_index, MemberState::kWaiting) > 0) {
+    for (const uint32_t index : planner.graph().GetNode(stage_index).upstream_stages) {
+      if (members.CountMembers(index, MemberState::kWaiting) + members.CountMembers(index, MemberState::kReady) > 0)
+        causes.push_back("stage " + planner.graph().GetStage(index).name);
+    }
+  }
+  if (planner.LacksSpace(stage_index) && planner.data().EstimateResultSize(stage_index))
+    causes.emplace_back("room in the stores");
+  if (planner.LacksData(stage_index)) causes.emplace_back("data that is out of reach or being computed again");
+  return fmt::to_string(fmt::join(causes, ", "));
+}
+
+// Of the members that wait, the same share is expected to run as of those that are decided.
+double EstimateRemainingCount(const StageStatus& stage) {
+  const uint64_t decided_count = stage.row_count - stage.waiting_count;
+  const double share = static_cast<double>(decided_count - stage.skipped_count - stage.blocked_count + 1) /
+                       static_cast<double>(decided_count + 1);
+  return static_cast<double>(stage.ready_count) + share * static_cast<double>(stage.waiting_count);
+}
+
+// A stage ends after the stages that it reads. Those that read it row by row run first, so they end with it.
+std::vector<bool> ListPrecedingStages(const StudyGraph& graph, uint32_t stage_index) {
+  std::vector<bool> is_preceding(graph.stage_count());
+  is_preceding[stage_index] = true;
+  for (uint32_t index = stage_index; index < graph.stage_count(); ++index) {
+    for (const ReaderLink& link : graph.GetNode(index).readers) {
+      const bool runs_first = graph.GetNode(link.reader_stage_index).rank > graph.GetNode(index).rank;
+      if (is_preceding[index] && runs_first) is_preceding[link.reader_stage_index] = true;
+    }
+  }
+  for (uint32_t index = graph.stage_count(); index-- > 0;) {
+    for (const uint32_t upstream_index : graph.GetNode(index).upstream_stages)
+      is_preceding[upstream_index] = is_preceding[upstream_index] || is_preceding[index];
+  }
+  return is_preceding;
+}
+
+std::optional<double> EstimateStageSeconds(const StudyGraph& graph, const std::vector<StageProgress>& progress,
+                                           const std::vector<bool>& is_included, double concurrency) {
+  double work_seconds = 0;
+  std::vector<double> path_seconds(graph.stage_count());
+  for (uint32_t index = 0; index < graph.stage_count(); ++index) {
+    const double count = is_included[index] ? EstimateRemainingCount(progress[index].status) : 0;
+    if (count == 0) continue;
+    if (!progress[index].mean_seconds) return std::nullopt;
+    work_seconds += count * *progress[index].mean_seconds;
+    for (const uint32_t upstream_index : graph.GetNode(index).upstream_stages)
+      path_seconds[index] = std::max(path_seconds[index], path_seconds[upstream_index]);
+    path_seconds[index] += *progress[index].mean_seconds;
+  }
+  return std::max(work_seconds / concurrency, std::ranges::max(path_seconds));
+}
+
+}  // namespace
+
+std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner, const StudyLogReader& log_reader,
+                                                  bool is_final) {
+  const TimePoint start_time = GetMonotonicTime();
+  if (!is_final && start_time < next_time_) return {};
+  next_time_ = start_time + kProgressInterval;
+  const StudyGraph& graph = planner.graph();
+  const MemberTracker& members = planner.members();
+  if (is_final || start_time >= next_search_time_) {
+    const std::vector<std::vector<bool>> is_provisional = FindProvisionalMembers(planner);
+    saved_counts_.assign(graph.stage_count(), 0);
+    for (uint32_t stage_index = 0; stage_index < graph.stage_count(); ++stage_index) {
+      for (uint32_t index = 0; index < is_provisional[stage_index].size(); ++index) {
+        if (!is_provisional[stage_index][index] &&
+            members.GetMember({stage_index, index}).state == MemberState::kCommitted)
+          ++saved_counts_[stage_index];
+      }
+    }
+    next_search_time_ = start_time + kSearchTimeRatio * (GetMonotonicTime() - start_time);
+  }
+  std::vector<StageProgress> progress(graph.stage_count());
+  std::vector<bool> may_be_provisional(graph.stage_count());
+  for (uint32_t index = 0; index < graph.stage_count(); ++index) {
+    const StageNode& node = graph.GetNode(index);
+    may_be_provisional[index] = node.has_temporary_field ||
+                                std::ranges::any_of(node.upstream_stages, [&](uint32_t upstream_index) -> bool {
+                                  return may_be_provisional[upstream_index];
+                                });
+    const auto count_members = [&](MemberState state) { return members.CountMembers(index, state); };
+    const uint64_t committed_count = count_members(MemberState::kCommitted);
+    const uint64_t saved_count =
+        may_be_provisional[index] ? std::min(saved_counts_[index], committed_count) : committed_count;
+    StageStatus& status = progress[index].status;
+    status = {.name = graph.GetStage(index).name,
+              .row_count = graph.GetStage(index).unit_count(),
+              .waiting_count = count_members(MemberState::kWaiting),
+              .ready_count = count_members(MemberState::kReady),
+              .provisional_count = committed_count - saved_count,
+              .saved_count = saved_count,
+              .failed_count = count_members(MemberState::kFailed),
+              .skipped_count = count_members(MemberState::kSkipped),
+              .blocked_count = count_members(MemberState::kBlocked),
+              .waits_for = DescribeStageWait(planner, index)};
+    for (const uint32_t field_index : node.stored_fields)
+      status.stored_bytes += planner.data().GetFieldSize({index, field_index});
+    if (const StudyLogReader::StageCost& cost = log_reader.GetStageCost(index); cost.result_count > 0)
+      progress[index].mean_seconds = cost.total_seconds / static_cast<double>(cost.result_count);
+  }
+  return progress;
+}
+
+void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>& progress,
+                      const std::vector<uint64_t>& running_counts, JobStatus& status) {
+  uint64_t worker_count = 0, unstarted_count = 0;
+  for (const SiteStatus& site : status.sites) worker_count += site.worker_count;
+  status.unit_count = status.saved_count = status.failed_count = 0;
+  for (size_t index = 0; index < progress.size(); ++index) {
+    StageStatus& stage = status.stages.emplace_back(progress[index].status);
+    stage.running_count = std::min(running_counts[index], stage.ready_count);
+    stage.ready_count -= stage.running_count;
+    stage.mean_seconds = progress[index].mean_seconds;
+    unstarted_count += stage.ready_count;
+    status.unit_count += stage.row_count - stage.skipped_count - stage.blocked_count;
+    status.saved_count += stage.saved_count + stage.provisional_count;
+    status.failed_count += stage.failed_count;
+  }
+  // While rows are queued, the number that run shows how many fit.
+  const auto concurrency = static_cast<double>(
+      std::max<uint64_t>(unstarted_count > 0 && status.running_count > 0 ? status.running_count : worker_count, 1));
+  for (uint32_t index = 0; index < progress.size(); ++index) {
+    status.stages[index].eta_seconds =
+        EstimateRemainingCount(progress[index].status) == 0
+            ? 0
+            : EstimateStageSeconds(graph, progress, ListPrecedingStages(graph, index), concurrency);
+  }
+  status.eta_seconds = EstimateStageSeconds(graph, progress, std::vector(progress.size(), true), concurrency);
+}
+
+}  // namespace metacomm

@@ -1,0 +1,215 @@
+#include "study/master/study_source.h"
+
+#include "ensemble/master/run_stopped.h"
+#include "store/master_store.h"
+
+namespace metacomm {
+namespace {
+
+// A commit starts a step at once. This covers the sites' changes, and the folds' delays.
+constexpr Duration kStepInterval = 100ms;
+constexpr Duration kDeferralInterval = 1s;
+constexpr MemberId kFoldMember{UINT32_MAX, 0};
+
+}  // namespace
+
+StudyFileStamp ReadStudyFileStamp(const std::string& output_directory) {
+  std::error_code error;
+  return std::filesystem::last_write_time(std::filesystem::path(output_directory) / "table.bin", error);
+}
+
+StudySource::StudySource(UnitSourceMaster master, PlannerDriver& driver, StudyFileStamp stamp)
+    : master_(std::move(master)),
+      driver_(driver),
+      stamp_(stamp),
+      stored_state_(std::make_shared<LogState>(master_.log.state())),
+      contact_times_(master_.context.job.sites.size(), master_.loop.GetTime()),
+      stage_units_(graph_.stage_count()) {
+  master_.store.ReleaseUnits(stored_state_->withdrawn_units, std::nullopt);
+  master_.store.SetLossHandler([this](const BlobReference& reference) {
+    lost_blobs_.push_back(reference.id);
+    StartStep();
+  });
+  master_.loop.StartPeriodicTimer(kStepInterval, [this] { StartStep(); });
+}
+
+void StudySource::CheckStudyFile() {
+  const uint64_t row_count = master_.log.state().steering.appended_row_count;
+  if (std::exchange(appended_row_count_, row_count) != row_count &&
+      ReadStudyFileStamp(master_.context.output_directory) != stamp_)
+    throw RestartRequired("rows were appended to the study");
+}
+
+void StudySource::HandleCommit() {
+  const uint64_t position = master_.log.commit_point().position;
+  for (; !pending_openings_.empty() && pending_openings_.front().sequence <= position;
+       pending_openings_.pop_front())
+    master_.open_units(open_unit_count_ = pending_openings_.front().unit_count);
+  if (position > step_position_) StartStep();
+}
+
+bool StudySource::IsClosed() const {
+  // The job may not end before the planner has seen a discard.
+  if (is_closed_ && master_.log.state().discard_position >= step_position_)
+    throw RestartRequired("outcomes were discarded as the study ended");
+  return is_closed_;
+}
+
+void StudySource::DescribeSites(PlannerStepInput& input) {
+  const JobDescription& job = master_.context.job;
+  const LogState& state = master_.log.state();
+  const std::vector<SiteRecord>& records = master_.node.scheduler().sites();
+  bool has_silent_site = false;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const SiteRecord& record = records[index];
+    const bool is_connected = record.contact == SiteContact::kConnected;
+    const bool is_lost = record.is_retired || state.steering.IsSiteAbandoned(index);
+    const uint64_t worker_count = std::max<uint64_t>(record.max_worker_count, job.sites[index].worker_count);
+    input.sites.push_back({is_lost        ? PlannerSite::Contact::kLost
+                           : is_connected ? PlannerSite::Contact::kReachable
+                                          : PlannerSite::Contact::kSilent,
+                           state.steering.IsSiteDraining(index) ? 0 : worker_count,
+                           master_.store.GetUsage(index).capacity});
+    if (is_connected) {
+      contact_times_[index] = input.now;
+      input.slot_count += record.load.running_count + record.load.idle_count;
+    } else {
+      if (!is_lost && input.now - contact_times_[index] >= job.reissue_timeout)
+        input.overdue_sites.insert(index);
+      input.stranded_units.Insert(record.leases.units());
+      has_silent_site |= !is_lost;
+    }
+  }
+  if (has_silent_site && input.now >= next_deferral_time_) {
+    next_deferral_time_ = input.now + kDeferralInterval;
+    input.unstarted_units = RangeSet(0, open_unit_count_).Subtract(input.stranded_units);
+  }
+  for (const SiteRecord& record : records) {
+    if (record.contact != SiteContact::kConnected) continue;
+    if (!input.stranded_units.empty()) input.stranded_units.Erase(record.leases.units());
+    if (!input.unstarted_units.empty()) input.unstarted_units.Erase(record.leases[LeaseState::kStarted]);
+  }
+}
+
+void StudySource::StartStep() {
+  CheckStudyFile();
+  const uint64_t position = master_.log.commit_point().position;
+  if (is_closed_ || (stored_state_ && (!master_.log.IsVerified() || position < stored_state_->end_position)))
+    return;
+  needs_step_ = is_step_running_;
+  if (std::exchange(is_step_running_, true)) return;
+  PlannerStepInput input{.stored_state = std::exchange(stored_state_, nullptr),
+                         .commit_position = step_position_ = position,
+                         .now = master_.loop.GetTime(),
+                         .lost_blobs = std::exchange(lost_blobs_, {})};
+  DescribeSites(input);
+  thread_.Submit([this, input = std::move(input)]() mutable {
+    try {
+      auto output = std::make_shared<PlannerStepOutput>(driver_.RunStep(std::move(input)));
+      master_.loop.Post([this, output] { FinishStep(std::move(*output)); });
+    } catch (const std::exception&) {
+      master_.loop.Post([error = std::current_exception()] { std::rethrow_exception(error); });
+    }
+  });
+}
+
+void StudySource::ApplyPlan(PlannerStepOutput& output) {
+  const StudyPlan& plan = output.plan;
+  const uint64_t unit_count = plan.first_unit_id + plan.record.units.size();
+  METACOMM_CHECK(plan.first_unit_id == master_.log.state().job.value().unit_count);
+  if (!plan.withdrawn_units.empty()) master_.node.WithdrawUnits(plan.withdrawn_units);
+  if (!plan.record.units.empty() || !plan.record.releases.empty()) {
+    master_.log.AppendAddition(
+        {AdditionKind::kIndependent, plan.first_unit_id, unit_count, Serialize(plan.record)});
+  }
+  if (!plan.withdrawn_units.empty()) master_.store.ReleaseUnits(plan.withdrawn_units, std::nullopt);
+  for (const auto& [blob_index, units] : output.releases) master_.store.ReleaseUnits(units, blob_index);
+  for (const std::optional<MemberId>& member : output.new_members) {
+    if (member) stage_units_[member->stage_index].Insert(members_.size());
+    members_.push_back(member.value_or(kFoldMember));
+  }
+  if (!output.new_members.empty()) {
+    pending_openings_.push_back(
+        {plan.empty() ? step_position_ : master_.log.state().end_position, unit_count});
+  }
+}
+
+UnitClass StudySource::RestrictClass(UnitClass unit_class) const {
+  if (unit_class.rank == graph_.GetFoldRank()) {
+    if (unit_class.preferred_site && has_workers_[*unit_class.preferred_site])
+      unit_class.allowed_sites = {*unit_class.preferred_site};
+    return unit_class;
+  }
+  uint32_t stage_index = 0;
+  while (graph_.GetNode(stage_index).rank != unit_class.rank) ++stage_index;
+  if (full_sites_[stage_index].empty()) return unit_class;
+  const LeaseScheduler& scheduler = master_.node.scheduler();
+  std::set<uint16_t> sites;
+  for (size_t site = 0; site < has_workers_.size(); ++site) {
+    if (has_workers_[site] && scheduler.sites()[site].contact == SiteContact::kConnected &&
+        !full_sites_[stage_index].contains(site) && scheduler.classes().FitsSite(unit_class, site))
+      sites.insert(site);
+  }
+  // Without such a site, the budget of all stores decides.
+  unit_class.allowed_sites = std::move(sites);
+  if (unit_class.preferred_site && !unit_class.IsAllowedAt(*unit_class.preferred_site))
+    unit_class.preferred_site.reset();
+  return unit_class;
+}
+
+void StudySource::UpdateClasses(const PlannerStepOutput& output) {
+  const LogState& state = master_.log.state();
+  LeaseScheduler& scheduler = master_.node.scheduler();
+  std::vector<bool> has_workers;
+  for (const SiteRecord& site : scheduler.sites())
+    has_workers.push_back(site.contact == SiteContact::kConnected && site.load.usable_count > 0);
+  bool have_sites_changed = std::exchange(has_workers_, has_workers) != has_workers;
+  have_sites_changed |= std::exchange(full_sites_, output.full_sites) != output.full_sites;
+  if (have_sites_changed || classes_.range_count() > 2 * pruned_range_count_ + 1024) {
+    for (const RangeSet* units : {&state.saved_units, &state.failed_units, &state.withdrawn_units}) {
+      classes_.Erase(classes_.units().Intersect(*units));
+      for (RangeSet& stage_units : stage_units_) stage_units.Erase(*units);
+    }
+    pruned_range_count_ = classes_.range_count();
+  }
+  classes_.SetClasses(output.classes);
+  for (const auto& [unit_class, units] : have_sites_changed ? classes_.classes() : output.classes)
+    scheduler.SetUnitClass(units, RestrictClass(unit_class));
+}
+
+void StudySource::FinishStep(PlannerStepOutput output) {
+  is_step_running_ = false;
+  ApplyPlan(output);
+  UpdateClasses(output);
+  if (!output.progress.empty()) progress_ = std::move(output.progress);
+  const LogState& state = master_.log.state();
+  // Neither a discard nor a retry is on its way to the planner.
+  const bool is_current = output.plan.empty() && state.discard_position < step_position_ &&
+                          state.steering.pending_retries.empty() && lost_blobs_.empty();
+  if (is_current && !output.stop_reason.empty())
+    throw RunStopped(JobState::kFailed, ErrorCode::kSystem, output.stop_reason);
+  is_closed_ = is_current && output.is_finished && master_.log.commit_point().position >= state.addition_position;
+  // The scheduler learns of the changes.
+  master_.open_units(open_unit_count_);
+  if (output.plan.has_more_work || needs_step_) StartStep();
+  HandleCommit();
+}
+
+void StudySource::AmendStatus(JobStatus& status) const {
+  for (RunningUnitStatus& unit : status.running_units) {
+    const MemberId member = unit.unit_id < members_.size() ? members_[unit.unit_id] : kFoldMember;
+    unit.stage = member == kFoldMember ? "(summary)" : graph_.GetStage(member.stage_index).name;
+    if (member != kFoldMember) unit.unit_id = member.index;
+  }
+  if (progress_.empty()) return;
+  std::vector<uint64_t> running_counts(stage_units_.size());
+  for (const SiteRecord& site : master_.node.scheduler().sites()) {
+    for (size_t index = 0; index < stage_units_.size(); ++index)
+      running_counts[index] += site.leases[LeaseState::kStarted].Intersect(stage_units_[index]).size();
+  }
+  AddStudyProgress(graph_, progress_, running_counts, status);
+}
+
+void StudySource::WriteFinalFiles() const {}
+
+}  // namespace metacomm

@@ -1,0 +1,68 @@
+// Carries out the planner's decisions in the master. The planner runs on a thread of its own, so that neither a
+// large study nor the reading of the log delays the progress thread.
+#pragma once
+
+#include "base/system/task_thread.h"
+#include "ensemble/master/unit_source.h"
+#include "study/master/planner_driver.h"
+
+namespace metacomm {
+
+// Changes when the stored study is replaced.
+using StudyFileStamp = std::filesystem::file_time_type;
+StudyFileStamp ReadStudyFileStamp(const std::string& output_directory);
+
+class StudySource final : public UnitSource {
+ public:
+  // `driver` must outlive this object. `stamp` was read before its study.
+  StudySource(UnitSourceMaster master, PlannerDriver& driver, StudyFileStamp stamp);
+
+  void HandleCommit() override;
+  bool IsClosed() const override;
+  bool AllowsFailures() const override { return graph_.study().allows_failures; }
+  void AmendStatus(JobStatus& status) const override;
+  void WriteFinalFiles() const override;
+
+ private:
+  struct PendingOpening {
+    uint64_t sequence = 0;
+    uint64_t unit_count = 0;
+  };
+
+  void CheckStudyFile();
+  void StartStep();
+  void DescribeSites(PlannerStepInput& input);
+  void FinishStep(PlannerStepOutput output);
+  void ApplyPlan(PlannerStepOutput& output);
+  // Returns the class without the sites whose stores are full. A fold stays at its site.
+  UnitClass RestrictClass(UnitClass unit_class) const;
+  void UpdateClasses(const PlannerStepOutput& output);
+
+  const UnitSourceMaster master_;
+  PlannerDriver& driver_;
+  const StudyGraph& graph_ = driver_.graph();
+  const StudyFileStamp stamp_;
+  std::shared_ptr<const LogState> stored_state_;  // Until the first step.
+  uint64_t appended_row_count_ = 0;
+
+  bool is_step_running_ = false, needs_step_ = false;
+  uint64_t step_position_ = 0;  // The commit position of the latest step.
+  std::vector<BlobId> lost_blobs_;
+  TimePoint next_deferral_time_;
+  std::vector<TimePoint> contact_times_;  // By site: when it was last seen connected.
+  std::deque<PendingOpening> pending_openings_;
+  uint64_t open_unit_count_ = 0;
+
+  UnitClassIndex classes_;  // Before RestrictClass. It may have units that have ended.
+  size_t pruned_range_count_ = 0;
+  std::vector<std::set<SiteIndex>> full_sites_;  // By stage.
+  std::vector<bool> has_workers_;                // By site.
+
+  std::deque<MemberId> members_;       // By unit id.
+  std::vector<RangeSet> stage_units_;  // By stage, likewise pruned.
+  std::vector<StageProgress> progress_;
+  bool is_closed_ = false;
+  TaskThread thread_;
+};
+
+}  // namespace metacomm
