@@ -132,7 +132,21 @@ struct RunningUnitStatus {
   uint64_t unit_id = 0;
   std::string site, host;
   double age_seconds = 0;
-  METACOMM_JSON_FIELDS(RunningUnitStatus, unit_id, site, host, age_seconds)
+  std::string stage;  // In a study. The unit id is then a row of it.
+  METACOMM_JSON_FIELDS(RunningUnitStatus, unit_id, site, host, age_seconds, stage)
+};
+
+struct StageStatus {
+  std::string name;
+  uint64_t row_count = 0;  // The sum of the other counts.
+  uint64_t waiting_count = 0, ready_count = 0, running_count = 0, provisional_count = 0, saved_count = 0;
+  uint64_t failed_count = 0, skipped_count = 0, blocked_count = 0;
+  uint64_t stored_bytes = 0;  // Of its fields in the sites' stores, without copies.
+  std::string waits_for;
+  std::optional<double> mean_seconds, eta_seconds;
+  METACOMM_JSON_FIELDS(StageStatus, name, row_count, waiting_count, ready_count, running_count,
+                       provisional_count, saved_count, failed_count, skipped_count, blocked_count,
+                       stored_bytes, waits_for, mean_seconds, eta_seconds)
 };
 
 // A worker that gets only probes, because it fails units that others do not.
@@ -185,6 +199,7 @@ struct JobStatus {
   std::vector<std::string> result_warnings;         // Completeness::ListResultWarnings.
   std::map<std::string, std::string> failed_sites;  // By name: how one of its contexts has failed its check.
   std::vector<SiteStatus> sites;
+  std::vector<StageStatus> stages;  // Of a study.
   std::vector<RunningUnitStatus> running_units;  // Oldest first.
   std::string previous_master_host;              // Of the master before this one.
   // Conditions that need attention but do not stop the job, one sentence each.
@@ -212,7 +227,7 @@ struct JobStatus {
                        quarantined_hosts, quarantined_workers,
                        revision, rejected_workers, result_warnings, failed_sites,
                        sites,
-                       running_units,
+                       running_units, stages,
                        previous_master_host, warnings, disk_warning, is_current,
                        mode, exit_status, started_at, ended_at, output_directory, master_site, excluded_hosts,
                        takeover,

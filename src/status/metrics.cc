@@ -65,6 +65,19 @@ void AddJobMetrics(const JobStatus& status, MetricWriter& writer) {
                    "Hosts that get no units because of repeated failures.");
 }
 
+void AddStageMetrics(const std::vector<StageStatus>& stages, MetricWriter& writer) {
+  if (stages.empty()) return;
+  writer.BeginMetric("stage_rows", "Rows of a study's stage in each state.");
+  for (const StageStatus& stage : stages) {
+    const Json counts = stage;
+    for (const std::string state :
+         {"waiting", "ready", "running", "provisional", "saved", "failed", "skipped", "blocked"})
+      writer.AddSample(counts[state + "_count"], FormatLabel("stage", stage.name) + "," + FormatLabel("state", state));
+  }
+  writer.BeginMetric("stage_eta_seconds", "Predicted time until the stage ends.");
+  for (const StageStatus& stage : stages) writer.AddSample(stage.eta_seconds, FormatLabel("stage", stage.name));
+}
+
 void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) {
   const auto add_metric = [&](std::string_view name, auto get_value, const char* help) {
     writer.BeginMetric(name, help);
@@ -122,6 +135,7 @@ void AddLinkMetrics(const std::vector<LinkStatus>& links, MetricWriter& writer) 
 std::string FormatMetrics(const JobStatus& status) {
   MetricWriter writer;
   AddJobMetrics(status, writer);
+  AddStageMetrics(status.stages, writer);
   AddSiteMetrics(status.sites, writer);
   AddLinkMetrics(status.links, writer);
   return writer.text();

@@ -31,8 +31,8 @@ std::string DescribeSite(const SiteStatus& site, const JobStatus& status) {
     return fmt::format("{} results wait at site {} for their link or the log", site.backlog_count, site.name);
   const auto unit = std::ranges::find(status.running_units, site.name, &RunningUnitStatus::site);
   if (unit != status.running_units.end()) {
-    return fmt::format("the oldest attempt at site {}, of unit {} on host {}, has run for {}", site.name,
-                       unit->unit_id, unit->host, FormatDuration(FromSeconds(unit->age_seconds)));
+    return fmt::format("the oldest attempt at site {}, of {} {} on host {}, has run for {}", site.name,
+                       unit->stage.empty() ? "unit" : unit->stage + " row", unit->unit_id, unit->host, FormatDuration(FromSeconds(unit->age_seconds)));
   }
   if (site.worker_count == 0) return fmt::format("site {} has no worker", site.name);
   if (site.queued_count > 0) return fmt::format("the workers of site {} start none of its units", site.name);
@@ -74,6 +74,10 @@ void StallDetector::UpdateState(JobStatus& status, TimePoint now) {
   if (!status.running_units.empty())
     longest_attempt_seconds_ = std::max(longest_attempt_seconds_, status.running_units.front().age_seconds);
   if (unit_seconds == 0) unit_seconds = longest_attempt_seconds_;
+  for (const StageStatus& stage : status.stages) {
+    if (stage.running_count > 0)
+      unit_seconds = std::max(unit_seconds, stage.mean_seconds.value_or(longest_attempt_seconds_));
+  }
   const Duration computing_timeout = std::max(minimum_timeout_, FromSeconds(kUnitTimeFactor * unit_seconds));
   if (status.state != JobState::kRunning ||
       (idle_time_ < minimum_timeout_ && computing_time_ < computing_timeout))

@@ -67,6 +67,28 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
   return text + notes;
 }
 
+std::string FormatStageTable(const JobStatus& status) {
+  if (status.stages.empty()) return "";
+  constexpr std::string_view kRow = "{:<12} {:>8} {:>8} {:>8} {:>11} {:>8} {:>7} {:>8} {:>8} {:>10}\n";
+  std::string text = fmt::format(kRow, "stage", "waiting", "ready", "running", "provisional", "saved",
+                                 "failed", "skipped", "blocked", "ETA");
+  std::string notes;
+  const bool has_ended = HasEnded(status.state);
+  for (const StageStatus& stage : status.stages) {
+    const uint64_t running_count = has_ended ? 0 : stage.running_count;
+    text += fmt::format(kRow, stage.name, stage.waiting_count,
+                        stage.ready_count + stage.running_count - running_count, running_count,
+                        stage.provisional_count, stage.saved_count, stage.failed_count, stage.skipped_count,
+                        stage.blocked_count,
+                        has_ended || stage.eta_seconds == 0.0 ? "-"
+                        : stage.eta_seconds                   ? FormatSeconds(*stage.eta_seconds)
+                                                              : "unknown");
+    if (!stage.waits_for.empty() && !has_ended)
+      notes += fmt::format("stage {} waits for {}\n", stage.name, stage.waits_for);
+  }
+  return text + notes;
+}
+
 std::string FormatProcessCounts(const std::vector<ProcessStatus>& processes) {
   std::map<std::string, size_t> counts;
   for (const ProcessStatus& process : processes) ++counts[process.role];
@@ -138,6 +160,7 @@ std::string FormatStatusReport(const JobStatus& status) {
                           FormatSeconds(discarded), FormatSeconds(idle));
     }
     if (status.revision > 1) text += fmt::format("revision: {}\n", status.revision);
+    text += FormatStageTable(status);
     text += FormatSiteTable(MarkSitesStoppedIfEnded(status).sites);
   }
   return EscapeTerminalText(text + FormatProcessCounts(status.processes));
@@ -147,7 +170,7 @@ std::string FormatRunningUnits(const JobStatus& status) {
   constexpr std::string_view kRow = "{:>12} {:<12} {:<24} {:>10}\n";
   std::string text = fmt::format(kRow, "unit", "site", "host", "age");
   for (const RunningUnitStatus& unit : status.running_units)
-    text += fmt::format(kRow, unit.unit_id, unit.site, unit.host, FormatSeconds(unit.age_seconds));
+    text += fmt::format(kRow, fmt::format("{}{}{}", unit.stage, unit.stage.empty() ? "" : " ", unit.unit_id), unit.site, unit.host, FormatSeconds(unit.age_seconds));
   return text;
 }
 

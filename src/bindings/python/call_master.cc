@@ -114,6 +114,7 @@ class CallMaster {
       store_.MakeInput(unit_id, input);
       AppendCallFeatures(first_call_.definition, input, features);
     };
+    ensemble.runs_python_calls = true;
     ensemble.make_unit_source = [this](UnitSourceMaster master) {
       return std::make_unique<CallServer>(std::move(master), store_, ComputeCallDigest(first_call_),
                                           idle_timeout_);

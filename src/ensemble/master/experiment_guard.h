@@ -109,7 +109,7 @@ class ExperimentGuard {
   // A Pool's later calls may name any variable, so a restored value could be the wrong one.
   EnvironmentChecker environments_{context_.job, log_.state(),
                                    ensemble_.scan_code ? ensemble_.scan_code : &VariableScan::ScanProcess,
-                                   !ensemble_.make_unit_source};
+                                   !ensemble_.runs_python_calls};
   InputFileGuard files_;
   WorkingDirectoryIndex worker_directories_;
   MasterNode* node_ = nullptr;

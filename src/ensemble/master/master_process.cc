@@ -47,8 +47,7 @@ class MasterProcess : private MasterResources, private MasterCore {
       RunCallbacks();
       ExitIfInputSentinelWasRead();
       // The loop now runs on this thread, so that its errors propagate.
-      for (std::unique_lock lock(loop.mutex()); !(final_state = CheckEnd()) || !store_->FinishCollection();)
-        loop.RunOnce(lock, kStatusInterval);
+      final_state = AwaitEnd();
     } catch (const RestartRequired& restart) {
       ExitIfInputSentinelWasRead();
       StopProgressThread();
@@ -69,6 +68,18 @@ class MasterProcess : private MasterResources, private MasterCore {
   }
 
  private:
+  JobState AwaitEnd() {
+    std::unique_lock lock(loop.mutex());
+    std::optional<JobState> state;
+    while (!(state = CheckEnd()) || !store_->FinishCollection()) loop.RunOnce(lock, kStatusInterval);
+    if (!source_) return *state;
+    std::future<void> writer = std::async(std::launch::async, [this] { source_->WriteFinalFiles(); });
+    while (writer.wait_for(1ms) != std::future_status::ready) loop.RunOnce(lock, 10ms);
+    writer.get();
+    while (!(state = CheckEnd()) || !store_->FinishCollection()) loop.RunOnce(lock, kStatusInterval);
+    return *state;
+  }
+
   bool ExtendsTable(const std::string& stored_attributes) const {
     try {
       return ensemble_.compare_attributes && ensemble_.compare_attributes(stored_attributes).empty();
@@ -100,6 +111,7 @@ class MasterProcess : private MasterResources, private MasterCore {
       source_ =
           ensemble_.make_unit_source({loop, context_, *log_, *node_,
                                       [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }, *store_});
+      status_.amend_status = [this](JobStatus& status) { source_->AmendStatus(status); };
     }
     client_.emplace(loop, context_, ClientRole::kMaster,
                     SiteClient::Callbacks{

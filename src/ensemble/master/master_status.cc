@@ -160,8 +160,10 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
     status.state = JobState::kStalled;
     status.message = std::move(*cause);
   }
+  status.eta_seconds = scheduler.EstimateRemainingSeconds();
+  if (amend_status) amend_status(status);
   stall_detector_.UpdateState(status, now);
-  status.eta_seconds = eta_gate_.FilterEstimate(status, scheduler.EstimateRemainingSeconds());
+  status.eta_seconds = eta_gate_.FilterEstimate(status, status.eta_seconds);
   status.duplicate_count = std::max<int64_t>(duplicate_count, 0);
 }
 

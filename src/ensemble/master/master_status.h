@@ -34,6 +34,7 @@ class MasterStatus {
   uint64_t conversion_refusal_count = 0;
   bool is_disk_full = false;
   const MasterStore* store = nullptr;
+  std::function<void(JobStatus&)> amend_status;  // Optional; see UnitSource.
 
  private:
   // The keys of master_status.json that only the next master reads.

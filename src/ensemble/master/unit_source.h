@@ -6,6 +6,8 @@
 
 namespace metacomm {
 
+struct JobStatus;
+
 struct UnitSourceMaster {
   EventLoop& loop;
   const ProcessContext& context;
@@ -24,6 +26,12 @@ class UnitSource {
   virtual void HandleCommit() = 0;
   // Whether the job ends with the open units. It never becomes false again.
   virtual bool IsClosed() const = 0;
+  // Whether the job is complete although units have failed.
+  virtual bool AllowsFailures() const { return false; }
+  // May replace the counts of units and the estimate.
+  virtual void AmendStatus(JobStatus& /*status*/) const {}
+  // Called on another thread, once every outcome is final and before the job ends.
+  virtual void WriteFinalFiles() const {}
 };
 
 }  // namespace metacomm
