@@ -199,7 +199,7 @@ struct JobStatus {
   std::vector<std::string> result_warnings;         // Completeness::ListResultWarnings.
   std::map<std::string, std::string> failed_sites;  // By name: how one of its contexts has failed its check.
   std::vector<SiteStatus> sites;
-  std::vector<StageStatus> stages;  // Of a study.
+  std::vector<StageStatus> stages;               // Of a study.
   std::vector<RunningUnitStatus> running_units;  // Oldest first.
   std::string previous_master_host;              // Of the master before this one.
   // Conditions that need attention but do not stop the job, one sentence each.

@@ -72,10 +72,12 @@ void AddStageMetrics(const std::vector<StageStatus>& stages, MetricWriter& write
     const Json counts = stage;
     for (const std::string state :
          {"waiting", "ready", "running", "provisional", "saved", "failed", "skipped", "blocked"})
-      writer.AddSample(counts[state + "_count"], FormatLabel("stage", stage.name) + "," + FormatLabel("state", state));
+      writer.AddSample(counts[state + "_count"],
+                       FormatLabel("stage", stage.name) + "," + FormatLabel("state", state));
   }
   writer.BeginMetric("stage_eta_seconds", "Predicted time until the stage ends.");
-  for (const StageStatus& stage : stages) writer.AddSample(stage.eta_seconds, FormatLabel("stage", stage.name));
+  for (const StageStatus& stage : stages)
+    writer.AddSample(stage.eta_seconds, FormatLabel("stage", stage.name));
 }
 
 void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) {

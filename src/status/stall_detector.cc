@@ -32,7 +32,8 @@ std::string DescribeSite(const SiteStatus& site, const JobStatus& status) {
   const auto unit = std::ranges::find(status.running_units, site.name, &RunningUnitStatus::site);
   if (unit != status.running_units.end()) {
     return fmt::format("the oldest attempt at site {}, of {} {} on host {}, has run for {}", site.name,
-                       unit->stage.empty() ? "unit" : unit->stage + " row", unit->unit_id, unit->host, FormatDuration(FromSeconds(unit->age_seconds)));
+                       unit->stage.empty() ? "unit" : unit->stage + " row", unit->unit_id, unit->host,
+                       FormatDuration(FromSeconds(unit->age_seconds)));
   }
   if (site.worker_count == 0) return fmt::format("site {} has no worker", site.name);
   if (site.queued_count > 0) return fmt::format("the workers of site {} start none of its units", site.name);

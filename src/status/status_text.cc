@@ -170,7 +170,8 @@ std::string FormatRunningUnits(const JobStatus& status) {
   constexpr std::string_view kRow = "{:>12} {:<12} {:<24} {:>10}\n";
   std::string text = fmt::format(kRow, "unit", "site", "host", "age");
   for (const RunningUnitStatus& unit : status.running_units)
-    text += fmt::format(kRow, fmt::format("{}{}{}", unit.stage, unit.stage.empty() ? "" : " ", unit.unit_id), unit.site, unit.host, FormatSeconds(unit.age_seconds));
+    text += fmt::format(kRow, fmt::format("{}{}{}", unit.stage, unit.stage.empty() ? "" : " ", unit.unit_id),
+                        unit.site, unit.host, FormatSeconds(unit.age_seconds));
   return text;
 }
 

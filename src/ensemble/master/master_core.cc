@@ -165,7 +165,8 @@ std::optional<JobState> MasterCore::CheckEnd() {
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
   if (!log_->ScrubRecords(*final_position_)) return std::nullopt;
   RefuseDisputedResults(log_->state().contexts);
-  return node_->GetFailedCount() == 0 || (source_ && source_->AllowsFailures()) ? JobState::kComplete : JobState::kFailed;
+  return node_->GetFailedCount() == 0 || (source_ && source_->AllowsFailures()) ? JobState::kComplete
+                                                                                : JobState::kFailed;
 }
 
 void MasterCore::AnnounceEnd(const EnsembleEnd& end) {

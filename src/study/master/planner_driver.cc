@@ -1,13 +1,14 @@
 #include "study/master/planner_driver.h"
 
-#include "datatype/conversion.h"
 #include "study/folds/study_folds.h"
+#include "table/output/output_declaration.h"
 
 namespace metacomm {
 
 PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext& context)
     : study_(study),
-      planner_(graph_, {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
+      planner_(graph_,
+               {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
       log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
       input_builder_(study, context.output_directory) {}
 
@@ -31,7 +32,8 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   planner_.UpdateStates();
   for (const BlobId& blob : input.lost_blobs) {
     const std::optional<MemberId> member = planner_.FindMember(blob.unit_id);
-    if (const auto field_index = member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0)
+    if (const auto field_index =
+            member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0)
       planner_.HandleLostField(blob.unit_id, *field_index);
   }
   UpdateSites(input);
@@ -118,8 +120,9 @@ void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
     if (location == locations.upstream_results.end()) return std::nullopt;
     return ReadResult(location->second);
   };
-  PackStageInput(input_builder_.BuildInput(member->stage_index, member->index, locations.row_indices, read_upstream),
-                 output);
+  PackStageInput(
+      input_builder_.BuildInput(member->stage_index, member->index, locations.row_indices, read_upstream),
+      output);
 }
 
 std::string PlannerDriver::GetWithholdingReason(ByteView input) {

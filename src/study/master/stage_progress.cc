@@ -17,13 +17,16 @@ std::string DescribeStageWait(const StudyPlanner& planner, uint32_t stage_index)
   std::vector<std::string> causes;
   if (members.CountMembers(stage_index, MemberState::kWaiting) > 0) {
     for (const uint32_t index : planner.graph().GetNode(stage_index).upstream_stages) {
-      if (members.CountMembers(index, MemberState::kWaiting) + members.CountMembers(index, MemberState::kReady) > 0)
+      if (members.CountMembers(index, MemberState::kWaiting) +
+              members.CountMembers(index, MemberState::kReady) >
+          0)
         causes.push_back("stage " + planner.graph().GetStage(index).name);
     }
   }
   if (planner.LacksSpace(stage_index) && planner.data().EstimateResultSize(stage_index))
     causes.emplace_back("room in the stores");
-  if (planner.LacksData(stage_index)) causes.emplace_back("data that is out of reach or being computed again");
+  if (planner.LacksData(stage_index))
+    causes.emplace_back("data that is out of reach or being computed again");
   return fmt::to_string(fmt::join(causes, ", "));
 }
 
@@ -52,7 +55,8 @@ std::vector<bool> ListPrecedingStages(const StudyGraph& graph, uint32_t stage_in
   return is_preceding;
 }
 
-std::optional<double> EstimateStageSeconds(const StudyGraph& graph, const std::vector<StageProgress>& progress,
+std::optional<double> EstimateStageSeconds(const StudyGraph& graph,
+                                           const std::vector<StageProgress>& progress,
                                            const std::vector<bool>& is_included, double concurrency) {
   double work_seconds = 0;
   std::vector<double> path_seconds(graph.stage_count());
@@ -70,8 +74,8 @@ std::optional<double> EstimateStageSeconds(const StudyGraph& graph, const std::v
 
 }  // namespace
 
-std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner, const StudyLogReader& log_reader,
-                                                  bool is_final) {
+std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
+                                                  const StudyLogReader& log_reader, bool is_final) {
   const TimePoint start_time = GetMonotonicTime();
   if (!is_final && start_time < next_time_) return {};
   next_time_ = start_time + kProgressInterval;
@@ -93,10 +97,11 @@ std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner, c
   std::vector<bool> may_be_provisional(graph.stage_count());
   for (uint32_t index = 0; index < graph.stage_count(); ++index) {
     const StageNode& node = graph.GetNode(index);
-    may_be_provisional[index] = node.has_temporary_field ||
-                                std::ranges::any_of(node.upstream_stages, [&](uint32_t upstream_index) -> bool {
-                                  return may_be_provisional[upstream_index];
-                                });
+    may_be_provisional[index] =
+        node.has_temporary_field ||
+        std::ranges::any_of(node.upstream_stages, [&](uint32_t upstream_index) -> bool {
+          return may_be_provisional[upstream_index];
+        });
     const auto count_members = [&](MemberState state) { return members.CountMembers(index, state); };
     const uint64_t committed_count = count_members(MemberState::kCommitted);
     const uint64_t saved_count =
@@ -136,8 +141,8 @@ void AddStudyProgress(const StudyGraph& graph, const std::vector<StageProgress>&
     status.failed_count += stage.failed_count;
   }
   // While rows are queued, the number that run shows how many fit.
-  const auto concurrency = static_cast<double>(
-      std::max<uint64_t>(unstarted_count > 0 && status.running_count > 0 ? status.running_count : worker_count, 1));
+  const auto concurrency = static_cast<double>(std::max<uint64_t>(
+      unstarted_count > 0 && status.running_count > 0 ? status.running_count : worker_count, 1));
   for (uint32_t index = 0; index < progress.size(); ++index) {
     status.stages[index].eta_seconds =
         EstimateRemainingCount(progress[index].status) == 0

@@ -188,7 +188,8 @@ void StudySource::FinishStep(PlannerStepOutput output) {
                           state.steering.pending_retries.empty() && lost_blobs_.empty();
   if (is_current && !output.stop_reason.empty())
     throw RunStopped(JobState::kFailed, ErrorCode::kSystem, output.stop_reason);
-  is_closed_ = is_current && output.is_finished && master_.log.commit_point().position >= state.addition_position;
+  is_closed_ =
+      is_current && output.is_finished && master_.log.commit_point().position >= state.addition_position;
   // The scheduler learns of the changes.
   master_.open_units(open_unit_count_);
   if (output.plan.has_more_work || needs_step_) StartStep();

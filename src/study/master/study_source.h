@@ -1,5 +1,5 @@
-// Carries out the planner's decisions in the master. The planner runs on a thread of its own, so that neither a
-// large study nor the reading of the log delays the progress thread.
+// Carries out the planner's decisions in the master. The planner runs on a thread of its own, so that neither
+// a large study nor the reading of the log delays the progress thread.
 #pragma once
 
 #include "base/system/task_thread.h"

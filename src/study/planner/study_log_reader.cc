@@ -5,7 +5,10 @@
 namespace metacomm {
 
 StudyLogReader::StudyLogReader(LogDirectory directory, StudyPlanner& planner)
-    : directory_(std::move(directory)), planner_(planner), layouts_(planner.graph().stage_count()), costs_(layouts_.size()) {}
+    : directory_(std::move(directory)),
+      planner_(planner),
+      layouts_(planner.graph().stage_count()),
+      costs_(layouts_.size()) {}
 
 void StudyLogReader::ReplayLog(const LogState& state) {
   while (const std::optional<LogEntry> entry = scanner_.ReadEntry(state.end_position)) {

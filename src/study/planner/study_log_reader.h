@@ -62,7 +62,7 @@ class StudyLogReader {
   std::map<uint64_t, TypePtr> types_;
   std::deque<uint64_t> positions_;                                // By unit id.
   std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;  // Likewise, of the large results.
-  std::vector<BlobLayout> layouts_;  // By stage.
+  std::vector<BlobLayout> layouts_;                               // By stage.
   std::vector<StageCost> costs_;
   BlobReleases logged_releases_;
   RangeSet discarded_units_;
