@@ -406,12 +406,16 @@ class Results(Mapping[str, Field]):
         missing_as: float | str | None = None,
         weight: str | None = None,
         return_periods: Sequence[float] = (),
+        statistics: Sequence[str] = ("count", "sum", "mean", "standard_deviation", "minimum", "maximum"),
+        largest: Sequence[int] = (),
+        maximum_by: str | None = None,
     ) -> dict[str, numpy.ndarray]:
         """Returns the statistics of `metacomm summarize` for each element of `field`, over the saved units.
 
-        The keys are count, mean, standard_deviation, minimum, maximum, quantile (for each of `quantiles`, in
-        percent), exceedance and exceedance_count (the share and number of the values above each threshold in
-        `exceedance`). The column `weight` adds exceedance_weight, and return_level for `return_periods`.
+        The keys are those of `statistics`, quantile (for each of `quantiles`, in percent), exceedance and
+        exceedance_count (the share and number of the values above each threshold in `exceedance`), and largest
+        for the ranks in `largest`. The column `weight` adds exceedance_weight, and return_level for
+        `return_periods`. With the column `maximum_by`, each group's maximum replaces its members.
 
         Members whose units or coordinates differ are refused, unless `by_position` is true. So is an element
         that is missing in only some members, unless `missing_as` is a number for it, or "omit".
@@ -432,6 +436,9 @@ class Results(Mapping[str, Field]):
             by_position=bool(by_position),
             missing_as="" if missing_as is None else str(missing_as),
             weight=weight or "",
+            statistics=list(statistics),
+            ranks=list(map(operator.index, largest)),
+            maximum_by=maximum_by or "",
             return_periods=list(map(float, return_periods)),
             temporary_directory=str(directory) if os.access(directory, os.W_OK) else tempfile.gettempdir(),
         )

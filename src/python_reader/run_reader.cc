@@ -218,14 +218,16 @@ void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_si
 }
 
 RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {
-  const SummaryOptions options{{.probabilities = ConvertPercentiles(request.at("percentiles")),
+  const SummaryOptions options{{.statistics = ParseStatistics(request.at("statistics")),
                                 .thresholds = request.at("thresholds"),
-                                .temporary_directory = request.at("temporary_directory"),
-                                .thread_count = GetProcessorCount(),
-                                .return_periods = request.at("return_periods")},
-                               request.at("by_position"),
-                               ParseMissingValueRule(request.at("missing_as").get<std::string>()),
-                               request.at("weight")};
+                                .ranks = request.at("ranks"),
+                                .probabilities = ConvertPercentiles(request.at("percentiles")),
+                                .return_periods = request.at("return_periods"),
+                                .missing_as = ParseMissingAs(request.at("missing_as").get<std::string>()),
+                                .weight_column = request.at("weight"),
+                                .group_column = request.at("maximum_by")},
+                               {.temporary_directory = request.at("temporary_directory"), .thread_count = GetProcessorCount()},
+                               request.at("by_position")};
   const RangeSet& saved_units = results_.state().saved_units;
   const RangeSet selected_units = request.at("has_unit_ids") ? units.Intersect(saved_units) : saved_units;
   // The layouts of other units must not shape the summary, and results_ must keep them.
@@ -236,17 +238,19 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
   }
   RunResults& results = selection ? *selection : results_;
   const FieldSummary summary =
-      SummarizeField(results, selected_units, FindNumericVariable(results, request.at("field")), options);
+      SummarizeField(results, {selected_units}, FindNumericVariable(results, request.at("field")), options);
   Reply reply;
   reply.document["warnings"] =
       AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX))
           .ListWarnings();
-  for (const SummaryVariable& variable : summary.ListVariables(options)) {
+  for (const SummaryVariable& variable : summary.maps.variables()) {
     std::vector<uint64_t> shape = summary.shape;
     if (!variable.axis_name.empty()) shape.insert(shape.begin(), variable.axis_values.size());
     reply.document["statistics"].push_back(
-        Json::array({variable.name, variable.counts ? "int64" : "float64", shape}));
-    const auto bytes = variable.counts ? std::as_bytes(*variable.counts) : std::as_bytes(variable.values);
+        Json::array({variable.name, variable.IsCount() ? "int64" : "float64", shape}));
+    std::vector<int64_t> counts;
+    if (variable.IsCount()) counts.assign(variable.values.begin(), variable.values.end());
+    const auto bytes = variable.IsCount() ? std::as_bytes(std::span(counts)) : std::as_bytes(variable.values);
     AppendBytes({reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()}, reply.data);
   }
   return reply;

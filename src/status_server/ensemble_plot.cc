@@ -85,7 +85,7 @@ Json DescribeCoordinate(RunResults& results, const FieldSummary& summary, const 
     const ResultVariable& coordinate = layout.variables()[index];
     const size_t size = coordinate.format.size;
     if (coordinate.is_text || parts[index].size() != 1 ||
-        parts[index][0].size() != summary.statistics.count.size() * size ||
+        parts[index][0].size() != summary.CountElements() * size ||
         coordinate.GetLocalName() !=
             layout.variables()[summary.variable_index].GetAttribute(kDimensionsAttribute))
       continue;
@@ -103,28 +103,28 @@ Json DescribeCoordinate(RunResults& results, const FieldSummary& summary, const 
 }
 
 Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequest& request) {
-  const ElementStatistics& statistics = summary.statistics;
-  const uint64_t length = statistics.count.size();
+  using enum VariableKind;
+  const uint64_t length = summary.CountElements();
   const Axis axis = ChooseAxis(request.columns, length, kMaxPointCount);
-  const auto reduce = [&](const std::vector<double>& values, uint64_t row, Extreme extreme) {
-    return ReduceMatrix(values, length, {row, row + 1}, axis, extreme).front();
+  const auto reduce = [&](VariableKind kind, size_t position, Extreme extreme) {
+    return ReduceMatrix(summary.maps.GetMap(kind, position), length, {}, axis, extreme).front();
   };
   Json quantiles = Json::array();
   for (uint64_t row = 0; row < 5; ++row)
-    quantiles.push_back(reduce(statistics.quantiles, row, row < 2 ? Extreme::kMinimum : Extreme::kMaximum));
+    quantiles.push_back(reduce(kQuantile, row, row < 2 ? Extreme::kMinimum : Extreme::kMaximum));
   return {{"columns", axis.Format()},
           {"coordinate", DescribeCoordinate(results, summary, axis)},
           {"quantiles", quantiles},
-          {"lowest_medians", reduce(statistics.quantiles, 2, Extreme::kMinimum)},
-          {"minimum", reduce(statistics.minimum, 0, Extreme::kMinimum)},
-          {"maximum", reduce(statistics.maximum, 0, Extreme::kMaximum)}};
+          {"lowest_medians", reduce(kQuantile, 2, Extreme::kMinimum)},
+          {"minimum", reduce(kMinimum, 0, Extreme::kMinimum)},
+          {"maximum", reduce(kMaximum, 0, Extreme::kMaximum)}};
 }
 
 Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
   const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
   const uint64_t layer_size = row_count * column_count,
-                 layer_count = summary.statistics.exceedance.size() / layer_size;
-  const auto layer = std::span(summary.statistics.exceedance)
+                 layer_count = summary.CountElements() / layer_size;
+  const auto layer = summary.maps.GetMap(VariableKind::kExceedance)
                          .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
   Axis rows = ChooseAxis(request.rows, row_count, kMaxMapWidth);
   Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
@@ -137,15 +137,18 @@ Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
 }
 
 Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummary& summary,
-                   const MissingValueRule& missing_values, const PlotWindow& window) {
+                   const MissingAs& missing_as, const PlotWindow& window) {
   std::vector<double> values = ReadScalarValues(results, units, summary.variable_index);
-  MissingValueFilter(missing_values, 1).FilterRows(values.data(), std::vector<uint64_t>(values.size(), 1));
+  if (missing_as.kind == MissingAs::Kind::kReplace)
+    std::ranges::replace_if(values, [](double value) { return std::isnan(value); }, missing_as.replacement);
+  std::vector<double> percentiles(summary.maps.CountMaps(VariableKind::kQuantile));
+  for (size_t index = 0; index < percentiles.size(); ++index) percentiles[index] = summary.maps.GetMap(VariableKind::kQuantile, index)[0];
   const Histogram histogram = BuildHistogram(std::move(values), window.begin, window.end);
   return {{"edges", histogram.edges},
           {"counts", histogram.counts},
           {"has_whole_numbers", histogram.has_whole_numbers},
-          {"range", {summary.statistics.minimum[0], summary.statistics.maximum[0]}},
-          {"percentiles", summary.statistics.quantiles}};
+          {"range", {summary.maps.GetMap(VariableKind::kMinimum)[0], summary.maps.GetMap(VariableKind::kMaximum)[0]}},
+          {"percentiles", percentiles}};
 }
 
 // Returns null if no member has an element. Throws kInvalidArgument as SummarizeField does.
@@ -157,20 +160,20 @@ Json PlotField(RunResults& results, const RangeSet& units, size_t variable_index
       !is_grid && (variable.is_ragged
                        ? SurveyVariables(results, {units, {variable_index}}).at(variable_index).maximum_length
                        : variable.GetElementCount()) == 1;
-  SummaryOptions options{.statistics = {.temporary_directory = std::filesystem::temp_directory_path(),
-                                        .thread_count = kPlotThreadCount},
-                         // The caption of a histogram counts the values that it leaves out.
-                         .missing_values = ParseMissingValueRule(
-                             is_histogram && request.missing_as.empty() ? "omit" : request.missing_as)};
-  if (is_grid) options.statistics.thresholds = {request.threshold};
-  if (!is_grid) options.statistics.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
-  const FieldSummary summary = SummarizeField(results, units, variable_index, options);
-  if (summary.statistics.count.empty()) return nullptr;
+  SummaryOptions options{.resources = {.temporary_directory = std::filesystem::temp_directory_path(), .thread_count = kPlotThreadCount}};
+  SummaryDefinition& definition = options.definition;
+  definition.statistics = {Statistic::kMinimum, Statistic::kMaximum};
+  // The caption of a histogram counts the values that it leaves out.
+  definition.missing_as = ParseMissingAs(is_histogram && request.missing_as.empty() ? "omit" : request.missing_as);
+  if (is_grid) definition.thresholds = {request.threshold};
+  if (!is_grid) definition.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
+  const FieldSummary summary = SummarizeField(results, {units}, variable_index, options);
+  if (summary.CountElements() == 0) return nullptr;
   Json plot = {{"units", summary.units},
                {"dimensions", variable.GetAttribute(kDimensionsAttribute)},
                {"member_count", summary.member_count},
                {"layer_count", 1}};
-  plot.update(is_histogram ? PlotHistogram(results, units, summary, options.missing_values, request.columns)
+  plot.update(is_histogram ? PlotHistogram(results, units, summary, definition.missing_as, request.columns)
               : is_grid    ? PlotMap(summary, request)
                            : PlotSeries(results, summary, request));
   return plot;

@@ -36,6 +36,24 @@ Real DrawValue(size_t element, std::mt19937_64& random) {
   }
 }
 
+constexpr MissingAs kOmitMissing{MissingAs::Kind::kOmit};
+
+// The variables of a summary, by position and then by element.
+struct ElementStatistics {
+  explicit ElementStatistics(SummaryMaps summary_maps) : maps(std::move(summary_maps)) {}
+  std::span<const double> GetValues(VariableKind kind) const {
+    const auto variable = std::ranges::find(maps.variables(), kind, &SummaryVariable::kind);
+    return variable == maps.variables().end() ? std::span<double>() : variable->values;
+  }
+
+  using enum VariableKind;
+  SummaryMaps maps;
+  std::span<const double> count = GetValues(kCount), mean = GetValues(kMean),
+      standard_deviation = GetValues(kStandardDeviation), minimum = GetValues(kMinimum), maximum = GetValues(kMaximum),
+      quantiles = GetValues(kQuantile), exceedance = GetValues(kExceedance), exceedance_counts = GetValues(kExceedanceCount),
+      exceedance_weights = GetValues(kExceedanceWeight), return_levels = GetValues(kReturnLevel);
+};
+
 template <typename Real>
 void CompareWithSorting(size_t member_count, size_t memory_limit) {
   SCOPED_TRACE(testing::Message() << member_count << " members, memory_limit " << memory_limit);
@@ -43,12 +61,12 @@ void CompareWithSorting(size_t member_count, size_t memory_limit) {
   std::vector<Real> rows(member_count * kElementCount);
   for (size_t index = 0; index < rows.size(); ++index)
     rows[index] = DrawValue<Real>(index % kElementCount, random);
-  const StatisticsOptions options{{0.95, 0, 0.05, 0.5, 1}, {0.1, 0}, testing::TempDir(), memory_limit, 3};
-  const auto read_members = [&](uint64_t first, uint64_t count, Real* output) {
+  const SummaryDefinition options{.thresholds = {0.1, 0}, .probabilities = {0.95, 0, 0.05, 0.5, 1}, .missing_as = kOmitMissing};
+  const auto read_members = [&](uint64_t first, uint64_t count, Real* output, uint64_t* lengths) {
+    std::fill_n(lengths, count, kElementCount);
     std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
   };
-  const ElementStatistics statistics =
-      ComputeElementStatistics<Real>({member_count, kElementCount, 1 << 18, read_members}, options);
+  const ElementStatistics statistics(ComputeElementStatistics<Real>({member_count, kElementCount, 1 << 18, read_members}, options, {testing::TempDir(), memory_limit, 3}));
 
   for (size_t element = 0; element < kElementCount; ++element) {
     SCOPED_TRACE(element);
@@ -104,13 +122,14 @@ TEST(ElementStatisticsTest, WeightsEqualRepetition) {
   for (size_t index = 0; index < rows.size(); ++index)
     rows[index] = DrawValue<double>(index % kElementCount, random);
   for (double& weight : weights) weight = static_cast<double>(random() % 4) * kRate;
-  const auto read_members = [&](uint64_t first, uint64_t count, double* output) {
+  const auto read_members = [&](uint64_t first, uint64_t count, double* output, uint64_t* lengths) {
+    std::fill_n(lengths, count, kElementCount);
     std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
   };
   for (const size_t memory_limit : {1 << 26, 30'000, 2'000}) {
-    const StatisticsOptions options{{0, 0.05, 0.5, 1}, {0.1}, testing::TempDir(), memory_limit, 3, {100}};
-    const ElementStatistics statistics = ComputeElementStatistics<double>(
-        {kMemberCount, kElementCount, 1 << 18, read_members, weights}, options);
+    const SummaryDefinition options{.thresholds = {0.1}, .probabilities = {0, 0.05, 0.5, 1}, .return_periods = {100}, .missing_as = kOmitMissing, .weight_column = "rate"};
+    const ElementStatistics statistics(ComputeElementStatistics<double>(
+        {kMemberCount, kElementCount, 1 << 18, read_members, weights}, options, {testing::TempDir(), memory_limit, 3}));
     for (size_t element = 0; element < kElementCount; ++element) {
       SCOPED_TRACE(testing::Message() << "element " << element << ", memory_limit " << memory_limit);
       std::vector<double> values;

@@ -1,26 +1,17 @@
+// Summaries of the fields of a run (docs/summaries.md).
 #pragma once
 
 #include "export/run_results.h"
 #include "summary/element_statistics.h"
-#include "summary/missing_values.h"
-#include "summary/summary_definition.h"
+#include "summary/summary_members.h"
 
 namespace metacomm {
 
 struct SummaryOptions {
-  StatisticsOptions statistics;
+  SummaryDefinition definition;
+  SummaryResources resources;
   bool is_by_position = false;  // The members' coordinates and units are ignored.
-  MissingValueRule missing_values;
-  std::string weight_column;  // Empty for equal weights.
-};
-
-// One statistic of all elements. It has either `values` or `counts`, which refer to its FieldSummary.
-struct SummaryVariable {
-  std::string name, units;
-  std::string axis_name;  // Of a leading dimension, whose coordinate is `axis_values`; or empty.
-  std::vector<double> axis_values;
-  std::span<const double> values;
-  std::optional<std::span<const uint64_t>> counts;
+  bool accepts_zero_weight = false;  // In total. The weighted statistics are then NaN.
 };
 
 struct FieldSummary {
@@ -28,12 +19,11 @@ struct FieldSummary {
   uint64_t member_count = 0;
   std::vector<uint64_t> shape;  // An array of variable length has the greatest length.
   std::string units;
-  uint64_t longest_unit_id =
-      0;  // The first of that length. Unless by position, its coordinates hold for all.
-  ElementStatistics statistics;
+  // The first of that length. Unless by position, its coordinates hold for all.
+  uint64_t longest_unit_id = 0;
+  SummaryMaps maps;
 
-  // `options` are those of SummarizeField. A variable may have an axis without values.
-  std::vector<SummaryVariable> ListVariables(const SummaryOptions& options) const;
+  uint64_t CountElements() const { return ResultVariable{.shape = shape}.GetElementCount(); }
 };
 
 // Returns the index of the variable. Throws kInvalidArgument unless it exists and has numbers.
@@ -44,10 +34,18 @@ bool IsNumeric(const ResultVariable& variable);
 // element.
 std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units, size_t variable_index);
 
-// Summarizes the saved units among `units`. A float32 field is summarized as such, and any other as float64.
-// Throws kInvalidArgument if the members' units or coordinates differ, if options.missing_values refuses an
-// element, or for an invalid weight.
-FieldSummary SummarizeField(RunResults& results, const RangeSet& units, size_t variable_index,
-                            SummaryOptions options);
+// Returns the summary without its maps. Throws kInvalidArgument if the shapes of `saved_units` differ, or,
+// unless `is_by_position`, their units or coordinates.
+FieldSummary DescribeField(RunResults& results, const RangeSet& saved_units, size_t variable_index,
+                           bool is_by_position);
+
+// Throws kInvalidArgument, for the index of a RefusedElement.
+[[noreturn]] void RefuseMissingElement(const std::string& field_name, const std::vector<uint64_t>& shape,
+                                       uint64_t index);
+
+// A float32 field is summarized as such, and any other as float64. Throws kInvalidArgument as the above do,
+// and for an invalid definition or weight.
+FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size_t variable_index,
+                            const SummaryOptions& options);
 
 }  // namespace metacomm

@@ -7,7 +7,7 @@
 namespace metacomm {
 
 struct SummarySet {
-  RangeSet units;  // Each is saved.
+  SummaryUnits units;
   SummaryOptions options;
   std::vector<FieldSummary> fields;
 };

@@ -5,48 +5,41 @@
 #include <cmath>
 #include <vector>
 
+#include "summary/summary_maps.h"
+
 namespace metacomm {
 
 struct WeightedValue {
   double value = 0, weight = 0;
+  auto operator<=>(const WeightedValue&) const = default;
 };
 
-// NaN, and a value with the weight 0, are left out. Each statistic is one of the values, or NaN without any.
+// Interpolates linearly, as NumPy does by default. get_value(rank) returns the value that `rank` others of the
+// `count` precede.
+template <typename GetValue>
+double InterpolateQuantile(double probability, uint64_t count, const GetValue& get_value) {
+  if (count == 0) return NAN;
+  const double position = probability * static_cast<double>(count - 1);
+  const double lower = get_value(static_cast<uint64_t>(position));
+  const double upper = get_value(static_cast<uint64_t>(std::ceil(position)));
+  return lower == upper ? lower : std::lerp(lower, upper, position - std::floor(position));
+}
+
+// NaN, and a value with the weight 0, are left out. Without any value, each statistic is NaN.
 class WeightedDistribution {
  public:
-  explicit WeightedDistribution(std::vector<WeightedValue> values) : values_(std::move(values)) {
-    std::erase_if(values_,
-                  [](const WeightedValue& entry) { return std::isnan(entry.value) || entry.weight == 0; });
-    std::ranges::sort(values_, {}, &WeightedValue::value);
-  }
+  explicit WeightedDistribution(std::vector<WeightedValue> values);
 
-  // The least value whose cumulative weight reaches the share `probability`.
-  double GetQuantile(double probability) const {
-    long double total = 0, cumulative = 0;
-    for (const WeightedValue& entry : values_) total += entry.weight;
-    for (const WeightedValue& entry : values_) {
-      cumulative += entry.weight;
-      if (probability < 1 && cumulative >= total * probability * (1 - kTolerance)) return entry.value;
-    }
-    return values_.empty() ? NAN : values_.back().value;
-  }
-
-  // The least value above which the weights sum to at most 1 / `period`.
-  double GetReturnLevel(double period) const {
-    long double weight_above = 0;
-    size_t count = values_.size();
-    for (; count > 1; --count) {
-      weight_above += values_[count - 1].weight;
-      if (weight_above * period > 1 + kTolerance) break;
-    }
-    return count > 0 ? values_[count - 1].value : NAN;
-  }
+  // Stores the quantiles and return levels of one element. If the definition has no weights, those of the
+  // values are their numbers of repetitions.
+  void StoreVariables(const SummaryDefinition& definition, uint64_t element, SummaryMaps& maps) const;
 
  private:
-  // Ten weights of 0.001 make a rate of 1 / 100, although their doubles do not.
-  static constexpr long double kTolerance = 1e-15;
+  double GetWeightedQuantile(double probability) const;
+  double GetRepeatedQuantile(double probability) const;
+  double GetReturnLevel(double period) const;
 
-  std::vector<WeightedValue> values_;
+  std::vector<WeightedValue> values_;  // Ascending.
 };
 
 }  // namespace metacomm

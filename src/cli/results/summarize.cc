@@ -16,18 +16,23 @@ struct SummarizeOptions {
   OutputFileOptions file{{OutputFormat::kNetcdf, OutputFormat::kGeotiff}};
   std::vector<std::string> field_names;
   std::vector<double> percentiles;
+  std::vector<std::string> statistic_names;
   UnitFilter filter;
   SummaryOptions summary;
 };
 
 int RunSummarize(SummarizeOptions options) {
   RetainFreedBuffers();
-  options.summary.missing_values = ParseMissingValueRule(options.missing_as);
-  StatisticsOptions& statistics = options.summary.statistics;
-  statistics.probabilities = ConvertPercentiles(options.percentiles);
-  statistics.thread_count = GetProcessorCount();
-  if (statistics.temporary_directory.empty())
-    statistics.temporary_directory = GetParentDirectory(options.file.path);
+  SummaryDefinition& definition = options.summary.definition;
+  definition.missing_as = ParseMissingAs(options.missing_as);
+  definition.probabilities = ConvertPercentiles(options.percentiles);
+  if (!options.statistic_names.empty()) {
+    std::erase_if(options.statistic_names, [](const std::string& name) { return name.empty() || name == "none"; });
+    definition.statistics = ParseStatistics(options.statistic_names);
+  }
+  SummaryResources& resources = options.summary.resources;
+  resources.thread_count = GetProcessorCount();
+  if (resources.temporary_directory.empty()) resources.temporary_directory = GetParentDirectory(options.file.path);
   RunResults results(options.output_directory);
   results.CheckOutputPath(options.file.path);
   const OutputFormat format = options.file.ResolveFormat();
@@ -45,9 +50,9 @@ int RunSummarize(SummarizeOptions options) {
   for (const std::string& name : options.field_names)
     variable_indices.push_back(FindNumericVariable(results, name));
   WriteFileAtomically(options.file.path, [&](const std::string& path) {
-    SummarySet summaries{units, options.summary};
+    SummarySet summaries{{units}, options.summary};
     for (const size_t index : variable_indices)
-      summaries.fields.push_back(SummarizeField(results, units, index, options.summary));
+      summaries.fields.push_back(SummarizeField(results, summaries.units, index, options.summary));
     if (format == OutputFormat::kGeotiff) return WriteGeotiffSummaries(results, summaries, path);
     WriteNetcdfSummaries(results, summaries, options.file.netcdf, path);
   });
@@ -58,6 +63,7 @@ int RunSummarize(SummarizeOptions options) {
 
 CommandAction DefineSummarize(CLI::App& command) {
   auto options = std::make_shared<SummarizeOptions>();
+  SummaryDefinition& definition = options->summary.definition;
   const auto add_list = [&](const char* name, auto& values, const char* description, const char* type_name) {
     return command.add_option(name, values, description)
         ->type_name(type_name)
@@ -67,18 +73,26 @@ CommandAction DefineSummarize(CLI::App& command) {
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
   add_list("--field,--fields", options->field_names, "The result fields to summarize", "NAME,...")
       ->required();
+  add_list("--statistics", options->statistic_names,
+           "Some of count, sum, mean, standard_deviation, minimum and maximum, or none; default: all", "NAME,...");
+  add_list("--largest", definition.ranks, "The largest values by their rank, such as 2,10", "RANK,...");
+  command.add_option("--maximum-by", definition.group_column,
+                  "The table column whose groups count as members, each with its maximum")->type_name("COLUMN");
+  command.add_option("--resolution", definition.resolution,
+                  "The tolerance of the quantiles and return levels of a field that stays at the sites")
+      ->type_name("VALUE")->check(CLI::PositiveNumber);
   add_list("--quantiles", options->percentiles, "Quantiles in percent, such as 5,50,95", "PERCENT,...");
-  add_list("--exceedance", options->summary.statistics.thresholds, "The share of members above each value",
+  add_list("--exceedance", definition.thresholds, "The share of members above each value",
            "VALUE,...");
   command
       .add_option("--missing-as", options->missing_as,
                   "What a missing value counts as, such as 0 for a dry cell; omit leaves it out")
       ->type_name("VALUE");
   command
-      .add_option("--weight", options->summary.weight_column,
+      .add_option("--weight", definition.weight_column,
                   "The table column with each member's weight or annual rate")
       ->type_name("COLUMN");
-  add_list("--return-periods", options->summary.statistics.return_periods,
+  add_list("--return-periods", definition.return_periods,
            "The level that is exceeded once in so many years; needs --weight", "YEARS,...");
   options->file.AddOptions(command, "The .nc or .tif file to write")->required();
   command.add_option("--status", options->filter.status, "Only saved units are summarized")
@@ -87,8 +101,8 @@ CommandAction DefineSummarize(CLI::App& command) {
   command.add_flag("--by-position", options->summary.is_by_position,
                    "Combine the elements of members whose coordinates or units differ");
   command
-      .add_option("--temporary-directory", options->summary.statistics.temporary_directory,
-                  "For the copy of a large field that quantiles need; default: that of --output")
+      .add_option("--temporary-directory", options->summary.resources.temporary_directory,
+                  "For large maps, and the copy of a large field that quantiles need; default: that of --output")
       ->type_name("DIR");
   return [options] { return RunSummarize(*options); };
 }

@@ -1,0 +1,116 @@
+#include "summary/fold/exact_sums.h"
+
+#include <algorithm>
+
+namespace metacomm {
+namespace {
+
+constexpr double kDigitBase = 0x1p40;
+constexpr uint64_t kDigitMask = (uint64_t{1} << ExactSums::kDigitBits) - 1;
+// Each adds at most kDigitBase to a digit, and Normalize needs two more of a double's 53 bits.
+constexpr int kMaxAdditionCount = 1 << 10;
+// Beyond those of the product of three doubles.
+constexpr int kMaxDigitIndex = 128;
+
+// For magnitudes below 2^51.
+Lanes RoundLanes(Lanes values) { return (values + 0x1.8p52) - 0x1.8p52; }
+
+bool IsZeroPlane(const Plane& plane) {
+  return std::ranges::all_of(plane, [](double digit) { return digit == 0; });
+}
+
+}  // namespace
+
+Plane& ExactSums::GetDigitPlane(int digit_index) {
+  if (digits_.empty()) first_digit_index_ = digit_index;
+  for (; first_digit_index_ > digit_index; --first_digit_index_) digits_.emplace_front(width_);
+  while (first_digit_index_ + std::ssize(digits_) <= digit_index) digits_.emplace_back(width_);
+  return digits_[digit_index - first_digit_index_];
+}
+
+void ExactSums::CountAddition() {
+  if (++addition_count_ == kMaxAdditionCount) Normalize();
+}
+
+void ExactSums::AddTerms(std::span<double> terms, double bound, int digit_offset) {
+  if (bound == 0) return;
+  int digit_index = static_cast<int>(std::floor(std::logb(bound) / kDigitBits));
+  double scale = std::ldexp(1, -kDigitBits * digit_index);
+  for (bool has_remainder = true; has_remainder; --digit_index, scale = kDigitBase) {
+    double* const digits = GetDigitPlane(digit_index + digit_offset).data();
+    auto is_inexact = Lanes{} != 0;
+    const size_t width = width_;
+#pragma GCC unroll 4
+    for (size_t index = 0; index < width; index += kLaneCount) {
+      const Lanes scaled = LoadLanes(&terms[index]) * scale, digit = RoundLanes(scaled);
+      StoreLanes(&digits[index], LoadLanes(&digits[index]) + digit);
+      StoreLanes(&terms[index], scaled - digit);
+      is_inexact |= scaled != digit;
+    }
+    has_remainder = (is_inexact[0] | is_inexact[1]) != 0;
+  }
+  CountAddition();
+}
+
+void ExactSums::Merge(const ExactSums& other, CellMapping mapping) {
+  int digit_index = other.first_digit_index_;
+  for (const Plane& source : other.digits_) {
+    Plane& digits = GetDigitPlane(digit_index++);
+    for (size_t index = 0; index < width_; ++index) digits[index] += source[mapping.GetSourceIndex(index)];
+  }
+  CountAddition();
+}
+
+void ExactSums::Normalize() {
+  if (std::exchange(addition_count_, 0) == 0) return;
+  Plane carries(width_);
+  digits_.emplace_back(width_);
+  for (Plane& digits : digits_) {
+    for (size_t index = 0; index < width_; index += kLaneCount) {
+      const Lanes sum = LoadLanes(&digits[index]) + LoadLanes(&carries[index]);
+      const Lanes carry = RoundLanes((sum + 0.5) * (1 / kDigitBase));
+      StoreLanes(&digits[index], sum - carry * kDigitBase);
+      StoreLanes(&carries[index], carry);
+    }
+  }
+  while (!digits_.empty() && IsZeroPlane(digits_.back())) digits_.pop_back();
+  for (; !digits_.empty() && IsZeroPlane(digits_.front()); ++first_digit_index_) digits_.pop_front();
+  if (digits_.empty()) first_digit_index_ = 0;
+}
+
+WideFloat ExactSums::GetSum(size_t index) const {
+  constexpr size_t kReadDigitCount = 4;
+  size_t end = digits_.size();
+  while (end > 0 && digits_[end - 1][index] == 0) --end;
+  WideFloat sum;
+  for (size_t digit = end - std::min(end, kReadDigitCount); digit < end; ++digit)
+    sum = WideFloat{sum.high / kDigitBase, sum.low / kDigitBase} + WideFloat{digits_[digit][index]};
+  sum.exponent = end == 0 ? 0 : kDigitBits * (first_digit_index_ + static_cast<int>(end) - 1);
+  return sum;
+}
+
+void ExactSums::Write(ByteWriter& writer) const {
+  writer.WriteVarint(first_digit_index_ + kMaxDigitIndex);
+  writer.WriteVarint(digits_.size());
+  std::vector<uint64_t> words(width_);
+  for (const Plane& digits : digits_) {
+    std::ranges::transform(digits, words.begin(),
+                           [](double digit) { return static_cast<int64_t>(digit) & kDigitMask; });
+    WriteWords(words, writer);
+  }
+}
+
+void ExactSums::Read(ByteReader& reader) {
+  constexpr uint64_t kMaxDigitCount = 2 * uint64_t{kMaxDigitIndex};
+  first_digit_index_ = static_cast<int>(reader.ReadVarint(kMaxDigitCount)) - kMaxDigitIndex;
+  digits_.assign(reader.ReadVarint(kMaxDigitCount), Plane(width_));
+  std::vector<uint64_t> words(width_);
+  for (Plane& digits : digits_) {
+    ReadWords(reader, words);
+    std::ranges::transform(words, digits.begin(), [](uint64_t word) {
+      return static_cast<double>(static_cast<int64_t>(word << (64 - kDigitBits)) >> (64 - kDigitBits));
+    });
+  }
+}
+
+}  // namespace metacomm

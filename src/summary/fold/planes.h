@@ -1,0 +1,52 @@
+// A plane has one number for each cell of a tile. Its length is a multiple of kLaneCount.
+#pragma once
+
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "base/byte_stream.h"
+
+namespace metacomm {
+
+using Plane = std::vector<double>;
+
+// The compiler does not vectorize comparisons of doubles by itself, since they may raise exceptions.
+using Lanes = double __attribute__((vector_size(16)));
+constexpr size_t kLaneCount = sizeof(Lanes) / sizeof(double);
+
+inline Lanes LoadLanes(const double* source) {
+  Lanes lanes;
+  std::memcpy(&lanes, source, sizeof lanes);
+  return lanes;
+}
+inline void StoreLanes(double* destination, Lanes lanes) { std::memcpy(destination, &lanes, sizeof lanes); }
+inline Lanes FillLanes(double value) { return Lanes{value, value}; }
+
+// Replaces each of `outputs` by function(output, input). The spans may be the same.
+template <typename Function>
+void TransformPlane(std::span<double> outputs, std::span<const double> inputs, Function function) {
+  double* const output = outputs.data();
+  const double* const input = inputs.data();
+  const size_t width = outputs.size();
+#pragma GCC unroll 4
+  for (size_t index = 0; index < width; index += kLaneCount)
+    StoreLanes(output + index, function(LoadLanes(output + index), LoadLanes(input + index)));
+}
+
+// Which cell of another tile is merged into each cell. A partial's last cell stands for all that follow.
+struct CellMapping {
+  size_t first_index = 0, last_index = 0;
+
+  size_t GetSourceIndex(size_t index) const { return std::min(first_index + index, last_index); }
+};
+
+// The encodings do not have the length. They group the bytes by significance, and omit the constant ones.
+void WriteWords(std::span<const uint64_t> words, ByteWriter& writer);
+void ReadWords(ByteReader& reader, std::span<uint64_t> words);
+
+enum class PlaneContents : uint8_t { kNumbers, kCounts };
+void WritePlane(std::span<const double> plane, PlaneContents contents, ByteWriter& writer);
+void ReadPlane(ByteReader& reader, PlaneContents contents, std::span<double> plane);
+
+}  // namespace metacomm
