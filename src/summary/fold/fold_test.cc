@@ -129,7 +129,8 @@ void CheckCell(const SummaryDefinition& definition, const SummaryMaps& maps, siz
   EXPECT_NEAR(get(kSum), add_up([](auto value, double) { return value; }), 1e-14 * add_up([](auto value, double) { return std::abs(value); }));
   EXPECT_THAT(get(kLargest, 1), testing::NanSensitiveDoubleEq(samples.size() < 3 ? NAN : samples.end()[-3].first));
   const double total = sum_weights_above(-INFINITY);
-  if (total == 0) return ASSERT_THAT(get(kMean), IsNan());
+  ASSERT_EQ(std::isnan(get(kMean)), total == 0);
+  if (total == 0) return;
   EXPECT_EQ(get(kMinimum), samples.front().first);
   EXPECT_EQ(get(kMaximum), samples.back().first);
   const double tolerance = 1e-14 * std::max(-samples.front().first, samples.back().first);
