@@ -319,7 +319,7 @@ def test_flood_maps_of_selected_members_equal_numpy(workspace):
     is_above = filled > numpy.float32(0.1)
     bands = summarize_bands("--missing-as=0", "--quantiles=50")
     assert list(bands) == [
-        *(f"depth_{name}" for name in ("count", "mean", "standard_deviation", "minimum", "maximum")),
+        *(f"depth_{name}" for name in ("count", "sum", "mean", "standard_deviation", "minimum", "maximum")),
         "depth_quantile quantile=0.5",
         *(
             f"depth_{name} threshold={value}"

@@ -413,8 +413,8 @@ class Results(Mapping[str, Field]):
         """Returns the statistics of `metacomm summarize` for each element of `field`, over the saved units.
 
         The keys are those of `statistics`, quantile (for each of `quantiles`, in percent), exceedance and
-        exceedance_count (the share and number of the values above each threshold in `exceedance`), and largest
-        for the ranks in `largest`. The column `weight` adds exceedance_weight, and return_level for
+        exceedance_count (the share and number of the values above each threshold in `exceedance`), and
+        largest for the ranks in `largest`. The column `weight` adds exceedance_weight, and return_level for
         `return_periods`. With the column `maximum_by`, each group's maximum replaces its members.
 
         Members whose units or coordinates differ are refused, unless `by_position` is true. So is an element

@@ -218,16 +218,17 @@ void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_si
 }
 
 RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {
-  const SummaryOptions options{{.statistics = ParseStatistics(request.at("statistics")),
-                                .thresholds = request.at("thresholds"),
-                                .ranks = request.at("ranks"),
-                                .probabilities = ConvertPercentiles(request.at("percentiles")),
-                                .return_periods = request.at("return_periods"),
-                                .missing_as = ParseMissingAs(request.at("missing_as").get<std::string>()),
-                                .weight_column = request.at("weight"),
-                                .group_column = request.at("maximum_by")},
-                               {.temporary_directory = request.at("temporary_directory"), .thread_count = GetProcessorCount()},
-                               request.at("by_position")};
+  const SummaryOptions options{
+      {.statistics = ParseStatistics(request.at("statistics")),
+       .thresholds = request.at("thresholds"),
+       .ranks = request.at("ranks"),
+       .probabilities = ConvertPercentiles(request.at("percentiles")),
+       .return_periods = request.at("return_periods"),
+       .missing_as = ParseMissingAs(request.at("missing_as").get<std::string>()),
+       .weight_column = request.at("weight"),
+       .group_column = request.at("maximum_by")},
+      {.temporary_directory = request.at("temporary_directory"), .thread_count = GetProcessorCount()},
+      request.at("by_position")};
   const RangeSet& saved_units = results_.state().saved_units;
   const RangeSet selected_units = request.at("has_unit_ids") ? units.Intersect(saved_units) : saved_units;
   // The layouts of other units must not shape the summary, and results_ must keep them.

@@ -122,8 +122,7 @@ Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequ
 
 Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
   const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
-  const uint64_t layer_size = row_count * column_count,
-                 layer_count = summary.CountElements() / layer_size;
+  const uint64_t layer_size = row_count * column_count, layer_count = summary.CountElements() / layer_size;
   const auto layer = summary.maps.GetMap(VariableKind::kExceedance)
                          .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
   Axis rows = ChooseAxis(request.rows, row_count, kMaxMapWidth);
@@ -142,12 +141,14 @@ Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummar
   if (missing_as.kind == MissingAs::Kind::kReplace)
     std::ranges::replace_if(values, [](double value) { return std::isnan(value); }, missing_as.replacement);
   std::vector<double> percentiles(summary.maps.CountMaps(VariableKind::kQuantile));
-  for (size_t index = 0; index < percentiles.size(); ++index) percentiles[index] = summary.maps.GetMap(VariableKind::kQuantile, index)[0];
+  for (size_t index = 0; index < percentiles.size(); ++index)
+    percentiles[index] = summary.maps.GetMap(VariableKind::kQuantile, index)[0];
   const Histogram histogram = BuildHistogram(std::move(values), window.begin, window.end);
   return {{"edges", histogram.edges},
           {"counts", histogram.counts},
           {"has_whole_numbers", histogram.has_whole_numbers},
-          {"range", {summary.maps.GetMap(VariableKind::kMinimum)[0], summary.maps.GetMap(VariableKind::kMaximum)[0]}},
+          {"range",
+           {summary.maps.GetMap(VariableKind::kMinimum)[0], summary.maps.GetMap(VariableKind::kMaximum)[0]}},
           {"percentiles", percentiles}};
 }
 
@@ -160,11 +161,13 @@ Json PlotField(RunResults& results, const RangeSet& units, size_t variable_index
       !is_grid && (variable.is_ragged
                        ? SurveyVariables(results, {units, {variable_index}}).at(variable_index).maximum_length
                        : variable.GetElementCount()) == 1;
-  SummaryOptions options{.resources = {.temporary_directory = std::filesystem::temp_directory_path(), .thread_count = kPlotThreadCount}};
+  SummaryOptions options{.resources = {.temporary_directory = std::filesystem::temp_directory_path(),
+                                       .thread_count = kPlotThreadCount}};
   SummaryDefinition& definition = options.definition;
   definition.statistics = {Statistic::kMinimum, Statistic::kMaximum};
   // The caption of a histogram counts the values that it leaves out.
-  definition.missing_as = ParseMissingAs(is_histogram && request.missing_as.empty() ? "omit" : request.missing_as);
+  definition.missing_as =
+      ParseMissingAs(is_histogram && request.missing_as.empty() ? "omit" : request.missing_as);
   if (is_grid) definition.thresholds = {request.threshold};
   if (!is_grid) definition.probabilities = {0.05, 0.25, 0.5, 0.75, 0.95};
   const FieldSummary summary = SummarizeField(results, {units}, variable_index, options);

@@ -13,12 +13,13 @@ constexpr uint64_t kReadTaskSize = 4 << 20;
 constexpr uint64_t kMaxBlockMemberCount = 1 << 16;
 
 template <typename Real>
-void ReadMemberBlock(const MemberSource<Real>& source, const SummaryResources& resources, uint64_t first_member,
-                     Real* rows, std::span<uint64_t> lengths) {
+void ReadMemberBlock(const MemberSource<Real>& source, const SummaryResources& resources,
+                     uint64_t first_member, Real* rows, std::span<uint64_t> lengths) {
   const uint64_t read_size = std::max<uint64_t>(source.read_size, 1);
   const uint64_t task_size = (kReadTaskSize - 1) / read_size + 1;
   RunInParallel((lengths.size() - 1) / task_size + 1,
-                std::clamp<uint64_t>(resources.memory_limit / read_size, 1, resources.thread_count), [&](uint64_t task) {
+                std::clamp<uint64_t>(resources.memory_limit / read_size, 1, resources.thread_count),
+                [&](uint64_t task) {
                   const uint64_t row = task * task_size;
                   source.read_members(first_member + row, std::min(task_size, lengths.size() - row),
                                       rows + row * source.element_count, &lengths[row]);
@@ -41,11 +42,13 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
   const uint64_t element_count = source.element_count;
   SummaryMaps maps(definition, element_count, resources.temporary_directory);
   if (element_count == 0) return maps;
-  const uint64_t block_capacity = std::clamp<uint64_t>(resources.memory_limit / sizeof(Real) / element_count, 1,
-                                                       std::clamp<uint64_t>(source.member_count, 1, kMaxBlockMemberCount));
+  const uint64_t block_capacity =
+      std::clamp<uint64_t>(resources.memory_limit / sizeof(Real) / element_count, 1,
+                           std::clamp<uint64_t>(source.member_count, 1, kMaxBlockMemberCount));
   std::optional<OrderStatisticsBuilder<Real>> order_statistics;
   if (definition.HasOrderStatistics())
-    order_statistics.emplace(definition, source.member_count, block_capacity, source.weights, resources, maps);
+    order_statistics.emplace(definition, source.member_count, block_capacity, source.weights, resources,
+                             maps);
   SummaryDefinition folded_definition = definition;
   folded_definition.probabilities = folded_definition.return_periods = {};
   FoldAccumulator accumulator(folded_definition, {resources.thread_count}, resources.temporary_directory);
@@ -68,7 +71,8 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
     }
     if (!order_statistics) continue;
     if (definition.missing_as.kind == MissingAs::Kind::kReplace) {
-      const auto replacement = static_cast<Real>(prototype.RoundLikeValues(definition.missing_as.replacement));
+      const auto replacement =
+          static_cast<Real>(prototype.RoundLikeValues(definition.missing_as.replacement));
       RunInParallel(lengths.size(), resources.thread_count, [&](uint64_t row) {
         for (Real& value : std::span(rows + row * element_count, element_count))
           value = std::isnan(value) ? replacement : value;
@@ -81,7 +85,9 @@ SummaryMaps ComputeElementStatistics(const MemberSource<Real>& source, const Sum
   return maps;
 }
 
-template SummaryMaps ComputeElementStatistics(const MemberSource<float>&, const SummaryDefinition&, const SummaryResources&);
-template SummaryMaps ComputeElementStatistics(const MemberSource<double>&, const SummaryDefinition&, const SummaryResources&);
+template SummaryMaps ComputeElementStatistics(const MemberSource<float>&, const SummaryDefinition&,
+                                              const SummaryResources&);
+template SummaryMaps ComputeElementStatistics(const MemberSource<double>&, const SummaryDefinition&,
+                                              const SummaryResources&);
 
 }  // namespace metacomm

@@ -49,9 +49,12 @@ struct ElementStatistics {
   using enum VariableKind;
   SummaryMaps maps;
   std::span<const double> count = GetValues(kCount), mean = GetValues(kMean),
-      standard_deviation = GetValues(kStandardDeviation), minimum = GetValues(kMinimum), maximum = GetValues(kMaximum),
-      quantiles = GetValues(kQuantile), exceedance = GetValues(kExceedance), exceedance_counts = GetValues(kExceedanceCount),
-      exceedance_weights = GetValues(kExceedanceWeight), return_levels = GetValues(kReturnLevel);
+                          standard_deviation = GetValues(kStandardDeviation), minimum = GetValues(kMinimum),
+                          maximum = GetValues(kMaximum), quantiles = GetValues(kQuantile),
+                          exceedance = GetValues(kExceedance),
+                          exceedance_counts = GetValues(kExceedanceCount),
+                          exceedance_weights = GetValues(kExceedanceWeight),
+                          return_levels = GetValues(kReturnLevel);
 };
 
 template <typename Real>
@@ -61,12 +64,14 @@ void CompareWithSorting(size_t member_count, size_t memory_limit) {
   std::vector<Real> rows(member_count * kElementCount);
   for (size_t index = 0; index < rows.size(); ++index)
     rows[index] = DrawValue<Real>(index % kElementCount, random);
-  const SummaryDefinition options{.thresholds = {0.1, 0}, .probabilities = {0.95, 0, 0.05, 0.5, 1}, .missing_as = kOmitMissing};
+  const SummaryDefinition options{
+      .thresholds = {0.1, 0}, .probabilities = {0.95, 0, 0.05, 0.5, 1}, .missing_as = kOmitMissing};
   const auto read_members = [&](uint64_t first, uint64_t count, Real* output, uint64_t* lengths) {
     std::fill_n(lengths, count, kElementCount);
     std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
   };
-  const ElementStatistics statistics(ComputeElementStatistics<Real>({member_count, kElementCount, 1 << 18, read_members}, options, {testing::TempDir(), memory_limit, 3}));
+  const ElementStatistics statistics(ComputeElementStatistics<Real>(
+      {member_count, kElementCount, 1 << 18, read_members}, options, {testing::TempDir(), memory_limit, 3}));
 
   for (size_t element = 0; element < kElementCount; ++element) {
     SCOPED_TRACE(element);
@@ -127,9 +132,14 @@ TEST(ElementStatisticsTest, WeightsEqualRepetition) {
     std::copy_n(&rows[first * kElementCount], count * kElementCount, output);
   };
   for (const size_t memory_limit : {1 << 26, 30'000, 2'000}) {
-    const SummaryDefinition options{.thresholds = {0.1}, .probabilities = {0, 0.05, 0.5, 1}, .return_periods = {100}, .missing_as = kOmitMissing, .weight_column = "rate"};
-    const ElementStatistics statistics(ComputeElementStatistics<double>(
-        {kMemberCount, kElementCount, 1 << 18, read_members, weights}, options, {testing::TempDir(), memory_limit, 3}));
+    const SummaryDefinition options{.thresholds = {0.1},
+                                    .probabilities = {0, 0.05, 0.5, 1},
+                                    .return_periods = {100},
+                                    .missing_as = kOmitMissing,
+                                    .weight_column = "rate"};
+    const ElementStatistics statistics(
+        ComputeElementStatistics<double>({kMemberCount, kElementCount, 1 << 18, read_members, weights},
+                                         options, {testing::TempDir(), memory_limit, 3}));
     for (size_t element = 0; element < kElementCount; ++element) {
       SCOPED_TRACE(testing::Message() << "element " << element << ", memory_limit " << memory_limit);
       std::vector<double> values;

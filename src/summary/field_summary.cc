@@ -58,13 +58,15 @@ uint64_t ReadGroupMaximum(std::span<const uint64_t> unit_ids, std::span<Real> ro
   uint64_t length = 0;
   for (const uint64_t unit_id : unit_ids) {
     length = std::max(length, read_unit(unit_id, values.data()));
-    std::ranges::transform(row, values, row.begin(), [](Real left, Real right) { return std::fmax(left, right); });
+    std::ranges::transform(row, values, row.begin(),
+                           [](Real left, Real right) { return std::fmax(left, right); });
   }
   return length;
 }
 
 // The annotations of other results do not apply.
-const ResultVariable& GetSourceVariable(RunResults& results, const RangeSet& saved_units, size_t variable_index) {
+const ResultVariable& GetSourceVariable(RunResults& results, const RangeSet& saved_units,
+                                        size_t variable_index) {
   const ResultLayout& layout =
       saved_units.empty() ? results.job_layout()
                           : results.GetLayout(results.reader().ReadResult(saved_units.front()).type_id);
@@ -86,16 +88,19 @@ SummaryMaps ComputeMaps(RunResults& results, const NetcdfVariable& variable, con
     for (uint64_t row = 0; row < member_count; ++row) {
       const std::span<const uint64_t> unit_ids = members.GetUnits(first_member + row);
       if (members.has_groups() || unit_ids.empty()) {
-        lengths[row] = ReadGroupMaximum<Real>(unit_ids, std::span(rows + row * element_count, element_count), read_unit);
+        lengths[row] =
+            ReadGroupMaximum<Real>(unit_ids, std::span(rows + row * element_count, element_count), read_unit);
       } else {
         units.Insert(unit_ids[0]);
       }
     }
-    if (!units.empty()) std::ranges::copy(ReadRows(results, reader, variable, units, element_count, rows), lengths);
+    if (!units.empty())
+      std::ranges::copy(ReadRows(results, reader, variable, units, element_count, rows), lengths);
   };
-  return ComputeElementStatistics<Real>({members.size(), element_count, kCopiesPerResult * result_size + kOutcomeOverhead,
-                                         read_members, members.weights(), precision},
-                                        options.definition, options.resources);
+  return ComputeElementStatistics<Real>(
+      {members.size(), element_count, kCopiesPerResult * result_size + kOutcomeOverhead, read_members,
+       members.weights(), precision},
+      options.definition, options.resources);
 }
 
 }  // namespace
@@ -125,7 +130,8 @@ std::vector<double> ReadScalarValues(RunResults& results, const RangeSet& units,
   return values;
 }
 
-FieldSummary DescribeField(RunResults& results, const RangeSet& saved_units, size_t variable_index, bool is_by_position) {
+FieldSummary DescribeField(RunResults& results, const RangeSet& saved_units, size_t variable_index,
+                           bool is_by_position) {
   const ResultVariable& source = GetSourceVariable(results, saved_units, variable_index);
   if (const auto difference = FindShapeDifference(results, saved_units, variable_index)) {
     throw Error(ErrorCode::kInvalidArgument,
@@ -162,10 +168,11 @@ void RefuseMissingElement(const std::string& field_name, const std::vector<uint6
   array.name_parts[0] = field_name;
   throw Error(
       ErrorCode::kInvalidArgument,
-      fmt::format("cannot summarize {}: {} is missing in some members, but not in all. If that means a dry "
-                  "cell, give --missing-as 0 (missing_as=0 in Python or a study file). To leave those members out of "
-                  "that element's statistics, give --missing-as omit",
-                  field_name, array.GetElementName(index)));
+      fmt::format(
+          "cannot summarize {}: {} is missing in some members, but not in all. If that means a dry "
+          "cell, give --missing-as 0 (missing_as=0 in Python or a study file). To leave those members out of "
+          "that element's statistics, give --missing-as omit",
+          field_name, array.GetElementName(index)));
 }
 
 FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size_t variable_index,
@@ -173,15 +180,18 @@ FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size
   FieldSummary summary = DescribeField(results, units.saved, variable_index, options.is_by_position);
   CheckSummaryDefinition(options.definition, false);
   const SummaryMembers members(options.definition, results.GetMembers(), units);
-  if (!members.weights().empty() && std::ranges::max(members.weights()) == 0 && !options.accepts_zero_weight) {
-    throw Error(ErrorCode::kInvalidArgument,
-                fmt::format("--weight {}: all selected members have the weight 0", options.definition.weight_column));
+  if (!members.weights().empty() && std::ranges::max(members.weights()) == 0 &&
+      !options.accepts_zero_weight) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("--weight {}: all selected members have the weight 0", options.definition.weight_column));
   }
   const ResultVariable& source = GetSourceVariable(results, units.saved, variable_index);
   const NetcdfVariable variable = DescribeNumericVariable(results, variable_index);
   const auto compute_maps = variable.type == NC_FLOAT ? ComputeMaps<float> : ComputeMaps<double>;
   try {
-    summary.maps = compute_maps(results, variable, members, summary.CountElements(), source.precision, options);
+    summary.maps =
+        compute_maps(results, variable, members, summary.CountElements(), source.precision, options);
   } catch (const RefusedElement& element) {
     RefuseMissingElement(source.name, summary.shape, element.index);
   }

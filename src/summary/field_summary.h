@@ -10,7 +10,7 @@ namespace metacomm {
 struct SummaryOptions {
   SummaryDefinition definition;
   SummaryResources resources;
-  bool is_by_position = false;  // The members' coordinates and units are ignored.
+  bool is_by_position = false;       // The members' coordinates and units are ignored.
   bool accepts_zero_weight = false;  // In total. The weighted statistics are then NaN.
 };
 

@@ -23,7 +23,8 @@ class OrderStatisticsBuilder {
   // `weights` has one for each member, if the definition has weights. `maps` has at least one element. The
   // arguments must outlive this object.
   OrderStatisticsBuilder(const SummaryDefinition& definition, uint64_t member_count, uint64_t block_capacity,
-                         std::span<const double> weights, const SummaryResources& resources, SummaryMaps& maps);
+                         std::span<const double> weights, const SummaryResources& resources,
+                         SummaryMaps& maps);
 
   // `rows` has the elements of the next block_capacity members, or of the remaining ones. NaN is left out.
   void AddBlock(const Real* rows, uint64_t row_count);

@@ -23,15 +23,18 @@ struct SummaryAxis {
 
 // By SummaryVariable::axis_name; without those that have no values.
 std::map<std::string, SummaryAxis> DefineAxes(NetcdfFile& file, NameAllocator& names,
-                                              const SummaryDefinition& definition, const RangeSet& omitted_units) {
+                                              const SummaryDefinition& definition,
+                                              const RangeSet& omitted_units) {
   std::map<std::string, SummaryAxis> axes;
-  const auto define_axis = [&]<typename Number>(const char* name, const char* long_name, const std::vector<Number>& values) {
+  const auto define_axis = [&]<typename Number>(const char* name, const char* long_name,
+                                                const std::vector<Number>& values) {
     if (values.empty()) return;
     const std::string unique_name = names.AllocateName(name, "summary_");
     const bool is_monotonic = IsStrictlyMonotonic(values);
     const int dimension_id = file.DefineDimension(
         is_monotonic ? unique_name : names.AllocateName(unique_name + "_index", "summary_"), values.size());
-    const int id = file.DefineVariable(unique_name, std::is_integral_v<Number> ? NC_INT64 : NC_DOUBLE, {dimension_id}, {});
+    const int id = file.DefineVariable(unique_name, std::is_integral_v<Number> ? NC_INT64 : NC_DOUBLE,
+                                       {dimension_id}, {});
     file.SetText(id, "long_name", long_name);
     file.WriteValues(id, {0}, {values.size()}, values.data());
     axes[name] = {dimension_id, is_monotonic ? "" : unique_name};
@@ -39,7 +42,8 @@ std::map<std::string, SummaryAxis> DefineAxes(NetcdfFile& file, NameAllocator& n
   define_axis("quantile", "probability of the quantile", definition.probabilities);
   define_axis("threshold", "threshold of exceedance", definition.thresholds);
   define_axis("return_period", "return period in years", definition.return_periods);
-  define_axis("rank", "rank from the largest value", std::vector<int64_t>(definition.ranks.begin(), definition.ranks.end()));
+  define_axis("rank", "rank from the largest value",
+              std::vector<int64_t>(definition.ranks.begin(), definition.ranks.end()));
   std::vector<int64_t> omitted_rows;
   omitted_units.ForEach([&](uint64_t unit_id) { omitted_rows.push_back(static_cast<int64_t>(unit_id)); });
   define_axis("omitted_row", "failed or blocked row that the summary leaves out", omitted_rows);
@@ -62,13 +66,17 @@ void WriteSummaryAttributes(const SummarySet& summaries, NetcdfFile& file) {
   const SummaryDefinition& definition = summaries.options.definition;
   const auto [kind, replacement] = definition.missing_as;
   if (kind != MissingAs::Kind::kRefuse)
-    file.SetText(NC_GLOBAL, "missing_as", kind == MissingAs::Kind::kOmit ? "omit" : fmt::to_string(replacement));
+    file.SetText(NC_GLOBAL, "missing_as",
+                 kind == MissingAs::Kind::kOmit ? "omit" : fmt::to_string(replacement));
   if (definition.IsWeighted()) file.SetText(NC_GLOBAL, "weight", EscapeUnprintable(definition.weight_column));
-  if (!definition.group_column.empty()) file.SetText(NC_GLOBAL, "maximum_by", EscapeUnprintable(definition.group_column));
-  if (definition.resolution > 0) file.SetAttribute(NC_GLOBAL, "resolution", NC_DOUBLE, 1, &definition.resolution);
+  if (!definition.group_column.empty())
+    file.SetText(NC_GLOBAL, "maximum_by", EscapeUnprintable(definition.group_column));
+  if (definition.resolution > 0)
+    file.SetAttribute(NC_GLOBAL, "resolution", NC_DOUBLE, 1, &definition.resolution);
 }
 
-// Returns the indices of the field's dimensions in the order of the file. GDAL takes the last two for y and x.
+// Returns the indices of the field's dimensions in the order of the file. GDAL takes the last two for y and
+// x.
 std::vector<size_t> OrderDimensions(const ResultLayout& layout, const FieldSummary& field) {
   std::vector<size_t> order(field.shape.size());
   std::iota(order.begin(), order.end(), 0);
@@ -96,7 +104,8 @@ struct FileDimension {
 };
 
 template <typename Number>
-void GatherValues(const double* values, std::span<const FileDimension> dimensions, std::vector<Number>& output) {
+void GatherValues(const double* values, std::span<const FileDimension> dimensions,
+                  std::vector<Number>& output) {
   if (dimensions.empty()) return output.push_back(static_cast<Number>(*values));
   for (size_t index = 0; index < dimensions[0].length; ++index, values += dimensions[0].stride) {
     if (dimensions.size() > 1) {
@@ -124,16 +133,19 @@ void WriteSlabs(NetcdfFile& file, int variable_id, const SummaryMaps& maps, cons
   WriteSlabs<Number>(file, variable_id, maps, values, dimensions, start);
   dimensions[index].length = shape[index] - half_length;
   start[index] += half_length;
-  WriteSlabs<Number>(file, variable_id, maps, values + half_length * dimensions[index].stride, dimensions, start);
+  WriteSlabs<Number>(file, variable_id, maps, values + half_length * dimensions[index].stride, dimensions,
+                     start);
 }
 
 // Returns the id of the new variable, which still lacks its description.
 int WriteStatistic(const SummaryVariable& variable, const std::string& name, const FieldSummary& field,
-                   const VariablePlan& plan, std::span<const size_t> order, const SummaryAxis* axis, NetcdfFile& file) {
+                   const VariablePlan& plan, std::span<const size_t> order, const SummaryAxis* axis,
+                   NetcdfFile& file) {
   std::vector<FileDimension> dimensions;
   std::string coordinate_names = plan.coordinate_names;
   if (axis != nullptr) {
-    dimensions.push_back({axis->dimension_id, variable.axis_values.size(), static_cast<size_t>(field.CountElements())});
+    dimensions.push_back(
+        {axis->dimension_id, variable.axis_values.size(), static_cast<size_t>(field.CountElements())});
     coordinate_names = TrimWhitespace(fmt::format("{} {}", coordinate_names, axis->auxiliary_name));
   }
   for (const size_t index : order) {
@@ -144,11 +156,14 @@ int WriteStatistic(const SummaryVariable& variable, const std::string& name, con
   std::vector<int> dimension_ids;
   std::ranges::transform(dimensions, std::back_inserter(dimension_ids), &FileDimension::id);
   const int id = file.DefineVariable(name, variable.IsCount() ? NC_INT64 : NC_DOUBLE, dimension_ids, {});
-  if (const std::string units = variable.GetUnits(field.units); !units.empty()) file.SetText(id, "units", units);
+  if (const std::string units = variable.GetUnits(field.units); !units.empty())
+    file.SetText(id, "units", units);
   if (!coordinate_names.empty()) file.SetText(id, "coordinates", coordinate_names);
   const double fill_value = NAN;
   if (!variable.IsCount()) file.SetAttribute(id, "_FillValue", NC_DOUBLE, 1, &fill_value);
-  (variable.IsCount() ? WriteSlabs<int64_t> : WriteSlabs<double>)(file, id, field.maps, variable.values.data(), dimensions, std::vector<size_t>(dimensions.size()));
+  (variable.IsCount() ? WriteSlabs<int64_t> : WriteSlabs<double>)(file, id, field.maps,
+                                                                  variable.values.data(), dimensions,
+                                                                  std::vector<size_t>(dimensions.size()));
   return id;
 }
 
@@ -156,8 +171,8 @@ Georeference FindSummaryGeoreference(RunResults& results, const SummarySet& summ
                                      const FieldSummary& field) {
   if (!summaries.options.is_by_position)
     return ReadGeoreference(results, field.longest_unit_id, field.variable_index);
-  const auto surveys =
-      SurveyVariables(results, {summaries.units.saved, results.job_layout().ListCoordinates(field.variable_index)});
+  const auto surveys = SurveyVariables(
+      results, {summaries.units.saved, results.job_layout().ListCoordinates(field.variable_index)});
   return FindGeoreference(results, summaries.units.saved, field.variable_index,
                           HasConstantMapAxes(results.job_layout(), field.variable_index, surveys));
 }
@@ -168,7 +183,8 @@ void WriteNetcdfSummaries(RunResults& results, const SummarySet& summaries,
                           const NetcdfOptions& netcdf_options, const std::string& path) {
   NetcdfFile file(path);
   NameAllocator names;
-  const std::map<std::string, SummaryAxis> axes = DefineAxes(file, names, summaries.options.definition, summaries.units.omitted);
+  const std::map<std::string, SummaryAxis> axes =
+      DefineAxes(file, names, summaries.options.definition, summaries.units.omitted);
   WriteSummaryAttributes(summaries, file);
   const std::vector<VariablePlan> plans =
       DefineSharedCoordinates(results, ListCoordinateSources(summaries), netcdf_options, file, names);
@@ -205,8 +221,8 @@ void WriteGeotiffSummaries(RunResults& results, const SummarySet& summaries, con
     for (const SummaryVariable& variable : field.maps.variables()) {
       const std::string units = variable.GetUnits(field.units);
       const auto add_bands = [&](const std::string& suffix) {
-        description.AddBands(field_name + '_' + variable.name, suffix,
-                             units == "1" ? "" : units, field.shape, georeference);
+        description.AddBands(field_name + '_' + variable.name, suffix, units == "1" ? "" : units, field.shape,
+                             georeference);
       };
       if (variable.axis_name.empty()) add_bands("");
       for (const double value : variable.axis_values)
@@ -218,7 +234,8 @@ void WriteGeotiffSummaries(RunResults& results, const SummarySet& summaries, con
   for (const FieldSummary& field : summaries.fields) {
     for (const SummaryVariable& variable : field.maps.variables()) {
       for (uint64_t first = 0; first < variable.values.size(); first += band_size) {
-        file.WriteBands({reinterpret_cast<const uint8_t*>(&variable.values[first]), static_cast<size_t>(band_size * sizeof(double))});
+        file.WriteBands({reinterpret_cast<const uint8_t*>(&variable.values[first]),
+                         static_cast<size_t>(band_size * sizeof(double))});
         field.maps.ReleasePages();
       }
     }

@@ -45,7 +45,8 @@ SummaryMaps::SummaryMaps(const SummaryDefinition& definition, uint64_t element_c
                          const std::string& temporary_directory)
     : element_count_(element_count), variables_(ListSummaryVariables(definition)) {
   uint64_t value_count = 0;
-  for (const SummaryVariable& variable : variables_) value_count += CountVariableMaps(variable) * element_count;
+  for (const SummaryVariable& variable : variables_)
+    value_count += CountVariableMaps(variable) * element_count;
   if (value_count * sizeof(double) > kMaxResidentMapsSize) {
     mapped_size_ = value_count * sizeof(double);
     storage_ = TemporaryFile(temporary_directory).Map(mapped_size_);

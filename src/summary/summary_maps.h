@@ -16,7 +16,7 @@ enum class VariableKind : uint8_t {
   // Interpolated linearly between the two nearest ranks. With weights, the least value whose cumulative
   // weight reaches that share.
   kQuantile,
-  kExceedance,        // The share of the count, or of the weight, above the threshold.
+  kExceedance,  // The share of the count, or of the weight, above the threshold.
   kExceedanceCount,
   kExceedanceWeight,
   kReturnLevel,  // The least value above which the weights sum to at most 1 / period.

@@ -11,7 +11,8 @@ constexpr double kWeightTolerance = 1e-15;
 }  // namespace
 
 WeightedDistribution::WeightedDistribution(std::vector<WeightedValue> values) : values_(std::move(values)) {
-  std::erase_if(values_, [](const WeightedValue& entry) { return std::isnan(entry.value) || entry.weight == 0; });
+  std::erase_if(values_,
+                [](const WeightedValue& entry) { return std::isnan(entry.value) || entry.weight == 0; });
   std::ranges::sort(values_, std::less());
 }
 
@@ -23,7 +24,8 @@ void WeightedDistribution::StoreVariables(const SummaryDefinition& definition, u
         definition.IsWeighted() ? GetWeightedQuantile(probability) : GetRepeatedQuantile(probability);
   }
   for (size_t index = 0; index < definition.return_periods.size(); ++index)
-    maps.GetMap(VariableKind::kReturnLevel, index)[element] = GetReturnLevel(definition.return_periods[index]);
+    maps.GetMap(VariableKind::kReturnLevel, index)[element] =
+        GetReturnLevel(definition.return_periods[index]);
 }
 
 double WeightedDistribution::GetWeightedQuantile(double probability) const {
@@ -42,7 +44,8 @@ double WeightedDistribution::GetRepeatedQuantile(double probability) const {
   for (const WeightedValue& entry : values_) count += static_cast<uint64_t>(entry.weight);
   return InterpolateQuantile(probability, count, [&](uint64_t rank) {
     auto entry = values_.begin();
-    for (; rank >= static_cast<uint64_t>(entry->weight); ++entry) rank -= static_cast<uint64_t>(entry->weight);
+    for (; rank >= static_cast<uint64_t>(entry->weight); ++entry)
+      rank -= static_cast<uint64_t>(entry->weight);
     return entry->value;
   });
 }

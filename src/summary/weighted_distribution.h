@@ -14,8 +14,8 @@ struct WeightedValue {
   auto operator<=>(const WeightedValue&) const = default;
 };
 
-// Interpolates linearly, as NumPy does by default. get_value(rank) returns the value that `rank` others of the
-// `count` precede.
+// Interpolates linearly, as NumPy does by default. get_value(rank) returns the value that `rank` others of
+// the `count` precede.
 template <typename GetValue>
 double InterpolateQuantile(double probability, uint64_t count, const GetValue& get_value) {
   if (count == 0) return NAN;

@@ -27,12 +27,14 @@ int RunSummarize(SummarizeOptions options) {
   definition.missing_as = ParseMissingAs(options.missing_as);
   definition.probabilities = ConvertPercentiles(options.percentiles);
   if (!options.statistic_names.empty()) {
-    std::erase_if(options.statistic_names, [](const std::string& name) { return name.empty() || name == "none"; });
+    std::erase_if(options.statistic_names,
+                  [](const std::string& name) { return name.empty() || name == "none"; });
     definition.statistics = ParseStatistics(options.statistic_names);
   }
   SummaryResources& resources = options.summary.resources;
   resources.thread_count = GetProcessorCount();
-  if (resources.temporary_directory.empty()) resources.temporary_directory = GetParentDirectory(options.file.path);
+  if (resources.temporary_directory.empty())
+    resources.temporary_directory = GetParentDirectory(options.file.path);
   RunResults results(options.output_directory);
   results.CheckOutputPath(options.file.path);
   const OutputFormat format = options.file.ResolveFormat();
@@ -74,16 +76,20 @@ CommandAction DefineSummarize(CLI::App& command) {
   add_list("--field,--fields", options->field_names, "The result fields to summarize", "NAME,...")
       ->required();
   add_list("--statistics", options->statistic_names,
-           "Some of count, sum, mean, standard_deviation, minimum and maximum, or none; default: all", "NAME,...");
+           "Some of count, sum, mean, standard_deviation, minimum and maximum, or none; default: all",
+           "NAME,...");
   add_list("--largest", definition.ranks, "The largest values by their rank, such as 2,10", "RANK,...");
-  command.add_option("--maximum-by", definition.group_column,
-                  "The table column whose groups count as members, each with its maximum")->type_name("COLUMN");
-  command.add_option("--resolution", definition.resolution,
+  command
+      .add_option("--maximum-by", definition.group_column,
+                  "The table column whose groups count as members, each with its maximum")
+      ->type_name("COLUMN");
+  command
+      .add_option("--resolution", definition.resolution,
                   "The tolerance of the quantiles and return levels of a field that stays at the sites")
-      ->type_name("VALUE")->check(CLI::PositiveNumber);
+      ->type_name("VALUE")
+      ->check(CLI::PositiveNumber);
   add_list("--quantiles", options->percentiles, "Quantiles in percent, such as 5,50,95", "PERCENT,...");
-  add_list("--exceedance", definition.thresholds, "The share of members above each value",
-           "VALUE,...");
+  add_list("--exceedance", definition.thresholds, "The share of members above each value", "VALUE,...");
   command
       .add_option("--missing-as", options->missing_as,
                   "What a missing value counts as, such as 0 for a dry cell; omit leaves it out")
@@ -101,8 +107,9 @@ CommandAction DefineSummarize(CLI::App& command) {
   command.add_flag("--by-position", options->summary.is_by_position,
                    "Combine the elements of members whose coordinates or units differ");
   command
-      .add_option("--temporary-directory", options->summary.resources.temporary_directory,
-                  "For large maps, and the copy of a large field that quantiles need; default: that of --output")
+      .add_option(
+          "--temporary-directory", options->summary.resources.temporary_directory,
+          "For large maps, and the copy of a large field that quantiles need; default: that of --output")
       ->type_name("DIR");
   return [options] { return RunSummarize(*options); };
 }

@@ -13,22 +13,6 @@
 namespace metacomm {
 namespace {
 
-// Equal for equal attributes and values from any ABI. The values come last.
-Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteView>& parts) {
-  const ScalarFormat format = variable.format;
-  std::map<std::string, std::string> attributes = variable.attributes;
-  attributes.erase(kCoordinateOfAttribute);
-  attributes["units"] = variable.units + GetFormatName(format);
-  Bytes encoded = Serialize(attributes);
-  const size_t values_offset = encoded.size();
-  for (const ByteView part : parts) encoded.insert(encoded.end(), part.begin(), part.end());
-  if (format.size > 1 && format.byte_order != kNativeByteOrder) {
-    for (size_t offset = values_offset; offset < encoded.size(); offset += format.size)
-      std::ranges::reverse(std::span(encoded).subspan(offset, format.size));
-  }
-  return encoded;
-}
-
 bool HasMonotonicNumbers(const ResultVariable& variable, const std::vector<ByteView>& parts) {
   if (variable.is_text) return false;
   std::vector<long double> values;
@@ -52,6 +36,23 @@ std::optional<uint64_t> ExtendSequence(uint64_t unit_id, Bytes sequence,
   return std::nullopt;
 }
 
+}  // namespace
+
+Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteView>& parts) {
+  const ScalarFormat format = variable.format;
+  std::map<std::string, std::string> attributes = variable.attributes;
+  attributes.erase(kCoordinateOfAttribute);
+  attributes["units"] = variable.units + GetFormatName(format);
+  Bytes encoded = Serialize(attributes);
+  const size_t values_offset = encoded.size();
+  for (const ByteView part : parts) encoded.insert(encoded.end(), part.begin(), part.end());
+  if (format.size > 1 && format.byte_order != kNativeByteOrder) {
+    for (size_t offset = values_offset; offset < encoded.size(); offset += format.size)
+      std::ranges::reverse(std::span(encoded).subspan(offset, format.size));
+  }
+  return encoded;
+}
+
 std::string DescribeElements(const ResultVariable& variable) {
   std::string description = fmt::format("the units \"{}\"", variable.units);
   for (const char* key : {kOwnDimensionsAttribute, kReferenceSystemAttribute, kGridTransformAttribute}) {
@@ -60,8 +61,6 @@ std::string DescribeElements(const ResultVariable& variable) {
   }
   return description;
 }
-
-}  // namespace
 
 std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const ExportContents& contents) {
   std::map<size_t, VariableSurvey> surveys;

@@ -15,6 +15,11 @@ bool IsStrictlyMonotonic(const std::vector<Number>& values) {
          std::ranges::adjacent_find(values, std::not_fn(std::greater())) == values.end();
 }
 
+// Equal for equal attributes and values from any ABI. The values come last.
+Bytes EncodeCoordinate(const ResultVariable& variable, const std::vector<ByteView>& parts);
+// The units and the georeference, as the object of a sentence.
+std::string DescribeElements(const ResultVariable& variable);
+
 struct VariableSurvey {
   // Of the ragged dimension, over the saved units.
   uint64_t maximum_length = 0, total_length = 0;

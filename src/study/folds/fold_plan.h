@@ -17,13 +17,14 @@ struct FoldPlan {
 
   Kind kind = Kind::kStatistics;
   uint64_t summary_key = 0;
+  SiteIndex site = 0;                         // That has its inputs.
   RangeSet members;                           // Whose fields it reads, as units of the summary's stage.
   std::vector<uint64_t> member_unit_ids;      // The job's units that have those fields, in the same order.
   uint64_t member_checksum = 0;               // The sum over `members` of a hash of digest, weight and group.
   std::vector<uint64_t> input_unit_ids;       // The earlier folds whose partials it reads.
   uint64_t chunk_index = 0, chunk_count = 0;  // Of kTransfer.
-  METACOMM_FIELDS(kind, summary_key, members, member_unit_ids, member_checksum, input_unit_ids, chunk_index,
-                  chunk_count)
+  METACOMM_FIELDS(kind, summary_key, site, members, member_unit_ids, member_checksum, input_unit_ids,
+                  chunk_index, chunk_count)
 };
 
 // Of a fold whose result is saved.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "study/folds/fold_runner.h"
 #include "study/worker/stage_runner.h"
 #include "table/member/member_worker.h"
 
@@ -58,8 +59,10 @@ int RunStudyWorker(const ProcessContext& context) {
   ensemble.scale_input = [](const Type&, Bytes& input, double factor) { ScaleStageInput(input, factor); };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView packed, Bytes& output) {
     const std::optional<StageInput> input = UnpackStageInput(packed);
-    if (!input) return ExecutionOutcome{ExecutionOutcome::Kind::kFailure, "this build cannot run folds"};
-    ExecutionOutcome outcome = stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output);
+    ExecutionOutcome outcome = input
+                                   ? stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output)
+                                   : RunFold(packed.subspan(kArrayLengthSize + 1), *blobs, output);
+    if (!input) outcome.observation.emplace();
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess) MergeStagedListings(stages, *outcome.observation);
     worker.LogSiteProblem(outcome);
     return outcome;

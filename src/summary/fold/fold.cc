@@ -27,10 +27,15 @@ constexpr uint64_t kPartialReadSize = 1 << 20;
 struct TileLayout {
   TileLayout(const SummaryDefinition& definition, uint64_t element_count)
       : cell_count((element_count / kLaneCount + 1) * kLaneCount),
-        tile_width(std::min(kMaxTileWidth, std::bit_floor(kMaxTileRankCount / (definition.ranks.empty() ? 1 : std::ranges::max(definition.ranks))))) {}
+        tile_width(
+            std::min(kMaxTileWidth,
+                     std::bit_floor(kMaxTileRankCount /
+                                    (definition.ranks.empty() ? 1 : std::ranges::max(definition.ranks))))) {}
 
   uint64_t CountTiles() const { return (cell_count + tile_width - 1) / tile_width; }
-  size_t GetWidth(uint64_t tile_index) const { return std::min(tile_width, cell_count - tile_index * tile_width); }
+  size_t GetWidth(uint64_t tile_index) const {
+    return std::min(tile_width, cell_count - tile_index * tile_width);
+  }
 
   uint64_t cell_count, tile_width;
 };
@@ -72,7 +77,8 @@ class PartialReader {
   SharedBytes ReadBytes(uint64_t size) {
     if (size > source_.size - offset_) throw Error(ErrorCode::kCorruption, "a partial summary ends early");
     if (size > buffer_.size())
-      buffer_ = source_.read_range(offset_, std::min(std::max(size, kPartialReadSize), source_.size - offset_));
+      buffer_ =
+          source_.read_range(offset_, std::min(std::max(size, kPartialReadSize), source_.size - offset_));
     SharedBytes bytes = buffer_.Slice(0, size);
     buffer_ = buffer_.Slice(size, buffer_.size() - size);
     offset_ += size;
@@ -145,7 +151,8 @@ class TileFolder {
         const auto get_offset = [&](uint64_t tile_index) {
           return std::min(tile_index * layout.tile_width * array.format.size, array.elements.size);
         };
-        const uint64_t begin = get_offset(first_tile), end = get_offset(first_tile + band.partial_tiles.size());
+        const uint64_t begin = get_offset(first_tile),
+                       end = get_offset(first_tile + band.partial_tiles.size());
         band.elements.push_back(begin < end ? array.elements.read_range(begin, end - begin) : SharedBytes());
       }
     }
@@ -153,13 +160,15 @@ class TileFolder {
   }
 
   TileSummary FoldTile(const TileLayout& layout, const Band& band, uint64_t tile_index) const {
-    const size_t width = layout.GetWidth(tile_index), first_index = (tile_index - band.first_tile) * layout.tile_width;
+    const size_t width = layout.GetWidth(tile_index),
+                 first_index = (tile_index - band.first_tile) * layout.tile_width;
     TileSummary tile(definition_, width);
     for (size_t index = 0; index < partials_.size(); ++index) {
       const TileLayout& source = partials_[index].layout();
       const uint64_t source_index = std::min(tile_index, source.CountTiles() - 1);
       const size_t source_width = source.GetWidth(source_index);
-      tile.Merge(TileSummary::Decode(definition_, source_width, band.partial_tiles[tile_index - band.first_tile][index]),
+      tile.Merge(TileSummary::Decode(definition_, source_width,
+                                     band.partial_tiles[tile_index - band.first_tile][index]),
                  {source_index == tile_index ? 0 : source_width, source_width - 1});
     }
     Plane values(width), other_values(width);
@@ -174,8 +183,9 @@ class TileFolder {
         array.ConvertElements(bytes.subspan(offset, count * array.format.size), output.data());
         std::ranges::fill(std::span(output).subspan(count), NAN);
         if (own_count > 0) {
-          TransformPlane(values, other_values,
-                         [](Lanes left, Lanes right) { return (right > left) | (left != left) ? right : left; });
+          TransformPlane(values, other_values, [](Lanes left, Lanes right) {
+            return (right > left) | (left != left) ? right : left;
+          });
         }
         own_count = std::max(own_count, count);
       }
@@ -235,8 +245,11 @@ ByteSource ByteSource::FromBytes(const SharedBytes& bytes) {
 
 ByteSource ByteSource::Slice(uint64_t offset, uint64_t slice_size) const {
   if (offset > size || slice_size > size - offset)
-    throw Error(ErrorCode::kCorruption, fmt::format("a blob of {} bytes lacks {} bytes at {}", size, slice_size, offset));
-  return {slice_size, [offset, read = read_range](uint64_t begin, uint64_t count) { return read(offset + begin, count); }};
+    throw Error(ErrorCode::kCorruption,
+                fmt::format("a blob of {} bytes lacks {} bytes at {}", size, slice_size, offset));
+  return {slice_size, [offset, read = read_range](uint64_t begin, uint64_t count) {
+            return read(offset + begin, count);
+          }};
 }
 
 void FoldArray::ConvertElements(ByteView packed, double* output) const {
@@ -256,7 +269,8 @@ void FoldArray::ConvertElements(ByteView packed, double* output) const {
   for (; !packed.empty(); packed = packed.subspan(format.size)) {
     std::string text;
     AppendScalarText(format, packed.data(), text);
-    const bool is_missing = std::ranges::equal(packed.first(format.size), missing_value) || text.ends_with(')');
+    const bool is_missing =
+        std::ranges::equal(packed.first(format.size), missing_value) || text.ends_with(')');
     *output++ = is_missing ? NAN : std::strtod(text.c_str(), nullptr);
   }
 }
@@ -296,7 +310,8 @@ void FoldToMaps(const SummaryDefinition& definition, const FoldInputs& inputs, F
       [&](std::span<const Bytes>) { maps.ReleasePages(); });
 }
 
-void RunInParallel(uint64_t task_count, uint64_t thread_count, const std::function<void(uint64_t)>& run_task) {
+void RunInParallel(uint64_t task_count, uint64_t thread_count,
+                   const std::function<void(uint64_t)>& run_task) {
   std::atomic<uint64_t> next_task = 0;
   const auto run_tasks = [&] {
     for (uint64_t task = 0; (task = next_task++) < task_count;) run_task(task);

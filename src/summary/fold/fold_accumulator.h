@@ -9,8 +9,11 @@ namespace metacomm {
 class FoldAccumulator {
  public:
   // `definition` must outlive this object.
-  FoldAccumulator(const SummaryDefinition& definition, FoldResources resources, std::string temporary_directory)
-      : definition_(definition), resources_(resources), temporary_directory_(std::move(temporary_directory)) {}
+  FoldAccumulator(const SummaryDefinition& definition, FoldResources resources,
+                  std::string temporary_directory)
+      : definition_(definition),
+        resources_(resources),
+        temporary_directory_(std::move(temporary_directory)) {}
 
   void AddInputs(FoldInputs inputs);
   // Of the inputs so far; absent without any.

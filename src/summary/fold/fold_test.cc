@@ -27,13 +27,17 @@ FoldArray PackArray(const std::vector<Number>& values, ByteOrder byte_order = kN
     if (byte_order != kNativeByteOrder) std::ranges::reverse(element);
     bytes.insert(bytes.end(), element.begin(), element.end());
   }
-  const Encoding encoding = std::is_integral_v<Number> ? Encoding::kSigned : sizeof(Number) == 4 ? Encoding::kBinary32 : Encoding::kBinary64;
+  const Encoding encoding = std::is_integral_v<Number> ? Encoding::kSigned
+                            : sizeof(Number) == 4      ? Encoding::kBinary32
+                                                       : Encoding::kBinary64;
   return {{encoding, sizeof(Number), byte_order}, {}, ByteSource::FromBytes(std::move(bytes))};
 }
 
-Bytes MakePartial(const SummaryDefinition& definition, const FoldInputs& inputs, FoldResources resources = {}) {
+Bytes MakePartial(const SummaryDefinition& definition, const FoldInputs& inputs,
+                  FoldResources resources = {}) {
   Bytes partial;
-  FoldToPartial(definition, inputs, resources, [&](ByteView bytes) { partial.insert(partial.end(), bytes.begin(), bytes.end()); });
+  FoldToPartial(definition, inputs, resources,
+                [&](ByteView bytes) { partial.insert(partial.end(), bytes.begin(), bytes.end()); });
   return partial;
 }
 
@@ -59,7 +63,10 @@ class RandomEnsemble {
     if (seed % 3 != 0) definition.return_periods = {2, 10};
     if (seed % 3 != 1) definition.probabilities = {0, 0.3, 1};
     for (uint64_t count = 1 + random_() % 30; count > 0; --count) {
-      const double weight = !definition.IsWeighted() ? 1 : random_() % 5 == 0 ? 0 : std::ldexp(DrawFraction(), -static_cast<int>(random_() % 4 * (random_() % 12)));
+      const int exponent = -static_cast<int>(random_() % 36);
+      const double fraction = random_() % 5 == 0 ? 0 : DrawFraction();
+      const double weight =
+          definition.IsWeighted() ? std::ldexp(fraction, exponent % 2 == 0 ? 0 : exponent) : 1;
       FoldMember& member = inputs.members.emplace_back(FoldMember{.weight = weight});
       std::vector<double>& maxima = rows.emplace_back();
       for (uint64_t array_count = random_() % 3; array_count > 0; --array_count) {
@@ -80,7 +87,8 @@ class RandomEnsemble {
     while (true) {
       FoldInputs step;
       const auto move_some = [&](auto& source, auto& target) {
-        for (uint64_t count = random_() % 4; count > 0 && !source.empty(); --count, source.pop_back()) target.push_back(source.back());
+        for (uint64_t count = random_() % 4; count > 0 && !source.empty(); --count, source.pop_back())
+          target.push_back(source.back());
       };
       std::ranges::shuffle(remaining.partials, random_);
       move_some(remaining.members, step.members);
@@ -111,7 +119,8 @@ class RandomEnsemble {
 TEST(FoldTest, PartialDependsOnlyOnTheSetOfMembers) {
   for (uint64_t seed = 0; seed < 18; ++seed) {
     RandomEnsemble ensemble(seed);
-    EXPECT_TRUE(ensemble.FoldRandomly() == MakePartial(ensemble.definition, ensemble.inputs)) << "seed " << seed;
+    EXPECT_TRUE(ensemble.FoldRandomly() == MakePartial(ensemble.definition, ensemble.inputs))
+        << "seed " << seed;
   }
 }
 
@@ -125,9 +134,13 @@ void CheckCell(const SummaryDefinition& definition, const SummaryMaps& maps, siz
     for (const auto& [value, weight] : samples) sum += get_term(static_cast<long double>(value), weight);
     return static_cast<double>(sum);
   };
-  const auto sum_weights_above = [&](double limit) { return add_up([&](long double value, double weight) { return value > limit ? weight : 0; }); };
-  EXPECT_NEAR(get(kSum), add_up([](auto value, double) { return value; }), 1e-14 * add_up([](auto value, double) { return std::abs(value); }));
-  EXPECT_THAT(get(kLargest, 1), testing::NanSensitiveDoubleEq(samples.size() < 3 ? NAN : samples.end()[-3].first));
+  const auto sum_weights_above = [&](double limit) {
+    return add_up([&](long double value, double weight) { return value > limit ? weight : 0; });
+  };
+  EXPECT_NEAR(get(kSum), add_up([](auto value, double) { return value; }),
+              1e-14 * add_up([](auto value, double) { return std::abs(value); }));
+  EXPECT_THAT(get(kLargest, 1),
+              testing::NanSensitiveDoubleEq(samples.size() < 3 ? NAN : samples.end()[-3].first));
   const double total = sum_weights_above(-INFINITY);
   ASSERT_EQ(std::isnan(get(kMean)), total == 0);
   if (total == 0) return;
@@ -136,18 +149,30 @@ void CheckCell(const SummaryDefinition& definition, const SummaryMaps& maps, siz
   const double tolerance = 1e-14 * std::max(-samples.front().first, samples.back().first);
   const double mean = add_up([](auto value, double weight) { return value * weight; }) / total;
   EXPECT_NEAR(get(kMean), mean, tolerance);
-  EXPECT_NEAR(get(kStandardDeviation), std::sqrt(add_up([&](auto value, double weight) { return (value - mean) * (value - mean) * weight; }) / total), tolerance);
+  EXPECT_NEAR(
+      get(kStandardDeviation),
+      std::sqrt(add_up([&](auto value, double weight) { return (value - mean) * (value - mean) * weight; }) /
+                total),
+      tolerance);
   EXPECT_NEAR(get(kExceedance, 1), sum_weights_above(0.5) / total, 1e-14);
   // The least value with a weight, above which the weights sum to at most `limit`.
   const auto find_level = [&](double limit) {
-    return std::ranges::find_if(samples, [&](const auto& sample) { return sample.second > 0 && sum_weights_above(sample.first) <= limit; })->first;
+    return std::ranges::find_if(samples,
+                                [&](const auto& sample) {
+                                  return sample.second > 0 && sum_weights_above(sample.first) <= limit;
+                                })
+        ->first;
   };
   for (size_t index = 0; index < definition.return_periods.size(); ++index)
-    EXPECT_NEAR(get(kReturnLevel, index), find_level(1 / definition.return_periods[index]), 0.125 + tolerance);
+    EXPECT_NEAR(get(kReturnLevel, index), find_level(1 / definition.return_periods[index]),
+                0.125 + tolerance);
   for (size_t index = 0; index < definition.probabilities.size(); ++index) {
-    const double probability = definition.probabilities[index], position = probability * static_cast<double>(samples.size() - 1);
+    const double probability = definition.probabilities[index],
+                 position = probability * static_cast<double>(samples.size() - 1);
     const double expected = definition.IsWeighted() ? find_level(total * (1 - probability))
-        : std::lerp(samples[std::floor(position)].first, samples[std::ceil(position)].first, position - std::floor(position));
+                                                    : std::lerp(samples[std::floor(position)].first,
+                                                                samples[std::ceil(position)].first,
+                                                                position - std::floor(position));
     EXPECT_NEAR(get(kQuantile, index), expected, 0.125 + tolerance);
   }
 }
@@ -156,7 +181,8 @@ TEST(FoldTest, MapsEqualTheDefinitions) {
   for (uint64_t seed = 20; seed < 32; ++seed) {
     RandomEnsemble ensemble(seed);
     const SummaryDefinition& definition = ensemble.definition;
-    const SummaryMaps maps = MakeMaps(definition, {{}, {ByteSource::FromBytes(ensemble.FoldRandomly())}}, ensemble.element_count);
+    const SummaryMaps maps =
+        MakeMaps(definition, {{}, {ByteSource::FromBytes(ensemble.FoldRandomly())}}, ensemble.element_count);
     for (size_t cell = 0; cell < ensemble.element_count && !HasFailure(); ++cell) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", cell " << cell);
       std::vector<std::pair<double, double>> samples;
@@ -172,7 +198,9 @@ TEST(FoldTest, MapsEqualTheDefinitions) {
 }
 
 TEST(FoldTest, SumsAreExact) {
-  const auto get_sum = [](const std::vector<double>& values) { return SummarizeScalars({}, values).GetMap(kSum)[0]; };
+  const auto get_sum = [](const std::vector<double>& values) {
+    return SummarizeScalars({}, values).GetMap(kSum)[0];
+  };
   EXPECT_EQ(get_sum({1e308, 5e-324, 1e308, -1e308, -1e308}), 5e-324);
   EXPECT_EQ(get_sum({0x1p53 - 1, 0x1p53, 1, -0x1p53}), 0x1p53);
   EXPECT_EQ(get_sum(std::vector(5000, 0x1p40 - 1)), 5000 * (0x1p40 - 1));
@@ -227,7 +255,8 @@ TEST(FoldTest, RefusesExactlyTheElementsThatOnlySomeMembersMiss) {
 
 TEST(FoldTest, DamagedPartialIsNeverAnotherMap) {
   const SummaryDefinition definition{.ranks = {2}, .probabilities = {0.5}, .resolution = 0.1};
-  const Bytes partial = MakePartial(definition, {{{{PackArray<float>({1, 2.5, 3})}}, {{PackArray<float>({7, 0.3F})}}}});
+  const Bytes partial =
+      MakePartial(definition, {{{{PackArray<float>({1, 2.5, 3})}}, {{PackArray<float>({7, 0.3F})}}}});
   const auto is_detected_or_harmless = [&](Bytes damaged, const SummaryDefinition& used_definition) {
     try {
       return MakePartial(used_definition, {{}, {ByteSource::FromBytes(std::move(damaged))}}) == partial;
@@ -265,7 +294,7 @@ TEST(FoldTest, MapsHaveTheSameBitsOnEveryAbi) {
     const SummaryMaps maps = MakeMaps(ensemble.definition, ensemble.inputs, ensemble.element_count);
     for (const SummaryVariable& variable : maps.variables()) WriteValue(writer, variable.values);
   }
-  EXPECT_EQ(ComputeChecksum(writer.bytes()), 0U);
+  EXPECT_EQ(ComputeChecksum(writer.bytes()), 2325114111566517205U);
 }
 
 }  // namespace

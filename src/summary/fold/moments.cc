@@ -17,7 +17,8 @@ double AddInfinities(double left, double right) { return std::isnan(left + right
 }  // namespace
 
 Moments::Moments(const SummaryDefinition& definition, size_t width)
-    : is_weighted_(definition.IsWeighted()), has_squares_(definition.HasStatistic(Statistic::kStandardDeviation)) {
+    : is_weighted_(definition.IsWeighted()),
+      has_squares_(definition.HasStatistic(Statistic::kStandardDeviation)) {
   const bool has_mean = has_squares_ || definition.HasStatistic(Statistic::kMean);
   has_values_ = definition.HasStatistic(Statistic::kSum) || (has_mean && !is_weighted_);
   has_weighted_values_ = has_mean && is_weighted_;
@@ -66,7 +67,8 @@ void Moments::AddExtremeValues(std::span<const double> values, ScaledWeight weig
     const double value = values[index];
     if (std::isinf(value)) {
       infinities_[index] = AddInfinities(infinities_[index], value);
-      if (weight.mantissa > 0) weighted_infinities_[index] = AddInfinities(weighted_infinities_[index], value);
+      if (weight.mantissa > 0)
+        weighted_infinities_[index] = AddInfinities(weighted_infinities_[index], value);
     } else if (value != 0 && !std::isnan(value)) {
       scale_indices[index] = static_cast<int>(std::floor(std::logb(value) / kScaleBits + 0.5));
     }
@@ -127,7 +129,8 @@ void Moments::Merge(const Moments& other, CellMapping mapping) {
   for (size_t index = 0; index < infinities_.size(); ++index) {
     const size_t source = mapping.GetSourceIndex(index);
     infinities_[index] = AddInfinities(infinities_[index], other.infinities_[source]);
-    weighted_infinities_[index] = AddInfinities(weighted_infinities_[index], other.weighted_infinities_[source]);
+    weighted_infinities_[index] =
+        AddInfinities(weighted_infinities_[index], other.weighted_infinities_[source]);
   }
 }
 
@@ -143,7 +146,8 @@ void Moments::Write(ByteWriter& writer) const {
 
 void Moments::Read(ByteReader& reader) {
   for (ExactSums& sums : sums_) sums.Read(reader);
-  for (Plane* plane : {&infinities_, &weighted_infinities_}) ReadPlane(reader, PlaneContents::kNumbers, *plane);
+  for (Plane* plane : {&infinities_, &weighted_infinities_})
+    ReadPlane(reader, PlaneContents::kNumbers, *plane);
 }
 
 WideFloat Moments::GetWeight(size_t index, double count) const {
@@ -181,7 +185,8 @@ double Moments::GetExceedanceWeight(size_t threshold_index, size_t index) const 
 
 double Moments::GetExceedanceShare(size_t threshold_index, size_t index) const {
   const WideFloat weight = sums_[kWeights].GetSum(index);
-  return weight.high == 0 ? NAN : (sums_[kFirstExceedance + threshold_index].GetSum(index) / weight).ToDouble();
+  return weight.high == 0 ? NAN
+                          : (sums_[kFirstExceedance + threshold_index].GetSum(index) / weight).ToDouble();
 }
 
 }  // namespace metacomm

@@ -1,7 +1,10 @@
 #include "summary/fold/planes.h"
 
+#include <zstd.h>
+
 #include <algorithm>
 #include <bit>
+#include <memory>
 
 namespace metacomm {
 
@@ -15,7 +18,8 @@ void WriteWords(std::span<const uint64_t> words, ByteWriter& writer) {
     writer.WriteVarint(varies);
     writer.bytes().resize(writer.bytes().size() + count);
     uint8_t* const output = &writer.bytes().back() + 1 - count;
-    for (size_t index = 0; index < count; ++index) output[index] = static_cast<uint8_t>(words[index] >> shift);
+    for (size_t index = 0; index < count; ++index)
+      output[index] = static_cast<uint8_t>(words[index] >> shift);
   }
 }
 
@@ -49,6 +53,31 @@ void ReadPlane(ByteReader& reader, PlaneContents contents, std::span<double> pla
     return contents == PlaneContents::kCounts ? static_cast<double>(static_cast<int64_t>(word))
                                               : std::bit_cast<double>(word);
   });
+}
+
+Bytes CompressBlock(ByteView bytes) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                                ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  Bytes compressed(ZSTD_compressBound(bytes.size()));
+  const size_t size =
+      ZSTD_compress2(context.get(), compressed.data(), compressed.size(), bytes.data(), bytes.size());
+  METACOMM_CHECK(ZSTD_isError(size) == 0);
+  return {compressed.data(), compressed.data() + size};
+}
+
+Bytes DecompressBlock(ByteView compressed) {
+  // A block of zstd has at least 3 bytes, and gives at most 128 KiB.
+  constexpr uint64_t kMaxExpansion = 1 << 16;
+  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(),
+                                                                                ZSTD_freeDCtx);
+  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  Bytes bytes(size <= kMaxExpansion * compressed.size() ? size : 0);
+  if (bytes.empty() || ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(), compressed.data(),
+                                           compressed.size()) != size)
+    throw Error(ErrorCode::kProtocol, "a block fails its checksum");
+  return bytes;
 }
 
 }  // namespace metacomm

@@ -49,4 +49,8 @@ enum class PlaneContents : uint8_t { kNumbers, kCounts };
 void WritePlane(std::span<const double> plane, PlaneContents contents, ByteWriter& writer);
 void ReadPlane(ByteReader& reader, PlaneContents contents, std::span<double> plane);
 
+// A compressed block has a checksum, and is not empty. Damage throws kProtocol.
+Bytes CompressBlock(ByteView bytes);
+Bytes DecompressBlock(ByteView compressed);
+
 }  // namespace metacomm

@@ -1,36 +1,9 @@
 #include "summary/fold/tile_summary.h"
 
 #include <fmt/format.h>
-#include <zstd.h>
-
-#include <memory>
 
 namespace metacomm {
 namespace {
-
-constexpr int kTileCompressionLevel = 1;
-
-Bytes CompressTile(ByteView bytes) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kTileCompressionLevel);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  Bytes compressed(ZSTD_compressBound(bytes.size()));
-  const size_t size = ZSTD_compress2(context.get(), compressed.data(), compressed.size(), bytes.data(), bytes.size());
-  METACOMM_CHECK(ZSTD_isError(size) == 0);
-  return {compressed.data(), compressed.data() + size};
-}
-
-Bytes DecompressTile(ByteView compressed) {
-  // A block of zstd has at least 3 bytes, and gives at most 128 KiB.
-  constexpr uint64_t kMaxExpansion = 1 << 16;
-  thread_local const std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  Bytes bytes(size <= kMaxExpansion * compressed.size() ? size : 0);
-  if (bytes.empty() ||
-      ZSTD_decompressDCtx(context.get(), bytes.data(), bytes.size(), compressed.data(), compressed.size()) != size)
-    throw Error(ErrorCode::kProtocol, "a tile fails its checksum");
-  return bytes;
-}
 
 template <typename Function>
 void MergePlane(Plane& plane, const Plane& other, CellMapping mapping, Function function) {
@@ -54,16 +27,22 @@ TileSummary::TileSummary(const SummaryDefinition& definition, size_t width)
 void TileSummary::AddMember(std::span<double> values, size_t own_count, const MemberParameters& member) {
   const Lanes one = FillLanes(1);
   if (!missing_counts_.empty()) {
-    TransformPlane(missing_counts_, values, [=](Lanes count, Lanes value) { return count + (value != value ? one : 0); });
+    TransformPlane(missing_counts_, values,
+                   [=](Lanes count, Lanes value) { return count + (value != value ? one : 0); });
     // An array that ends early is no reason for a refusal.
     for (double& count : std::span(missing_counts_).subspan(own_count)) --count;
   }
-  const Lanes replacement = FillLanes(definition_.missing_as.kind == MissingAs::Kind::kReplace ? member.replacement : NAN);
+  const Lanes replacement =
+      FillLanes(definition_.missing_as.kind == MissingAs::Kind::kReplace ? member.replacement : NAN);
   // Adding 0 turns -0 into 0, so that the extremes do not depend on the order.
-  TransformPlane(values, values, [=](Lanes, Lanes value) { return (value == value ? value : replacement) + 0.0; });
-  TransformPlane(counts_, values, [=](Lanes count, Lanes value) { return count + (value == value ? one : 0); });
-  TransformPlane(minima_, values, [](Lanes minimum, Lanes value) { return value < minimum ? value : minimum; });
-  TransformPlane(maxima_, values, [](Lanes maximum, Lanes value) { return value > maximum ? value : maximum; });
+  TransformPlane(values, values,
+                 [=](Lanes, Lanes value) { return (value == value ? value : replacement) + 0.0; });
+  TransformPlane(counts_, values,
+                 [=](Lanes count, Lanes value) { return count + (value == value ? one : 0); });
+  TransformPlane(minima_, values,
+                 [](Lanes minimum, Lanes value) { return value < minimum ? value : minimum; });
+  TransformPlane(maxima_, values,
+                 [](Lanes maximum, Lanes value) { return value > maximum ? value : maximum; });
   for (size_t index = 0; index < exceedance_counts_.size(); ++index) {
     const double threshold = member.thresholds[index];
     TransformPlane(exceedance_counts_[index], values,
@@ -122,13 +101,15 @@ void TileSummary::StoreVariables(uint64_t first_element, size_t cell_count, Summ
   store(kExceedanceCount, [&](size_t position, size_t index) { return exceedance_counts_[position][index]; });
   store(kExceedanceWeight,
         [&](size_t position, size_t index) { return moments_.GetExceedanceWeight(position, index); });
-  store(kLargest, [&](size_t position, size_t index) { return largest_.GetValue(index, definition_.ranks[position]); });
+  store(kLargest,
+        [&](size_t position, size_t index) { return largest_.GetValue(index, definition_.ranks[position]); });
   if (definition_.HasOrderStatistics()) StoreOrderStatistics(first_element, cell_count, maps);
 }
 
 void TileSummary::StoreOrderStatistics(uint64_t first_element, size_t cell_count, SummaryMaps& maps) const {
   for (size_t index = 0; index < cell_count; ++index)
-    WeightedDistribution(histograms_.ListValues(index)).StoreVariables(definition_, first_element + index, maps);
+    WeightedDistribution(histograms_.ListValues(index))
+        .StoreVariables(definition_, first_element + index, maps);
 }
 
 Bytes TileSummary::Encode() const {
@@ -139,15 +120,16 @@ Bytes TileSummary::Encode() const {
   moments_.Write(writer);
   largest_.Write(writer);
   histograms_.Write(writer);
-  return CompressTile(writer.bytes());
+  return CompressBlock(writer.bytes());
 }
 
 TileSummary TileSummary::Decode(const SummaryDefinition& definition, size_t width, ByteView encoded) {
   TileSummary tile(definition, width);
   try {
-    const Bytes bytes = DecompressTile(encoded);
+    const Bytes bytes = DecompressBlock(encoded);
     ByteReader reader(bytes);
-    for (Plane* plane : {&tile.counts_, &tile.missing_counts_}) ReadPlane(reader, PlaneContents::kCounts, *plane);
+    for (Plane* plane : {&tile.counts_, &tile.missing_counts_})
+      ReadPlane(reader, PlaneContents::kCounts, *plane);
     for (Plane& plane : tile.exceedance_counts_) ReadPlane(reader, PlaneContents::kCounts, plane);
     for (Plane* plane : {&tile.minima_, &tile.maxima_}) ReadPlane(reader, PlaneContents::kNumbers, *plane);
     tile.moments_.Read(reader);

@@ -1,5 +1,5 @@
-// The aggregate of some members for consecutive cells. After Normalize, it depends only on the set of members,
-// and not on the order or grouping in which they were added.
+// The aggregate of some members for consecutive cells. After Normalize, it depends only on the set of
+// members, and not on the order or grouping in which they were added.
 #pragma once
 
 #include "summary/fold/largest_values.h"

@@ -37,7 +37,7 @@ class ValueHistograms {
   void RemoveLowBins(size_t index);
 
   double resolution_;
-  double weight_limit_;  // The bins below those that have more weight are not needed.
+  double weight_limit_;                 // The bins below those that have more weight are not needed.
   std::vector<std::vector<Bin>> bins_;  // By cell; ordered by multiple, then by exponent.
   Plane floors_;                        // The least multiple that is still needed.
 };

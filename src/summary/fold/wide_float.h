@@ -1,5 +1,5 @@
-// Arithmetic with about 106 bits and an unbounded exponent. It uses only operations on doubles, so unlike long
-// double it gives the same bits on every ABI.
+// Arithmetic with about 106 bits and an unbounded exponent. It uses only operations on doubles, so unlike
+// long double it gives the same bits on every ABI.
 #pragma once
 
 #include <algorithm>
@@ -50,7 +50,9 @@ struct WideFloat {
   WideFloat operator+(const WideFloat& other) const {
     if (high == 0 || other.high == 0) return high == 0 ? other : *this;
     const int common = std::max(exponent, other.exponent);
-    const auto align = [=](double value, int own) { return own == common ? value : std::ldexp(value, own - common); };
+    const auto align = [=](double value, int own) {
+      return own == common ? value : std::ldexp(value, own - common);
+    };
     const WideFloat sum = FromSum(align(high, exponent), align(other.high, other.exponent), common);
     return FromSum(sum.high, sum.low + (align(low, exponent) + align(other.low, other.exponent)), common);
   }

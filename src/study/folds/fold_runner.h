@@ -1,0 +1,27 @@
+// Runs a fold unit in a worker. Its result is a record with one of these: a stored field, which is a field
+// partial or a group's maximum; a chunk of a field partial; or the reason why the members cannot be
+// summarized.
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "study/folds/fold_plan.h"
+#include "summary/stored_fold.h"
+
+namespace metacomm {
+
+struct FoldInput {
+  FoldPlan::Kind kind = FoldPlan::Kind::kStatistics;
+  std::string summary_name;
+  SummaryDefinition definition;
+  std::vector<StoredMember> members;  // kGroupMaximum has one.
+  std::vector<BlobReference> partials;
+  uint64_t chunk_index = 0, chunk_count = 0;
+  METACOMM_FIELDS(kind, summary_name, definition, members, partials, chunk_index, chunk_count)
+};
+
+constexpr std::string_view kFoldChunkField = "chunk", kFoldRefusalField = "refusal";
+
+// Appends the result to `output`. Throws BlobUnavailable.
+ExecutionOutcome RunFold(ByteView serialized_input, BlobReader& reader, Bytes& output);
+
+}  // namespace metacomm
