@@ -14,6 +14,7 @@
 #include "study/definition/study_file.h"
 #include "study/definition/study_installation.h"
 #include "study/worker/study_ensemble.h"
+#include "study/master/study_master.h"
 #include "study/worker/study_worker.h"
 #include "table/member/live_files.h"
 #include "table/member/staging/stored_inputs.h"
@@ -136,9 +137,7 @@ CommandAction DefineStudyRank(CLI::App& command) {
   command.add_option("checksum")->required();
   return [] {
     const ProcessContext context = LoadProcessContext();
-    if (context.rank == kMasterRank)
-      throw Error(ErrorCode::kInvalidArgument, "this build has no master for studies");
-    return RunStudyWorker(context);
+    return context.rank == kMasterRank ? RunStudyMaster(context) : RunStudyWorker(context);
   };
 }
 
