@@ -18,6 +18,8 @@ namespace {
 
 // The last status of a master that was stopped or killed lags behind its log.
 void ReadCountsFromLog(const Path& output_directory, JobStatus& status) {
+  // The units of a study's log include folds and replaced results.
+  if (!status.stages.empty()) return;
   try {
     const ResultReader reader(output_directory);
     const LogState& state = reader.state();
@@ -76,10 +78,15 @@ void ApplyPendingRetries(const Path& output_directory, JobStatus& status) {
   try {
     const ResultReader reader(output_directory);
     const LogState& state = reader.state();
-    const RangeSet units = SelectPendingRetryUnits(output_directory, state);
+    RangeSet units = SelectPendingRetryUnits(output_directory, state);
+    if (!status.stages.empty()) units.Erase(state.withdrawn_units);
     if (units.empty()) return;
-    status.saved_count = state.saved_units.Subtract(units).size();
-    status.failed_count = state.failed_units.Subtract(units).size();
+    const auto count_remaining = [&](const RangeSet& outcomes, uint64_t count) {
+      if (status.stages.empty()) count = outcomes.size();
+      return count - std::min(count, outcomes.Intersect(units).size());
+    };
+    status.saved_count = count_remaining(state.saved_units, status.saved_count);
+    status.failed_count = count_remaining(state.failed_units, status.failed_count);
     status.saved_bytes =
         state.saved_size / std::max<uint64_t>(state.saved_units.size(), 1) * status.saved_count;
     std::vector<uint64_t> counts = ListSiteSavedCounts(state.site_saved_counts, status.sites.size());

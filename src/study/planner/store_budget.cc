@@ -20,7 +20,7 @@ StoreBudget::StoreBudget(const StudyGraph& graph, const StoredDataTracker& data,
       unmeasured_worker_count_ += site.worker_count;
     } else if (site.worker_count > 0) {
       capacity_ += std::min(site.store_capacity, kMaxSiteCapacity);
-      committed_size_ += std::min(GetSiteUse(index), site.store_capacity);
+      committed_size_ += GetSiteUse(index);
     }
   }
   is_idle_ = summaries.open_units().empty();
