@@ -70,6 +70,7 @@ class MasterProcess : private MasterResources, private MasterCore {
  private:
   JobState AwaitEnd() {
     std::unique_lock lock(loop.mutex());
+    if (source_) source_->HandleEnd();
     std::optional<JobState> state;
     while (!(state = CheckEnd()) || !store_->FinishCollection()) loop.RunOnce(lock, kStatusInterval);
     if (!source_) return *state;
@@ -112,6 +113,7 @@ class MasterProcess : private MasterResources, private MasterCore {
           ensemble_.make_unit_source({loop, context_, *log_, *node_,
                                       [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }, *store_});
       status_.amend_status = [this](JobStatus& status) { source_->AmendStatus(status); };
+      guard_->contexts().checker().SetStages(source_->GetCheckedStages());
     }
     client_.emplace(loop, context_, ClientRole::kMaster,
                     SiteClient::Callbacks{

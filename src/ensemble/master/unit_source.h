@@ -6,6 +6,7 @@
 
 namespace metacomm {
 
+struct CheckedStage;
 struct JobStatus;
 
 struct UnitSourceMaster {
@@ -30,7 +31,11 @@ class UnitSource {
   virtual bool AllowsFailures() const { return false; }
   // May replace the counts of units and the estimate.
   virtual void AmendStatus(JobStatus& /*status*/) const {}
-  // Called on another thread, once every outcome is final and before the job ends.
+  // Returns the stages of a study, for the site check. The vector lasts as long as this object.
+  virtual const std::vector<CheckedStage>* GetCheckedStages() const { return nullptr; }
+  // Called once every outcome is final and checked.
+  virtual void HandleEnd() {}
+  // Called on another thread after that, before the job ends.
   virtual void WriteFinalFiles() const {}
 };
 

@@ -10,6 +10,8 @@ PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext&
       planner_(graph_,
                {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
       log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
+      check_references_(planner_, log_reader_,
+ [this](MemberId member) { return ComputeDeclaredClass(member).needs.GetHostCount() == 1; }),
       input_builder_(study, context.output_directory) {}
 
 void PlannerDriver::UpdateSites(PlannerStepInput& input) {
@@ -38,6 +40,8 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   }
   UpdateSites(input);
   planner_.DeferUnits(input.unstarted_units);
+  check_references_.Update(input.expects_checks,
+                           std::ranges::min(input.sites, {}, &PlannerSite::store_capacity).store_capacity);
 
   PlannerStepOutput output{planner_.PlanUnits(input.now)};
   RangeSet opened_units(output.plan.first_unit_id, planner_.unit_count());
@@ -54,25 +58,13 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   log_reader_.AddBlobReleases(output.plan.record.releases, output.releases);
   for (uint32_t index = 0; index < graph_.stage_count(); ++index)
     output.full_sites.push_back(planner_.ListFullSites(index));
+  output.checked_stages = check_references_.stages();
+  output.pinned_units = check_references_.ListPinnedUnits();
   output.is_finished = planner_.IsFinished();
   if (!output.is_finished) output.stop_reason = planner_.GetStopReason();
   output.progress =
       progress_meter_.Measure(planner_, log_reader_, output.is_finished || !output.stop_reason.empty());
   return output;
-}
-
-PlannerDriver::ResultLocations PlannerDriver::LocateInputs(MemberId member) const {
-  ResultLocations locations{planner_.members().ListPassingRows(member)};
-  for (const StageReference& reference : graph_.GetStage(member.stage_index).references) {
-    if (!reference.field) continue;
-    for (const uint32_t row_index : locations.row_indices) {
-      const MemberId source = graph_.GetSource({member.stage_index, row_index}, reference.field->stage_index);
-      const MemberTracker::Member& state = planner_.members().GetMember(source);
-      if (state.state == MemberState::kCommitted && !locations.upstream_results.contains(source))
-        locations.upstream_results[source] = log_reader_.LocateResult(state.unit_id);
-    }
-  }
-  return locations;
 }
 
 UnitClass PlannerDriver::ComputeDeclaredClass(MemberId /*member*/) { return {}; }
@@ -110,10 +102,11 @@ void PlannerDriver::MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>
 
 void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
   std::unique_lock lock(mutex_);
-  if (!planner_.CanRunUnit(unit_id)) return PackVariableArray(0, {}, output);
+  const InputLocations* reference_inputs = check_references_.FindInputs(unit_id);
+  if (reference_inputs == nullptr && !planner_.CanRunUnit(unit_id)) return PackVariableArray(0, {}, output);
   const std::optional<MemberId> member = planner_.FindMember(unit_id);
   if (!member) return MakeFoldInput(unit_id, lock, output);
-  const ResultLocations locations = LocateInputs(*member);
+  const InputLocations locations = reference_inputs != nullptr ? *reference_inputs : LocateInputs(planner_, log_reader_, *member);
   lock.unlock();
   const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
     const auto location = locations.upstream_results.find({stage_index, static_cast<uint32_t>(index)});

@@ -5,6 +5,7 @@
 
 #include "ensemble/protocol/unit_class.h"
 #include "store/blob_reference.h"
+#include "study/master/check_references.h"
 #include "study/master/stage_progress.h"
 
 namespace metacomm {
@@ -20,6 +21,7 @@ struct PlannerStepInput {
   RangeSet stranded_units;            // See StudyPlanner::SetSites.
   RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
   std::vector<BlobId> lost_blobs;
+  bool expects_checks = false;  // A context may have to reproduce results.
 };
 
 struct PlannerStepOutput {
@@ -30,6 +32,8 @@ struct PlannerStepOutput {
   BlobReleases releases;
   std::vector<std::set<SiteIndex>> full_sites;  // By stage.
   std::vector<StageProgress> progress;          // Empty if it is not due.
+  std::vector<CheckedStage> checked_stages;
+  RangeSet pinned_units;  // The release of their fields must wait.
   bool is_finished = false;
   std::string stop_reason;
 };
@@ -49,14 +53,7 @@ class PlannerDriver {
   const StudyGraph& graph() const { return graph_; }
 
  private:
-  // Where the upstream results of one unit are. It stays valid while the planner goes on.
-  struct ResultLocations {
-    std::vector<uint32_t> row_indices;
-    std::map<MemberId, StudyLogReader::ResultLocation> upstream_results;
-  };
-
   void UpdateSites(PlannerStepInput& input);
-  ResultLocations LocateInputs(MemberId member) const;
   UnitClass ComputeDeclaredClass(MemberId member);
   void ClassifyUnits(const RangeSet& units, UnitClasses& classes);
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
@@ -68,6 +65,7 @@ class PlannerDriver {
   std::mutex mutex_;
   StudyPlanner planner_;
   StudyLogReader log_reader_;
+  CheckReferences check_references_;
   std::set<SiteIndex> lost_sites_;
   uint64_t named_unit_count_ = 0;
   ProgressMeter progress_meter_;

@@ -119,7 +119,7 @@ std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
               .waits_for = DescribeStageWait(planner, index)};
     for (const uint32_t field_index : node.stored_fields)
       status.stored_bytes += planner.data().GetFieldSize({index, field_index});
-    if (const StudyLogReader::StageCost& cost = log_reader.GetStageCost(index); cost.result_count > 0)
+    if (const StudyLogReader::StageResults& cost = log_reader.GetStageResults(index); cost.result_count > 0)
       progress[index].mean_seconds = cost.total_seconds / static_cast<double>(cost.result_count);
   }
   return progress;

@@ -59,6 +59,7 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
   const JobDescription& job = master_.context.job;
   const LogState& state = master_.log.state();
   const std::vector<SiteRecord>& records = master_.node.scheduler().sites();
+  input.expects_checks = records.size() > 1 || state.contexts.contexts().size() > 1;
   bool has_silent_site = false;
   for (size_t index = 0; index < records.size(); ++index) {
     const SiteRecord& record = records[index];
@@ -113,6 +114,14 @@ void StudySource::StartStep() {
   });
 }
 
+void StudySource::ReleaseBlobs(BlobReleases releases, const RangeSet& pinned_units) {
+  for (const auto& [blob_index, units] : deferred_releases_) releases[blob_index].Insert(units);
+  for (auto& [blob_index, units] : releases) {
+    units.Erase(deferred_releases_[blob_index] = pinned_units.Intersect(units));
+    if (!units.empty()) master_.store.ReleaseUnits(units, blob_index);
+  }
+}
+
 void StudySource::ApplyPlan(PlannerStepOutput& output) {
   const StudyPlan& plan = output.plan;
   const uint64_t unit_count = plan.first_unit_id + plan.record.units.size();
@@ -123,7 +132,8 @@ void StudySource::ApplyPlan(PlannerStepOutput& output) {
         {AdditionKind::kIndependent, plan.first_unit_id, unit_count, Serialize(plan.record)});
   }
   if (!plan.withdrawn_units.empty()) master_.store.ReleaseUnits(plan.withdrawn_units, std::nullopt);
-  for (const auto& [blob_index, units] : output.releases) master_.store.ReleaseUnits(units, blob_index);
+  ReleaseBlobs(std::move(output.releases), output.pinned_units);
+  checked_stages_ = std::move(output.checked_stages);
   for (const std::optional<MemberId>& member : output.new_members) {
     if (member) stage_units_[member->stage_index].Insert(members_.size());
     members_.push_back(member.value_or(kFoldMember));

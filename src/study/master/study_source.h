@@ -21,6 +21,8 @@ class StudySource final : public UnitSource {
   bool IsClosed() const override;
   bool AllowsFailures() const override { return graph_.study().allows_failures; }
   void AmendStatus(JobStatus& status) const override;
+  const std::vector<CheckedStage>* GetCheckedStages() const override { return &checked_stages_; }
+  void HandleEnd() override { ReleaseBlobs({}, {}); }
   void WriteFinalFiles() const override;
 
  private:
@@ -33,6 +35,8 @@ class StudySource final : public UnitSource {
   void StartStep();
   void DescribeSites(PlannerStepInput& input);
   void FinishStep(PlannerStepOutput output);
+  // Also those that have waited for units that are no longer pinned.
+  void ReleaseBlobs(BlobReleases releases, const RangeSet& pinned_units);
   void ApplyPlan(PlannerStepOutput& output);
   // Returns the class without the sites whose stores are full. A fold stays at its site.
   UnitClass RestrictClass(UnitClass unit_class) const;
@@ -61,6 +65,8 @@ class StudySource final : public UnitSource {
   std::deque<MemberId> members_;       // By unit id.
   std::vector<RangeSet> stage_units_;  // By stage, likewise pruned.
   std::vector<StageProgress> progress_;
+  std::vector<CheckedStage> checked_stages_;
+  BlobReleases deferred_releases_;
   bool is_closed_ = false;
   TaskThread thread_;
 };

@@ -8,7 +8,7 @@ StudyLogReader::StudyLogReader(LogDirectory directory, StudyPlanner& planner)
     : directory_(std::move(directory)),
       planner_(planner),
       layouts_(planner.graph().stage_count()),
-      costs_(layouts_.size()) {}
+      stage_results_(layouts_.size()) {}
 
 void StudyLogReader::ReplayLog(const LogState& state) {
   while (const std::optional<LogEntry> entry = scanner_.ReadEntry(state.end_position)) {
@@ -77,8 +77,9 @@ void StudyLogReader::HandleResult(uint64_t unit_id, const LogEntry& entry, Durat
     return planner_.HandleFoldResult(unit_id, outcome);
   }
   if (!planner_.GetOpenUnits(member->stage_index).Contains(unit_id)) return;
-  ++costs_[member->stage_index].result_count;
-  costs_[member->stage_index].total_seconds += ToSeconds(duration);
+  ++stage_results_[member->stage_index].result_count;
+  stage_results_[member->stage_index].total_seconds += ToSeconds(duration);
+  stage_results_[member->stage_index].latest_units[entry.batch->site] = unit_id;
   BlobLayout& layout = layouts_[member->stage_index];
   ResultFacts facts = ReadResultFacts(
       planner_.graph(), *member, GetType(entry.batch->type_id),

@@ -17,9 +17,10 @@ using BlobReleases = std::map<uint32_t, RangeSet>;
 // Damage throws kCorruption.
 class StudyLogReader {
  public:
-  struct StageCost {
+  struct StageResults {
     uint64_t result_count = 0;
     double total_seconds = 0;
+    std::map<SiteIndex, uint64_t> latest_units;  // By the site that has computed them.
   };
   struct ResultLocation {
     uint64_t unit_id = 0;
@@ -46,7 +47,7 @@ class StudyLogReader {
   // For a type of a result that has been read.
   const TypePtr& GetType(uint64_t type_id);
   uint64_t position() const { return scanner_.state().end_position; }
-  const StageCost& GetStageCost(uint32_t stage_index) const { return costs_[stage_index]; }
+  const StageResults& GetStageResults(uint32_t stage_index) const { return stage_results_[stage_index]; }
   const LogDirectory& directory() const { return directory_; }
 
  private:
@@ -63,7 +64,7 @@ class StudyLogReader {
   std::deque<uint64_t> positions_;                                // By unit id.
   std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;  // Likewise, of the large results.
   std::vector<BlobLayout> layouts_;                               // By stage.
-  std::vector<StageCost> costs_;
+  std::vector<StageResults> stage_results_;
   BlobReleases logged_releases_;
   RangeSet discarded_units_;
 };

@@ -22,6 +22,8 @@ constexpr const char* kSilenceReason = "none of its workers has answered";
 void ContextCheck::Reset() {
   comparison_ = {};
   attempt_.reset();
+  stage_index_.reset();
+  finished_stages_.clear();
 }
 
 void ContextCheck::RevokeTrust(const PathChange& change) {
@@ -57,6 +59,8 @@ bool ContextCheck::IsRelevant() const {
 
 bool ContextCheck::Advance() {
   if (!IsRelevant()) return false;
+  if (ChecksStages()) return AdvanceStages();
+  stage_index_.reset();
   ContextRecord record = context().record;
   if (comparison_.differences.empty()) {
     comparison_.differences = record.has_changed_files && path_change_
@@ -87,6 +91,103 @@ bool ContextCheck::Advance() {
   return reason.empty();
 }
 
+// ---- The stages of a study. ----
+
+bool ContextCheck::ChecksStages() const {
+  const ContextRecord& record = context().record;
+  return services_.stages != nullptr && !record.has_changed_files && !registry_.NeedsUnsavedUnit(record);
+}
+
+std::string ContextCheck::DescribeUnit(uint64_t unit_id) const {
+  if (services_.stages == nullptr) return fmt::format("unit {}", unit_id);
+  for (const CheckedStage& stage : *services_.stages) {
+    if (const auto row = stage.repeatable_rows.find(unit_id); row != stage.repeatable_rows.end())
+      return fmt::format("row {} of stage {}", row->second, stage.name);
+  }
+  return "a row of the study";
+}
+
+// If no trusted context has run the stage by the end, the others are compared with each other.
+RangeSet ContextCheck::SelectStageReferences(const CheckedStage& stage) const {
+  const GenerationHistory& generations = registry_.state().generations;
+  RangeSet units;
+  for (const auto& [unit_id, row] : stage.repeatable_rows) units.Insert(unit_id);
+  units = generations.SelectUnitsOfRevision(units.Intersect(registry_.state().saved_units),
+                                            generations.GetRevision());
+  units = units.Subtract(context().units).Subtract(comparison_.failed_units);
+  RangeSet trusted_units = units;
+  for (const auto& [id, other] : registry_.contexts()) {
+    trusted_units = trusted_units.Subtract(other.units);
+    if (other.record.verdict == kFailed) units = units.Subtract(other.units);
+  }
+  return trusted_units.empty() && registry_.progress().has_round_ended ? units : trusted_units;
+}
+
+bool ContextCheck::BeginStageAttempt(size_t stage_index) {
+  const RangeSet units = SelectStageReferences((*services_.stages)[stage_index]);
+  if (units.empty()) return false;
+  const std::optional<CheckedUnit>& unit = comparison_.peer_unit;
+  if (!unit || !units.Contains(unit->unit_id)) {
+    services_.loader.RequestPeerUnit(id_, units, true);
+  } else if (!services_.is_busy(id_)) {
+    stage_index_ = stage_index;
+    attempt_.emplace(Attempt{{registry_, *unit, id_, false}});
+    BeginReproduction(unit->sample);
+  }
+  return true;
+}
+
+void ContextCheck::SkipStage(const std::string& reason) {
+  ContextRecord record = context().record;
+  record.message = DescribeContext(
+      record, fmt::format("was not checked in stage {}, because {}", (*services_.stages)[*stage_index_].name, reason),
+      comparison_.differences);
+  EndAttempt();
+  comparison_ = {};
+  FinishStage(std::move(record));
+}
+
+void ContextCheck::FinishStage(ContextRecord record) {
+  finished_stages_.insert(std::exchange(stage_index_, std::nullopt).value());
+  if (record.message.empty()) record.message = context().record.message;
+  record.is_being_checked = false;
+  registry_.AppendRecord(record);
+}
+
+bool ContextCheck::AdvanceStages() {
+  if (attempt_) {
+    const Reproduction& reproduction = attempt_->reproduction.value();
+    if (reproduction.stage() != ReproductionStage::kEnded) {
+      if (!attempt_->task.IsAwaitingResult())
+        attempt_->task.SetStage(reproduction.stage(), reproduction.GetScaleFactor());
+      if (attempt_->task.Advance({.has_doubtful_results = services_.was_job_finished || !context().units.empty()}))
+        return true;
+      SkipStage(kSilenceReason);
+    } else if (reproduction.outcome().is_compared) {
+      RecordOutcome();
+    } else {
+      SkipStage(DescribeUnit(attempt_->task.unit_id()) + " fails when it is repeated");
+    }
+    return context().record.verdict == kPending;
+  }
+  ContextRecord record = context().record;
+  // The code and the files of a stage are known only once the site has run it.
+  comparison_.differences = CompareWithTrusted(registry_, record);
+  const SiteIndex site = registry_.FindSite(record).value();
+  for (size_t index = 0; index < services_.stages->size() && !comparison_.differences.empty(); ++index) {
+    if (!finished_stages_.contains(index) && (*services_.stages)[index].sites.contains(site) &&
+        BeginStageAttempt(index))
+      return true;
+  }
+  const bool has_ended = registry_.progress().has_round_ended || finished_stages_.size() == services_.stages->size();
+  if (has_ended && (comparison_.differences.empty() || !finished_stages_.empty())) {
+    if (HasResults() || !finished_stages_.empty()) RecordAgreement(std::move(record));
+  } else {
+    PostponeVerdict("no saved row could be repeated");
+  }
+  return false;
+}
+
 // ---- The choice of a unit. ----
 
 // A peer may find the same changed files.
@@ -104,7 +205,7 @@ void ContextCheck::Reverse() {
 
 std::string ContextCheck::DescribeFailedUnits(const std::string& reason) const {
   if (comparison_.failed_units.empty() || reason.empty()) return reason;
-  return fmt::format("unit {} fails when it is repeated", comparison_.failed_units.front());
+  return DescribeUnit(comparison_.failed_units.front()) + " fails when it is repeated";
 }
 
 std::string ContextCheck::BeginAttempt() {
@@ -340,7 +441,7 @@ void ContextCheck::RecordOutcome() {
   held_units_.ReleaseUnit(id_);
   const Comparison comparison = std::exchange(comparison_, {});
   ContextRecord record = context().record;
-  const std::string change = fmt::format("changes {} in unit {}", outcome.description, unit_id);
+  const std::string change = fmt::format("changes {} in {}", outcome.description, DescribeUnit(unit_id));
   record.difference = outcome.difference;
   if (outcome.difference > 0) {
     const bool is_saved = comparison.is_reversed && !comparison.uses_held_unit;
@@ -363,6 +464,7 @@ void ContextCheck::RecordOutcome() {
   record.message = outcome.description.empty()
                        ? ""
                        : DescribeContext(record, change + explanation, comparison.differences);
+  if (stage_index_) return FinishStage(std::move(record));
   RecordAgreement(std::move(record));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/contexts/check_task.h"
+#include "ensemble/master/contexts/checked_stage.h"
 #include "ensemble/master/contexts/held_unit_tracker.h"
 #include "ensemble/master/contexts/reference_loader.h"
 #include "ensemble/master/contexts/site_file_comparator.h"
@@ -20,6 +21,7 @@ class ContextCheck {
     const SiteFileComparator& site_files;
     std::function<bool(uint32_t context_id)> is_busy;  // Whether Occupies holds for any check.
     bool was_job_finished = false;                     // When this master started.
+    const std::vector<CheckedStage>* stages = nullptr;  // Of a study.
   };
 
   ContextCheck(uint32_t context_id, const Services& services)
@@ -92,6 +94,16 @@ class ContextCheck {
   void FailAttempt(bool can_replace_output = false);
   void EndAttempt();
 
+  // The context of a study stays pending until it has reproduced a result of each stage that its site runs.
+  bool ChecksStages() const;
+  bool AdvanceStages();
+  RangeSet SelectStageReferences(const CheckedStage& stage) const;
+  // Returns false if no result of the stage can be repeated yet.
+  bool BeginStageAttempt(size_t stage_index);
+  void SkipStage(const std::string& reason);
+  void FinishStage(ContextRecord record);
+  std::string DescribeUnit(uint64_t unit_id) const;
+
   void PostponeVerdict(const std::string& reason);
   void RecordOutcome();
   void RecordAgreement(ContextRecord record);
@@ -104,6 +116,8 @@ class ContextCheck {
   HeldUnitTracker& held_units_;
   Comparison comparison_;
   std::optional<Attempt> attempt_;
+  std::optional<size_t> stage_index_;  // That is being checked.
+  std::set<size_t> finished_stages_;
   std::optional<PathChange> path_change_;  // From RevokeTrust.
   uint64_t file_check_generation_ = 0;     // It followed the latest check of a PathChange.
 };

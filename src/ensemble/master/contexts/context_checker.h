@@ -15,6 +15,9 @@ class ContextChecker {
                  ResultFileDecoder decode_file = {});
   ContextChecker(const ContextChecker&) = delete;
 
+  // Of a study, or null. They must outlive this object's use.
+  void SetStages(const std::vector<CheckedStage>* stages) { services_.stages = stages; }
+
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
   // Holds the batches of a resumed, retried or revoked context until its verdict.
@@ -58,7 +61,7 @@ class ContextChecker {
   ContextRegistry registry_;
   HeldUnitTracker held_units_;
   ReferenceLoader loader_{registry_};
-  const ContextCheck::Services services_;
+  ContextCheck::Services services_;
   std::map<uint32_t, ContextCheck> checks_;  // By context id.
   uint32_t checked_revision_;
   std::string limit_warning_;  // From ExceedsContextLimit.
