@@ -13,6 +13,7 @@
 #include "study/definition/stored_study.h"
 #include "study/definition/study_file.h"
 #include "study/definition/study_installation.h"
+#include "study/master/study_master.h"
 #include "study/worker/study_ensemble.h"
 #include "study/master/study_master.h"
 #include "study/worker/study_worker.h"

@@ -1,4 +1,4 @@
-// The tables of the sites and of their running units.
+// The tables of the sites, of a study's stages, and of the running units.
 import { createBadge, createHtml, createRow, createSwatch, getElement, setNotice, setText } from "./dom.js";
 import { UNKNOWN, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
 
@@ -51,9 +51,20 @@ export function renderSites(status) {
   setNotice("takeover", status.ended_at === null ? takeover : "");
 }
 
+export function renderStages({ stages, ended_at: endedAt }) {
+  const states = ["waiting", "ready", "running", "provisional", "saved", "failed", "skipped", "blocked"];
+  getElement("stage-details").hidden = stages.length === 0;
+  getElement("stages").replaceChildren(...stages.map((stage) => createRow("stages", {}, [
+    stage.name,
+    ...states.map((state) => formatNumber(stage[`${state}_count`])),
+    endedAt === null && stage.eta_seconds ? formatDuration(stage.eta_seconds) : UNKNOWN,
+    endedAt === null ? stage.waits_for : "",
+  ])));
+}
+
 export function renderRunningUnits({ running_units: units, running_count: count }) {
   getElement("running-details").hidden = units.length === 0;
   setText("running-note", count > units.length ? `of ${formatNumber(count)}; “metacomm status --running” lists more` : "");
   getElement("running").replaceChildren(...units.map((unit) =>
-    createRow("running", {}, [`${unit.unit_id}`, unit.site, unit.host, formatDuration(unit.age_seconds)])));
+    createRow("running", {}, [`${unit.stage} ${unit.unit_id}`.trim(), unit.site, unit.host, formatDuration(unit.age_seconds)])));
 }

@@ -4,7 +4,7 @@ import { createHtml, fetchJson, getElement, setNotice, setText } from "./dom.js"
 import { refreshFailures } from "./failures.js";
 import { UNKNOWN, formatDuration, formatNumber, formatQuantity, formatSize, formatTime } from "./format.js";
 import { renderNetwork } from "./network.js";
-import { renderRunningUnits, renderSites } from "./sites.js";
+import { renderRunningUnits, renderSites, renderStages } from "./sites.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 // Data that has not been replaced for this long is marked as old, also while a request is still waiting.
@@ -72,6 +72,7 @@ function renderPage() {
   main.hidden = status.mode === "mpi";
   renderHeader(status, isOld);
   renderProgress(status);
+  renderStages(status);
   renderSites(status);
   renderNetwork(status);
   renderCharts(status, latest.history);

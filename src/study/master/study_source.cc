@@ -9,6 +9,8 @@ namespace {
 // A commit starts a step at once. This covers the sites' changes, and the folds' delays.
 constexpr Duration kStepInterval = 100ms;
 constexpr Duration kDeferralInterval = 1s;
+// A fold that releases data may follow the last member by a second.
+constexpr Duration kStopDelay = 2s;
 constexpr MemberId kFoldMember{UINT32_MAX, 0};
 
 }  // namespace
@@ -196,7 +198,9 @@ void StudySource::FinishStep(PlannerStepOutput output) {
   // Neither a discard nor a retry is on its way to the planner.
   const bool is_current = output.plan.empty() && state.discard_position < step_position_ &&
                           state.steering.pending_retries.empty() && lost_blobs_.empty();
-  if (is_current && !output.stop_reason.empty())
+  const TimePoint now = master_.loop.GetTime();
+  stop_time_ = is_current && !output.stop_reason.empty() ? std::optional(stop_time_.value_or(now)) : std::nullopt;
+  if (stop_time_ && now >= *stop_time_ + kStopDelay)
     throw RunStopped(JobState::kFailed, ErrorCode::kSystem, output.stop_reason);
   is_closed_ =
       is_current && output.is_finished && master_.log.commit_point().position >= state.addition_position;

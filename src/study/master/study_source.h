@@ -67,6 +67,7 @@ class StudySource final : public UnitSource {
   std::vector<StageProgress> progress_;
   std::vector<CheckedStage> checked_stages_;
   BlobReleases deferred_releases_;
+  std::optional<TimePoint> stop_time_;  // Since which the planner has seen no way to go on.
   bool is_closed_ = false;
   TaskThread thread_;
 };

@@ -588,12 +588,7 @@ std::optional<SiteIndex> StudyPlanner::FindMemberSite(MemberId member) const {
 
 std::optional<SiteIndex> StudyPlanner::FindPreferredSite(uint64_t unit_id) const {
   if (const std::optional<MemberId> member = FindMember(unit_id)) return FindMemberSite(*member);
-  if (const std::optional<SiteIndex> site = summaries_.FindFoldSite(unit_id)) return site;
-  for (const uint64_t member_unit_id : summaries_.folds().at(unit_id).plan.member_unit_ids) {
-    if (const std::optional<MemberId> member = FindMember(member_unit_id))
-      return members_.GetMember(*member).site;
-  }
-  return std::nullopt;
+  return summaries_.folds().at(unit_id).plan.site;
 }
 
 }  // namespace metacomm

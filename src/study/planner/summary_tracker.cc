@@ -29,7 +29,6 @@ void SummaryTracker::AddFold(uint64_t unit_id, FoldPlan plan, bool is_withdrawn)
 void SummaryTracker::HandleResult(uint64_t unit_id, const FoldOutcome& outcome) {
   if (!open_units_.Contains(unit_id)) return;
   open_units_.Erase(unit_id);
-  planned_sites_.erase(unit_id);
   LoggedFold& fold = folds_.at(unit_id);
   fold.outcome = outcome;
   partial_sizes_[outcome.site] += GetStoredPartialSize(fold);
@@ -39,7 +38,6 @@ void SummaryTracker::HandleResult(uint64_t unit_id, const FoldOutcome& outcome) 
 void SummaryTracker::HandleFailure(uint64_t unit_id, const std::string& message) {
   if (!open_units_.Contains(unit_id)) return;
   open_units_.Erase(unit_id);
-  planned_sites_.erase(unit_id);
   folds_.at(unit_id).has_failed = true;
   if (planner_) planner_->HandleFailure(unit_id, message);
 }
@@ -49,7 +47,6 @@ void SummaryTracker::HandleLoss(uint64_t unit_id) { planner_->HandleLoss(unit_id
 void SummaryTracker::WithdrawFold(LoggedFold& fold) {
   if (std::exchange(fold.is_withdrawn, true)) return;
   open_units_.Erase(fold.unit_id);
-  planned_sites_.erase(fold.unit_id);
   if (fold.outcome) partial_sizes_[fold.outcome->site] -= GetStoredPartialSize(fold);
 }
 
@@ -134,7 +131,6 @@ FoldActions SummaryTracker::PlanFolds(TimePoint now, uint64_t first_unit_id, boo
   }
   FoldActions actions = planner_->PlanFolds(now, first_unit_id, is_idle);
   for (const FoldAddition& addition : actions.additions) {
-    planned_sites_[first_unit_id] = addition.site;
     AddFold(first_unit_id++, addition.plan, false);
   }
   actions.withdrawn_units.ForEach([&](uint64_t unit_id) { WithdrawFold(folds_.at(unit_id)); });
@@ -145,15 +141,6 @@ FoldActions SummaryTracker::PlanFolds(TimePoint now, uint64_t first_unit_id, boo
       actions.changed_members[index].ForEach([&](uint64_t member_index) { UpdateHold(index, member_index); });
   }
   return actions;
-}
-
-std::optional<SiteIndex> SummaryTracker::FindFoldSite(uint64_t unit_id) const {
-  if (const auto site = planned_sites_.find(unit_id); site != planned_sites_.end()) return site->second;
-  for (const uint64_t input_unit_id : folds_.at(unit_id).plan.input_unit_ids) {
-    if (const auto input = folds_.find(input_unit_id); input != folds_.end() && input->second.outcome)
-      return input->second.outcome->site;
-  }
-  return std::nullopt;
 }
 
 uint64_t SummaryTracker::GetPartialSize(SiteIndex site) const {

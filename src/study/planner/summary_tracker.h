@@ -40,9 +40,6 @@ class SummaryTracker {
   const FoldPlanner& planner() const { return *planner_; }
   const std::map<uint64_t, LoggedFold>& folds() const { return folds_; }
   const RangeSet& open_units() const { return open_units_; }
-  // Returns the site that has the inputs of a fold, unless an earlier master has planned it from members
-  // alone.
-  std::optional<SiteIndex> FindFoldSite(uint64_t unit_id) const;
   // Of the partials in the site's store.
   uint64_t GetPartialSize(SiteIndex site) const;
   bool IsComplete() const;
@@ -61,7 +58,6 @@ class SummaryTracker {
   const FoldLimits limits_;
   const std::vector<size_t> folded_summaries_;
   std::map<uint64_t, LoggedFold> folds_;
-  std::map<uint64_t, SiteIndex> planned_sites_;  // Of the open folds that this master has added.
   std::map<SiteIndex, uint64_t> partial_sizes_;
   RangeSet open_units_;
   std::unique_ptr<FoldPlanner> planner_;
