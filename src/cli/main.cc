@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/portable_start.h"
+#include "ensemble/worker/resources/node_commands.h"
 #include "launcher/ssh/ssh_wrapper.h"
 #include "launcher/takeover/holder_directory.h"
 
@@ -102,6 +103,7 @@ int main(int argument_count, char** arguments) {
   int error_exit_status = 1;
   try {
     metacomm::ExecuteSshIfWrapper(argument_count, arguments);
+    metacomm::RunIfNodeCommand(argument_count, arguments);
     metacomm::AdaptToHost(arguments);
     return metacomm::RunCommandLine(argument_count, arguments, error_exit_status);
   } catch (const std::exception& exception) {

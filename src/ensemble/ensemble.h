@@ -9,6 +9,7 @@
 #include "ensemble/context/variable_scan.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/observed_files.h"
+#include "ensemble/protocol/unit_class.h"
 #include "result_log/state/steering.h"
 
 namespace metacomm {
@@ -31,7 +32,9 @@ struct ExecutionOutcome {
     kHostFault,
     // A signal from outside ended or reached the execution. It counts like the killing of a worker.
     kInterruption,
-    kUnstarted,  // Another process must run the unit, which counts toward nothing.
+    kUnstarted,    // Another process must run the unit, which counts toward nothing.
+    kPreemption,   // Another of its nodes is lost. It counts like the end of an allocation.
+    kOutOfMemory,  // It needs more than peak_memory_size, and is repeated with more.
   };
   Kind kind = Kind::kSuccess;
   std::string message;  // The first line groups failures; later lines may have details, up to 16 KiB in all.
@@ -111,6 +114,10 @@ struct EnsembleDefinition {
   std::function<void(Bytes& output)> make_shared_input;  // Optional. Appends the packed value.
   std::map<std::string, SharedFile> shared_files;        // By the digest of their contents, in hexadecimal.
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
+  // Optional. Returns the classes of the units [begin, end), before they are opened.
+  std::function<UnitClasses(uint64_t begin, uint64_t end)> list_classes;
+  // Optional. Returns the class that the latest call of make_input has declared.
+  std::function<UnitClass()> get_input_class;
   // Optional. Appends the numbers from which a unit's duration is predicted, in place of those of its input.
   std::function<void(uint64_t unit_id, std::vector<float>& features)> list_features;
   // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.
@@ -148,6 +155,8 @@ struct EnsembleDefinition {
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.
   std::function<void(const Type& type, Bytes& input, double factor)> scale_input;
+  // Optional. What sets the units' threads in place of OMP_NUM_THREADS. Another value is another context.
+  std::string thread_setting;
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.
   // The user's code arrives with the units, and those of a later call may read what earlier ones have
   // written.

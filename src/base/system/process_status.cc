@@ -40,6 +40,12 @@ int64_t ReadStatField(pid_t thread_id, size_t number) {
   return number - 2 < fields.size() ? ParseNumber<int64_t>(fields[number - 2]).value_or(0) : 0;
 }
 
+std::string ReadProcessName(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
+  return name;
+}
+
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {
   std::error_code error;
   return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", pid, name), error);

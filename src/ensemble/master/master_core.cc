@@ -84,7 +84,11 @@ void MasterCore::HandleInputs(InputRequest request, std::vector<InputBlock> inpu
 }
 
 void MasterCore::OpenUnits(const AdditionRecord& addition) {
-  scheduler_.Post([this, addition] {
+  scheduler_.Post([this, addition,
+                   classes = ensemble_.list_classes
+                                 ? ensemble_.list_classes(addition.first_unit, addition.end_unit)
+                                 : UnitClasses()] {
+    for (const auto& [unit_class, units] : classes) node_->scheduler().SetUnitClass(units, unit_class);
     guard_->RecordAddition(addition);
     is_round_open_ = true;
     OpenUnitsBelow(addition.end_unit);

@@ -4,6 +4,7 @@
 
 #include "ensemble/context/reproduction.h"
 #include "ensemble/observer/observed_files.h"
+#include "ensemble/protocol/unit_class.h"
 
 namespace metacomm {
 
@@ -25,7 +26,8 @@ struct ContextTask {
   bool is_probe = false;      // It only asks for the ContextActivity.
   SharedBytes tail;           // The packed input.
   uint64_t launch_epoch = 0;  // As in LogState.
-  METACOMM_FIELDS(launch_epoch, id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe)
+  std::optional<ResourceNeeds> needs;  // As in Assignment.
+  METACOMM_FIELDS(launch_epoch, id, context_id, unit_id, stage, scale_factor, is_exclusive, is_probe, needs)
 };
 
 struct ContextActivity {

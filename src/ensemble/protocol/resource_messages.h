@@ -9,7 +9,8 @@ namespace metacomm {
 struct HostDescription {
   uint64_t id = 0;  // 0 if the worker does not know its host's resources.
   ResourceAmounts size;
-  METACOMM_FIELDS(id, size)
+  uint64_t group_id = 0;  // Equal for the hosts of a Slurm job, beyond which srun does not reach.
+  METACOMM_FIELDS(id, size, group_id)
 };
 
 // The number of hosts with each amount.
@@ -47,12 +48,11 @@ struct SiteResources {
 
 // From the first worker of a unit with several nodes, through the dispatcher, to the others.
 struct NodeInvitation {
-  uint64_t unit_id = 0;
   ResourceNeeds needs;
   std::string address;  // Where the first worker listens.
   uint16_t port = 0;
   std::string token;  // Authenticates the connections of this attempt.
-  METACOMM_FIELDS(unit_id, needs, address, port, token)
+  METACOMM_FIELDS(needs, address, port, token)
 };
 
 }  // namespace metacomm

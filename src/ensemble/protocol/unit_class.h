@@ -1,6 +1,7 @@
 // What a unit needs of a host, and where and when it may run (docs/internals/resources.md).
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <vector>
 

@@ -185,6 +185,28 @@ bool HostPacker::IsAllowedOn(const Host& host, const Entry& entry, TimePoint now
           entry.seconds <= reservation->start_seconds);
 }
 
+template <typename Element, typename Projection>
+void HostPacker::KeepOneGroup(std::vector<Element>& elements, const Entry& entry, Projection get_host) const {
+  const size_t host_count = entry.unit_class.needs.GetHostCount();
+  if (host_count == 1) return;
+  const auto get_group = [](const Host* host) { return host->usable_worker->host_description.group_id; };
+  std::map<uint64_t, size_t> sizes, counts;
+  bool has_large_group = false;
+  for (const Host& host : hosts_) {
+    if (host.usable_worker != nullptr && host.size.Covers(entry.amounts))
+      has_large_group = ++sizes[get_group(&host)] >= host_count || has_large_group;
+  }
+  if (!has_large_group) return;
+  std::optional<uint64_t> group_id;
+  for (auto element = elements.begin(); element != elements.end() && !group_id; ++element) {
+    if (const uint64_t id = get_group(std::invoke(get_host, *element)); ++counts[id] == host_count)
+      group_id = id;
+  }
+  std::erase_if(elements, [&](const Element& element) {
+    return get_group(std::invoke(get_host, element)) != group_id;
+  });
+}
+
 uint64_t HostPacker::StartOnHosts(const Entry& entry, std::span<Host* const> hosts, Worker& worker,
                                   uint64_t max_count, TimePoint now) {
   RangeSet units = SelectUnits(entry, std::min<uint64_t>(max_count, worker.requested_count));
@@ -227,6 +249,7 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
     const ResourceAmounts free = host->GetFree();
     return std::tuple(free.gpu_count, free.core_count, free.memory_size, host);
   });
+  KeepOneGroup(hosts, entry, std::identity());
   const size_t host_count = entry.unit_class.needs.GetHostCount();
   const bool is_limited = entry.source == kQueued || entry.source == kCopy;
   // Near the end of the queue, no worker takes more than its share.
@@ -320,6 +343,7 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
     candidates.push_back({allows_backfill ? reservation.start_seconds : lacking_share, &host, reservation});
   }
   std::ranges::stable_sort(candidates, {}, &Candidate::order);
+  KeepOneGroup(candidates, entry, &Candidate::host);
   const size_t host_count = entry.unit_class.needs.GetHostCount();
   const size_t max_count = precedes_others
                                ? hosts_.size()
@@ -350,6 +374,7 @@ void HostPacker::ReleaseExpiringHosts(const std::vector<Entry>& entries, TimePoi
 
 Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, TimePoint now) {
   SurveyHosts();
+  if (hosts_.empty()) return {};
   const std::vector<Entry> entries = ListEntries(starts_copies, now);
   size_t reserving_count = 0;
   bool is_blocked = false;  // For want of resources that prefetching would keep from an entry.

@@ -64,6 +64,9 @@ class HostPacker {
   std::vector<Entry> ListEntries(bool starts_copies, TimePoint now);
   double PredictSeconds(const UnitClass& unit_class, uint64_t unit_id) const;
   RangeSet SelectUnits(const Entry& entry, uint64_t count) const;
+  // Keeps those of the first group that has enough for the entry's nodes, unless no group ever has.
+  template <typename Element, typename Projection>
+  void KeepOneGroup(std::vector<Element>& elements, const Entry& entry, Projection get_host) const;
   bool IsAllowedOn(const Host& host, const Entry& entry, TimePoint now) const;
   // Returns whether the entry has units left for which no host has the resources.
   bool PlaceEntry(const Entry& entry, uint64_t& startable_count, TimePoint now);

@@ -1,9 +1,6 @@
 #include "ensemble/worker/member_processes.h"
 
-#include <fmt/format.h>
-
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "base/clock.h"
@@ -15,12 +12,6 @@ namespace {
 // A process may be in uninterruptible sleep.
 constexpr Duration kMemberExitTimeout = 3s;
 
-std::string ReadProcessName(pid_t pid) {
-  std::string name;
-  std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
-  return name;
-}
-
 }  // namespace
 
 void KillMemberProcesses() {
@@ -30,7 +21,7 @@ void KillMemberProcesses() {
     has_process = false;
     for (const pid_t pid : ListDescendants()) {
       const std::string name = ReadProcessName(pid);
-      if (name.starts_with("metacomm-")) continue;
+      if (name.starts_with("metacomm-") && name != "metacomm-rsh") continue;
       has_process = true;
       // The tasks of a Slurm step outlive an srun that gets SIGKILL.
       if (signaled_pids.insert(pid).second) kill(pid, name == "srun" ? SIGTERM : SIGKILL);

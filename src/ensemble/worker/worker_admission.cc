@@ -8,14 +8,16 @@
 namespace metacomm {
 
 WorkerAdmission::WorkerAdmission(WorkerEnvironment& environment, const ProcessContext& context,
-                                 uint32_t pinned_revision)
+                                 uint32_t pinned_revision, const std::string& thread_setting)
     : environment_(environment),
       request_{.pinned_revision = pinned_revision,
                .host = context.host,
                .environment = DescribeWorkerEnvironment(context.host),
                .is_added = context.rank >= context.job.GetWorldSize()},
-      site_name_(context.job.sites.at(context.site).name),
-      context_id_(ComputeContextId(site_name_, request_.environment)) {
+      site_name_(context.job.sites.at(context.site).name) {
+  if (!thread_setting.empty())
+    request_.environment["$OMP_NUM_THREADS"] = ComputeVariableDigest("OMP_NUM_THREADS", thread_setting);
+  context_id_ = ComputeContextId(site_name_, request_.environment);
   request_.launch_environment = ReadLaunchEnvironment();
   request_.checkpoint_environment_id = ReadCheckpointEnvironment(context.data_directory, site_name_);
   std::error_code is_removed;

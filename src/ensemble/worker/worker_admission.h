@@ -12,7 +12,8 @@ namespace metacomm {
 class WorkerAdmission {
  public:
   // Reads the process's environment and working directory.
-  WorkerAdmission(WorkerEnvironment& environment, const ProcessContext& context, uint32_t pinned_revision);
+  WorkerAdmission(WorkerEnvironment& environment, const ProcessContext& context, uint32_t pinned_revision,
+                  const std::string& thread_setting = "");
 
   void HandleConnected(uint16_t gateway_index);
   void HandleDisconnected(uint16_t gateway_index) { gateways_.erase(gateway_index); }
@@ -44,7 +45,7 @@ class WorkerAdmission {
   std::optional<AdmissionVerdict> verdict_;
   uint64_t prefetched_hash_ = 0;
   std::string site_name_;
-  uint32_t context_id_;
+  uint32_t context_id_ = 0;
   std::optional<ContextTask> task_;
   uint16_t task_gateway_index_ = 0;
 };

@@ -477,7 +477,7 @@ bool WorkerNode::IsUnitHung(TimePoint now) {
 }
 
 [[gnu::hot]] bool WorkerNode::IsDrained() const {
-  if (!is_draining_ || running_unit_ || large_result_) return false;
+  if (!is_draining_ || running_unit_ || large_result_ || invitation_) return false;
   return outbox_.entries().empty() ||
          (is_restarting_ && relay_ && outbox_.total_size() <= kSocketBufferSize &&
           outbox_.entries().rbegin()->first < outbox_.next_batch_to_send());

@@ -40,6 +40,7 @@ class WorkerNode {
   // input.
   std::optional<Unit> StartUnit(TimePoint now);
   bool CanStartUnit() const;
+  bool HasQueuedUnits() const { return queued_count_ > 0; }
   // These end the running unit, unless it has been returned. FinishUnit may move from `result`.
   void FinishUnit(Bytes& result, TimePoint now, uint64_t peak_memory_size = 0);
   void FailUnit(ReturnReason reason, const std::string& message, uint64_t memory_size = 0);

@@ -14,6 +14,7 @@
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/member_processes.h"
 #include "ensemble/worker/peak_memory.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "ensemble/worker/worker_admission.h"
 #include "store/stored_field.h"
 #include "wire/process_record.h"
@@ -47,6 +48,10 @@ ReturnReason GetReturnReason(ExecutionOutcome::Kind kind) {
       return ReturnReason::kInterruption;
     case ExecutionOutcome::Kind::kUnstarted:
       return ReturnReason::kUnstarted;
+    case ExecutionOutcome::Kind::kPreemption:
+      return ReturnReason::kPreemption;
+    case ExecutionOutcome::Kind::kOutOfMemory:
+      return ReturnReason::kOutOfMemory;
     default:
       return ReturnReason::kFailure;
   }
@@ -71,7 +76,13 @@ class WorkerProcess : private WorkerEnvironment {
       : ensemble_(ensemble),
         unit_timeout_(context.job.unit_timeout),
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
-        admission_(*this, context, code_.pin().ReadRevision()),
+        admission_(*this, context, code_.pin().ReadRevision(), ensemble.thread_setting),
+        resources_(loop_, context, !ensemble.isolates_units,
+                   {.send_invitation =
+                        [this](const NodeInvitation& invitation) {
+                          loop_.RunInline([&] { node_.SendInvitation(invitation); });
+                        },
+                    .end_attempt = std::bind_front(&WorkerProcess::EndRunningAttempt, this)}),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         store_(loop_, context, GetStoreDirectory(context), std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
@@ -148,6 +159,24 @@ class WorkerProcess : private WorkerEnvironment {
     if (ensemble_.isolates_units) KillMemberProcesses();
   }
 
+  HostDescription DescribeHost() const override { return resources_.DescribeHost(); }
+
+  void EndRunningAttempt(const ExecutionOutcome& outcome) {
+    KillMemberProcesses();
+    if (ensemble_.isolates_units) return;
+    Update(
+        [&] { node_.AbandonUnit(GetReturnReason(outcome.kind), outcome.message, outcome.peak_memory_size); });
+  }
+
+  void ServeInvitation(std::unique_lock<std::mutex>& lock) {
+    record_.ClearRunningUnit();
+    FlushFromComputeThread();
+    is_computing_ = true;
+    resources_.ServeInvitation(node_.invitation().value(), lock);
+    is_computing_ = false;
+    node_.EndInvitation();
+  }
+
   // The running unit continues from its checkpoint on another host.
   void RetireWorker() {
     const std::string message = "the host is about to end";
@@ -211,8 +240,8 @@ class WorkerProcess : private WorkerEnvironment {
   }
 
   bool HasWorkOrEnd() const {
-    return node_.CanStartUnit() || HasContextTask() || NeedsAdmission() || node_.is_finished() ||
-           node_.IsDrained();
+    return node_.CanStartUnit() || node_.invitation() || HasContextTask() || NeedsAdmission() ||
+           node_.is_finished() || node_.IsDrained();
   }
 
   void FollowFence() {
@@ -391,10 +420,12 @@ class WorkerProcess : private WorkerEnvironment {
     const auto timer =
         loop_.StartTimer(unit_timeout_.value_or(365 * 24h), [this] { Update([&] { node_.BeginDrain(); }); });
     is_computing_ = true;
+    const std::optional<ExecutionOutcome> obstacle = resources_.BeginAttempt(task.needs, true, lock);
     lock.unlock();
     Bytes result;
     observation_.BeginAttempt(task.unit_id);
-    ExecutionOutcome outcome = ComputeUnit(ensemble_, task.unit_id, input_type_, *input, result);
+    ExecutionOutcome outcome =
+        obstacle ? *obstacle : ComputeUnit(ensemble_, task.unit_id, input_type_, *input, result);
     observation_.EndAttempt(outcome);
     observation_.KeepAttemptFiles();
     std::vector<ObservedFile> files = observation_.ListCheckedFiles();
@@ -405,6 +436,8 @@ class WorkerProcess : private WorkerEnvironment {
                             ensemble_.decode_file);
     const bool has_gained_code = code_.UpdateFingerprint();
     lock.lock();
+    resources_.EndAttempt(outcome, false, lock);
+    if (outcome.kind != ExecutionOutcome::Kind::kSuccess) sample.reset();
     loop_.CancelTimer(timer);
     loop_.CancelTimer(check_timer_);
     node_.EndCheck();
@@ -428,6 +461,7 @@ class WorkerProcess : private WorkerEnvironment {
     TimePoint now = GetMonotonicTime();
     while (true) {
       if (!HasWorkOrEnd()) {
+        resources_.ReleaseResources();
         FlushFromComputeThread();
         if (!node_.HasUndeliveredUnits()) record_.ClearRunningUnit();
         work_available_.wait(lock, [&] { return HasWorkOrEnd(); });
@@ -458,18 +492,31 @@ class WorkerProcess : private WorkerEnvironment {
         now = GetMonotonicTime();
         continue;
       }
+      if (node_.invitation()) {
+        ServeInvitation(lock);
+        now = GetMonotonicTime();
+        continue;
+      }
       if (HasContextTask()) {
         ExecuteContextTask(lock);
         now = GetMonotonicTime();
         continue;
       }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
+      is_computing_ = true;
+      if (std::optional<ExecutionOutcome> obstacle = resources_.BeginAttempt(node_.needs(), false, lock)) {
+        resources_.EndAttempt(*obstacle, false, lock);
+        is_computing_ = false;
+        node_.FailUnit(GetReturnReason(obstacle->kind), obstacle->message);
+        if (resources_.needs_new_process()) node_.BeginRestart();
+        now = GetMonotonicTime();
+        continue;
+      }
       const uint64_t min_generation =
           std::max(node_.ensemble().discards.GetUnitGeneration(unit.id), admission_.min_generation());
       checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
       const uint64_t generation = node_.ensemble().generation;
       FlushFromComputeThread();
-      is_computing_ = true;
       Observer::GetInstance().BeginFence(node_.DescribeExecution());
       lock.unlock();
       result.clear();
@@ -480,6 +527,7 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
+      resources_.EndAttempt(outcome, node_.HasQueuedUnits(), lock);
       // A failure may be that of a library which the master will not admit.
       const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);
@@ -501,7 +549,8 @@ class WorkerProcess : private WorkerEnvironment {
         if (outcome.result_type) node_.SetResultType(*outcome.result_type);
         node_.FinishUnit(result, now, outcome.peak_memory_size);
       } else {
-        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize));
+        node_.FailUnit(GetReturnReason(outcome.kind), outcome.message.substr(0, kMaxFailureMessageSize),
+                       outcome.peak_memory_size);
         // The attempt may have left the program's state half changed. The agent starts another process.
         if (outcome.kind != ExecutionOutcome::Kind::kRefusal && !ensemble_.isolates_units)
           node_.BeginRestart();
@@ -533,6 +582,7 @@ class WorkerProcess : private WorkerEnvironment {
   WorkerNode node_;
   PeakMemoryMeter memory_meter_;
   WorkerAdmission admission_;
+  UnitResources resources_;
   SharedFileClient shared_files_;
   StoreConnection store_;
   CheckpointSession checkpoints_;

@@ -10,6 +10,7 @@
 
 #include "base/system/process_status.h"
 #include "base/system/processor_count.h"
+#include "ensemble/worker/resources/host_resources.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/agent/spawn_options.h"
 #include "launcher/batch/slurm_commands.h"
@@ -72,6 +73,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
       std::ranges::any_of(plan.ranges, &ProcessRange::has_additional_workers)
           ? CountAutomaticWorkers(job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker)
           : 0;
+  const std::string resources_variable = FormatHostResourcesVariable(DetectHostResources());
   RemoveJobStepVariables();
   SetVariables(job_.variables);
   bool needs_gateways = false;
@@ -82,6 +84,7 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     if (range.role == ProcessRole::kWorker && !host_deadline_) {
       worker_variables_ = BindStepsToNode(options_.directory / "workers",
                                           job_.sites[job_.GetSiteIndex(plan.site)].cores_per_worker);
+      worker_variables_.push_back(resources_variable);
       host_deadline_.emplace(loop_, options_.host_deadline, [this] {
         for (const auto& [pid, process] : running_processes_) {
           if (process->record) process->record->SetHostDeadline(GetHostDeadline());

@@ -96,6 +96,7 @@ void WriteJob(ByteWriter& writer, const TableJob& job) {
   WriteValue(writer, job.cell_content_checksums);
   WriteValue(writer, job.has_time_stamps);
   WriteValue(writer, job.keeps_input_links);
+  WriteValue(writer, job.resources);
 }
 
 void ReadTextColumns(ByteReader& reader, MemberTable& table) {
@@ -116,6 +117,7 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
   read(job.cell_content_checksums);
   read(job.has_time_stamps);
   read(job.keeps_input_links);
+  read(job.resources);
   job.definition.counts_empty_footer_lines = job.keeps_input_links;
   return job;
 }

@@ -144,6 +144,7 @@ struct TableJob {
   // Not in a run that an earlier version began, whose log has the hashes of inputs without links. Such a run
   // also keeps its rows, and its meaning of `footer`.
   bool keeps_input_links = false;
+  std::map<std::string, std::string> resources;  // See ResourceTexts. They are no part of the job's identity.
 };
 
 // T is MemberDefinition or CommandFiles.

@@ -10,6 +10,8 @@
 #include "base/files/process_lock.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/worker/drain_signal.h"
+#include "ensemble/worker/resources/node_commands.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "table/member/failure_message.h"
 #include "table/member/input_use.h"
 #include "table/member/table_resume.h"
@@ -40,6 +42,10 @@ std::vector<std::string> ListInheritedVariables() {
     }
   }
   return variables;
+}
+
+size_t CountMemberNodes() {
+  return UnitResources::Find() != nullptr ? UnitResources::Find()->GetNodeCount() : 1;
 }
 
 }  // namespace
@@ -187,6 +193,15 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, const LinkedMemberInp
 void MemberRunner::SetAttemptVariables(uint64_t unit_id) {
   std::vector<std::string>& environment = command_.process.environment;
   environment = common_variables_;
+  if (const UnitResources* resources = UnitResources::Find()) {
+    Variables variables = resources->variables();
+    if (const std::string directory = resources->GetCommandDirectory(); !directory.empty())
+      variables["PATH"] = fmt::format("{}:{}", directory, GetEnvironmentVariable("PATH"));
+    std::erase_if(environment, [&](const std::string& entry) {
+      return variables.contains(entry.substr(0, entry.find('=')));
+    });
+    for (const auto& [name, value] : variables) environment.push_back(fmt::format("{}={}", name, value));
+  }
   environment.push_back(fmt::format("METACOMM_UNIT_ID={}", unit_id));
   environment.push_back(fmt::format("METACOMM_SEED={}", DeriveSeed(unit_id)));
 }
@@ -211,6 +226,10 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
+  if (process.executable.ends_with("/srun") && UnitResources::Find() != nullptr) {
+    if (const std::optional<std::string> refusal = FindSrunRefusal(process.arguments, CountMemberNodes()))
+      return ExecutionOutcome{Kind::kFailure, *refusal};
+  }
   WatchCheckpoints(scratch, line);
   if (!checkpoints_ || !checkpoints_->is_restored())
     Observer::GetInstance().WatchOldOutputs(scratch.ListOldOutputs());
@@ -270,7 +289,7 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
 }
 
 bool MemberRunner::WasObserved() const {
-  return Observer::GetInstance().is_active() &&
+  return Observer::GetInstance().is_active() && CountMemberNodes() == 1 &&
          std::ranges::count(report_.files, ObservedFile::Kind::kUnobserved, &ObservedFile::kind) == 0;
 }
 
@@ -375,6 +394,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   // Returns whether the command has succeeded undisturbed, and otherwise describes how it ended.
   const auto check_outcome = [&](std::string_view prefix, const CommandOutcome& outcome) {
     if (WasKilled(outcome) && memory_kills_.HasKilledProcess()) {
+      kind = Kind::kOutOfMemory;
       message.SetSummary(fmt::format("{}killed for lack of memory", prefix));
     } else if (const std::optional<std::string> interruption = FindInterruption(outcome)) {
       kind = Kind::kInterruption;
@@ -413,7 +433,7 @@ ExecutionOutcome MemberRunner::RunCommands(FinishedAttempt attempt, const Scratc
   for (const std::string& file : definition_.failure_files)
     message.AddDiagnosticFile(file, attempt.scratch_path / file);
   message.AddDiagnostics("standard output", attempt.standard_output);
-  return {kind, message.Format()};
+  return {.kind = kind, .message = message.Format(), .peak_memory_size = outcome_.peak_memory_size};
 }
 
 CommandOutcome MemberRunner::RunCheckCommand() {

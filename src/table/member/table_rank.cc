@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "ensemble/master/prediction/input_features.h"
 #include "table/input/logged_table.h"
+#include "table/input/resource_options.h"
 #include "table/member/code_variables.h"
 #include "table/member/member_worker.h"
 #include "table/member/staging/mirrored_inputs.h"
@@ -23,7 +24,8 @@ struct RankArgument {
   uint64_t job_checksum = 0;
   MemberDefinition output_definition;  // Has only what MakeResultType reads.
   CheckpointOptions checkpoint;
-  METACOMM_FIELDS(job_checksum, output_definition, checkpoint)
+  std::string thread_setting;
+  METACOMM_FIELDS(job_checksum, output_definition, checkpoint, thread_setting)
 };
 
 RankArgument ParseRankArgument(std::string_view text) {
@@ -109,6 +111,9 @@ int RunTableMaster(const ProcessContext& context) {
     const Bytes input = input_source->PackInputWithRetries(unit_id);
     PackVariableArray(input.size(), input, output);
   };
+  ensemble.list_classes = [&](uint64_t begin, uint64_t end) {
+    return ResourceOptions(job->resources, job->members.column_names()).ListClasses(job->members, begin, end);
+  };
   ensemble.list_features = [&](uint64_t unit_id, Features& features) {
     std::vector<std::string_view> cells;
     SplitPackedRow(job->members.GetPackedRow(unit_id), cells);
@@ -128,6 +133,7 @@ int RunTableWorker(const ProcessContext& context, const RankArgument& argument) 
   MemberRunner* runner = nullptr;
   EnsembleDefinition ensemble = worker.DefineEnsemble();
   ensemble.result_type = MakeResultType(argument.output_definition);
+  ensemble.thread_setting = argument.thread_setting;
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     runner = &worker.AddRunner(packed.subspan(kArrayLengthSize), argument.checkpoint);
   };
@@ -158,7 +164,8 @@ std::string FormatTableRankArgument(const TableJob& job, const CheckpointOptions
                               {.output_abis = definition.output_abis,
                                .outputs = definition.outputs,
                                .discards_standard_output = definition.discards_standard_output},
-                              checkpoint};
+                              checkpoint,
+                              DescribeThreadSetting(job.resources)};
   return fmt::format("{:02x}", fmt::join(Serialize(argument), ""));
 }
 

@@ -112,10 +112,19 @@ TableJob ReadTableJob(const TableRequest& request) {
       uses.paths.push_back({"--input " + *path, *path});
   }
   for (const std::string& path : request.other_paths) uses.paths.push_back({"--input " + path, path});
+  for (const auto& [name, text] : request.resources) {
+    if (!text.empty()) uses.paths.push_back({"--" + name, job.resources[name] = text});
+  }
+  if (job.resources.contains("nodes") && !definition.scratch_directory.empty())
+    RefuseRequest(
+        "with --nodes, members run below the site's shared `directory`; remove --scratch-directory");
   uses.field_names = request.field_names;
   uses.literals = ListLiteralOptions(definition);
   ParsedTable table = ReadTable(contents, request, uses, job);
   definition.column_names = table.members.column_names();
+  std::vector<std::string> names = definition.column_names;
+  names.insert(names.end(), request.field_names.begin(), request.field_names.end());
+  ResourceOptions(job.resources, names).CheckRows(table);
   for (const std::string& warning : table.warnings) fmt::print(stderr, "metacomm: warning: {}\n", warning);
   job.members = std::move(table.members);
   return job;

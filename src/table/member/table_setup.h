@@ -1,7 +1,7 @@
 // Turns the options of `metacomm run --table` into a validated job.
 #pragma once
 
-#include "table/input/parser/table_parser.h"
+#include "table/input/resource_options.h"
 #include "table/input/table_job.h"
 
 namespace metacomm {
@@ -16,6 +16,7 @@ struct TableRequest {
   std::optional<TableJob> earlier_job;  // That of the previous start, unless its results are to be discarded.
   // Without the column names and the input files, which BuildTableJob reads.
   MemberDefinition definition;
+  ResourceTexts resources;
   // Only in a stage: the placeholders for upstream fields, and the targets of upstream files.
   std::vector<std::string> field_names, other_paths;
 };

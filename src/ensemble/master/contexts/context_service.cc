@@ -91,6 +91,8 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   if (task.id != 0) task_units_.Insert(task.unit_id);
   ContextTask sent_task = task;
   sent_task.launch_epoch = log_.state().launch_epoch;
+  if (const ClassRegistry& classes = node_.scheduler().classes(); classes.is_used())
+    sent_task.needs = classes.GetClass(task.unit_id).needs;
   // The next master must know of a repeated unit.
   run_when_durable_([this, index = record.gateway_index, session, task = std::move(sent_task)] {
     environment_.Send(index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});

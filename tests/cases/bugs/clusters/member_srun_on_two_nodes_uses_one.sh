@@ -3,7 +3,6 @@
 # Trigger: a member calls `srun --nodes=2` in an allocation of two nodes. Both tasks run on the member's node, without a
 # message and with status 0, so a model that needs the memory of two nodes gets that of one.
 # Likely cause: SLURM_HOSTFILE, which the worker sets, overrides --nodes. With CONTROL=1, the member unsets it.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/clusters.sh"
 start_slurm
 write_slurm_sites

@@ -1,0 +1,59 @@
+// The connections between the nodes of one attempt (docs/internals/resources.md). Each begins with the
+// attempt's token, and then carries the messages of message_socket.h.
+#pragma once
+
+#include <algorithm>
+
+#include "base/system/file_descriptor.h"
+#include "base/system/variables.h"
+#include "wire/job_description.h"
+
+namespace metacomm {
+
+constexpr size_t kNodeTokenSize = 32;
+constexpr Duration kNodeHeartbeatInterval = 250ms;
+// A member's directory of host files and commands.
+constexpr const char* kNodeDirectoryVariable = "METACOMM_NODE_DIRECTORY";
+
+// The first message from a further node to the first.
+struct NodeAddress {
+  std::string host, slurm_name;
+  SocketAddress address;  // Of its server of commands. Empty for the first node.
+  METACOMM_FIELDS(host, slurm_name, address)
+};
+
+// After that, both send single bytes.
+enum class NodeSignal : uint8_t {
+  kHeartbeat,
+  kOutOfMemory,  // The member's processes on the sender have exceeded their memory.
+  kEnded,        // The answer to the end of the first node's stream: no process is left.
+};
+
+// The file `nodes` in the node directory.
+struct NodeTable {
+  std::string token;
+  std::vector<NodeAddress> nodes;
+  METACOMM_FIELDS(token, nodes)
+};
+
+// The first message of metacomm-rsh.
+struct RemoteCommand {
+  std::string script, directory;
+  Variables variables;
+  METACOMM_FIELDS(script, directory, variables)
+};
+// Each later message is this byte and the data. Empty kInput ends the input, and kStatus has one byte.
+enum class RemoteStream : uint8_t { kInput, kOutput, kError, kStatus };
+void SendStreamData(int socket, RemoteStream stream, ByteView data);
+
+void SendNodeSignal(int socket, NodeSignal signal);
+// The sockets block. Throws kSystem.
+FileDescriptor ConnectToNode(const SocketAddress& address, const std::string& token, Duration timeout);
+// Returns whether the peer of an accepted socket has sent `token` within `timeout`.
+bool AuthenticateNode(int socket, const std::string& token, Duration timeout);
+// A `timeout` of zero is unlimited.
+void SetReceiveTimeout(int socket, Duration timeout);
+// Returns whether the descriptor has the poll `events`, or an error, within `timeout`.
+bool WaitForDescriptor(int descriptor, int16_t events, Duration timeout);
+
+}  // namespace metacomm

@@ -1,0 +1,97 @@
+#include "ensemble/worker/resources/node_group.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <poll.h>
+
+#include "base/system/message_socket.h"
+#include "base/system/old_kernel.h"
+#include "transport/socket.h"
+
+namespace metacomm {
+namespace {
+
+// An invited worker may wait for its host's resources, or have died.
+constexpr Duration kJoinTimeout = 10s;
+
+std::string FindSiteAddress(const SiteDescription& site) {
+  // Connecting a datagram socket selects a route, and sends nothing.
+  const ResolvedAddress gateway = ResolveFirstAddress(site.gateways.at(0).site_address);
+  const FileDescriptor probe(socket(gateway.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), reinterpret_cast<const sockaddr*>(&gateway.storage), gateway.size) != 0)
+    ThrowSystemError("no route to the first gateway of site " + site.name);
+  return GetLocalAddress(probe.get()).host;
+}
+
+}  // namespace
+
+NodeGroup::NodeGroup(const ProcessContext& context, const ResourceNeeds& needs, Duration silence_timeout)
+    : silence_timeout_(silence_timeout),
+      listener_(ListenOn({FindSiteAddress(context.job.sites.at(context.site)), 0})) {
+  std::array<uint8_t, kNodeTokenSize / 2> token{};
+  FillRandomBytes(token);
+  const SocketAddress address = GetLocalAddress(listener_.get());
+  invitation_ = {needs, address.host, address.port, fmt::format("{:02x}", fmt::join(token, ""))};
+}
+
+bool NodeGroup::AcceptNodes() {
+  for (const TimePoint deadline = GetMonotonicTime() + kJoinTimeout;
+       nodes_.size() + 1 < invitation_.needs.node_count;) {
+    if (GetMonotonicTime() > deadline) return false;
+    if (!WaitForDescriptor(listener_.get(), POLLIN, kNodeHeartbeatInterval) && !ExchangeHeartbeats())
+      return false;
+    FileDescriptor socket = AcceptSocket(listener_.get());
+    if (!socket || !AuthenticateNode(socket.get(), invitation_.token, kJoinTimeout / 4)) continue;
+    if (std::optional<Bytes> message = ReceiveMessage(socket.get()))
+      nodes_.push_back({Deserialize<NodeAddress>(std::move(*message)), std::move(socket)});
+  }
+  listener_ = {};
+  std::ranges::sort(nodes_, {}, [](const Node& node) { return node.address.host; });
+  return true;
+}
+
+std::vector<NodeAddress> NodeGroup::ListNodes() const {
+  std::vector<NodeAddress> addresses;
+  addresses.reserve(nodes_.size());
+  for (const Node& node : nodes_) addresses.push_back(node.address);
+  return addresses;
+}
+
+void NodeGroup::LoseNode(Node& node) {
+  node.socket = {};
+  if (lost_host_.empty()) lost_host_ = node.address.host;
+}
+
+void NodeGroup::ReadSignals(Node& node) {
+  for (NodeSignal signal{}; node.socket;) {
+    const ssize_t size = recv(node.socket.get(), &signal, 1, MSG_DONTWAIT);
+    if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
+    node.missed_count = 0;
+    has_exceeded_memory_ = has_exceeded_memory_ || (size > 0 && signal == NodeSignal::kOutOfMemory);
+    if (size <= 0 || signal == NodeSignal::kOutOfMemory) return LoseNode(node);
+    if (signal == NodeSignal::kEnded) node.socket = {};
+  }
+}
+
+bool NodeGroup::ExchangeHeartbeats() {
+  for (Node& node : nodes_) {
+    if (!node.socket) continue;
+    SendNodeSignal(node.socket.get(), NodeSignal::kHeartbeat);
+    ReadSignals(node);
+    if (++node.missed_count > silence_timeout_ / kNodeHeartbeatInterval) LoseNode(node);
+  }
+  return lost_host_.empty();
+}
+
+void NodeGroup::EndNodes() {
+  for (const Node& node : nodes_) shutdown(node.socket.get(), SHUT_WR);
+  const TimePoint deadline = GetMonotonicTime() + silence_timeout_;
+  for (Node& node : nodes_) {
+    while (node.socket && WaitForDescriptor(node.socket.get(), POLLIN,
+                                            std::max<Duration>(deadline - GetMonotonicTime(), 1ms)))
+      ReadSignals(node);
+    if (node.socket) LoseNode(node);
+  }
+}
+
+}  // namespace metacomm

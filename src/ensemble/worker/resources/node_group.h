@@ -1,0 +1,46 @@
+#pragma once
+
+#include "ensemble/protocol/resource_messages.h"
+#include "ensemble/worker/resources/node_connection.h"
+
+namespace metacomm {
+
+// The further nodes of an attempt, as its first node sees them. Destroying it ends their processes, but only
+// EndNodes waits for that.
+class NodeGroup {
+ public:
+  // Listens on the address from which this host reaches its site's first gateway. Throws kSystem.
+  NodeGroup(const ProcessContext& context, const ResourceNeeds& needs, Duration silence_timeout);
+
+  const NodeInvitation& invitation() const { return invitation_; }
+  // Blocks until every further node has joined, and returns false if that takes too long.
+  bool AcceptNodes();
+  std::vector<NodeAddress> ListNodes() const;
+  // Call it after each kNodeHeartbeatInterval. Returns false once a node is lost.
+  bool ExchangeHeartbeats();
+  // Blocks until the nodes have ended their processes, or are lost.
+  void EndNodes();
+
+  // Empty unless one is lost, has ended early, or has exceeded its memory.
+  const std::string& lost_host() const { return lost_host_; }
+  bool has_exceeded_memory() const { return has_exceeded_memory_; }
+
+ private:
+  struct Node {
+    NodeAddress address;
+    FileDescriptor socket;  // Closed once it has ended or is lost.
+    int64_t missed_count = 0;
+  };
+
+  void ReadSignals(Node& node);
+  void LoseNode(Node& node);
+
+  const Duration silence_timeout_;
+  NodeInvitation invitation_;
+  FileDescriptor listener_;
+  std::vector<Node> nodes_;
+  std::string lost_host_;
+  bool has_exceeded_memory_ = false;
+};
+
+}  // namespace metacomm

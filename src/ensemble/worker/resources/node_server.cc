@@ -1,0 +1,177 @@
+#include "ensemble/worker/resources/node_server.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "base/system/blocking_write.h"
+#include "base/system/descriptor_pairs.h"
+#include "base/system/executable.h"
+#include "base/system/message_socket.h"
+#include "base/system/old_kernel.h"
+#include "base/system/orphan_processes.h"
+#include "transport/socket.h"
+
+namespace metacomm {
+namespace {
+
+constexpr int kWorkerDescriptor = 3;
+
+[[noreturn]] void ExecuteRemoteCommand(const RemoteCommand& command) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (int number = 1; number < SIGRTMIN; ++number) signal(number, SIG_DFL);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  std::vector<std::string> variables;
+  for (const auto& [name, value] : command.variables) variables.emplace_back(name).append("=").append(value);
+  const std::vector<std::string> arguments = {"sh", "-c", command.script};
+  if (chdir(command.directory.c_str()) == 0)
+    execve("/bin/sh", ListStringPointers(arguments).data(), ListStringPointers(variables).data());
+  std::perror(("metacomm-rsh: the hosts of a site must share " + command.directory).c_str());
+  _exit(255);
+}
+
+// As with ssh, the status follows when the command has ended and nothing has its output open.
+void ServeRemoteCommand(int socket, const NodeServerOptions& options) {
+  if (!AuthenticateNode(socket, options.invitation.token, options.silence_timeout)) return;
+  SetReceiveTimeout(socket, {});
+  std::optional<Bytes> request = ReceiveMessage(socket);
+  if (!request) return;
+  auto command = Deserialize<RemoteCommand>(std::move(*request));
+  for (const auto& [name, value] : options.variables) command.variables[name] = value;
+  Pipe input, output, error;
+  const pid_t pid = fork();
+  if (pid == 0) {
+    dup2(input.read_end.get(), STDIN_FILENO);
+    dup2(output.write_end.get(), STDOUT_FILENO);
+    dup2(error.write_end.get(), STDERR_FILENO);
+    ExecuteRemoteCommand(command);
+  }
+  if (pid < 0) return;
+  input.read_end = {};
+  output.write_end = {};
+  error.write_end = {};
+  std::thread input_thread([socket, pipe = std::move(input.write_end)]() mutable {
+    while (const std::optional<Bytes> message = ReceiveMessage(socket)) {
+      if (message->size() <= 1 || !WriteBlocking(pipe.get(), ByteView(*message).subspan(1), write)) pipe = {};
+    }
+  });
+  std::array<pollfd, 2> events = {{{output.read_end.get(), POLLIN}, {error.read_end.get(), POLLIN}}};
+  Bytes block(64 << 10);
+  while (events[0].fd >= 0 || events[1].fd >= 0) {
+    poll(events.data(), events.size(), -1);
+    for (pollfd& event : events) {
+      if (event.revents == 0) continue;
+      const ssize_t size = read(event.fd, block.data(), block.size());
+      if (size <= 0) event.fd = -1;
+      if (size > 0)
+        SendStreamData(socket, &event == events.data() ? RemoteStream::kOutput : RemoteStream::kError,
+                       ByteView(block).first(size));
+    }
+  }
+  int status = 0;
+  waitpid(pid, &status, 0);
+  const auto code = static_cast<uint8_t>(WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status));
+  SendStreamData(socket, RemoteStream::kStatus, {&code, 1});
+  // Closing a socket with unread input would discard the output.
+  input_thread.join();
+}
+
+void AcceptRemoteCommand(int listener, int first_node, const NodeServerOptions& options) {
+  const FileDescriptor socket = AcceptSocket(listener);
+  if (!socket || fork() != 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (const int descriptor : {listener, first_node, kWorkerDescriptor}) close(descriptor);
+  try {
+    ServeRemoteCommand(socket.get(), options);
+  } catch (const std::exception& error) {
+    LogMessage(error.what());
+  }
+  _exit(0);
+}
+
+// Returns whether the first node has ended the attempt.
+bool ServeAttempt(int first_node, const NodeServerOptions& options) {
+  const FileDescriptor listener = ListenOn({GetLocalAddress(first_node).host, 0});
+  SendMessage(first_node,
+              Serialize(NodeAddress{options.host, std::string(GetEnvironmentVariable("SLURMD_NODENAME")),
+                                    GetLocalAddress(listener.get())}));
+  sigset_t termination;
+  sigemptyset(&termination);
+  sigaddset(&termination, SIGTERM);
+  const FileDescriptor signals(signalfd(-1, &termination, SFD_CLOEXEC));
+  // It counts heartbeats, so that a suspension of this host is no silence.
+  int64_t missed_count = 0;
+  for (TimePoint heartbeat_time; missed_count <= options.silence_timeout / kNodeHeartbeatInterval;) {
+    pollfd events[] = {
+        {first_node, POLLIN}, {kWorkerDescriptor, POLLIN}, {listener.get(), POLLIN}, {signals.get(), POLLIN}};
+    poll(events, std::size(events), static_cast<int>(kNodeHeartbeatInterval / 1ms));
+    if (events[3].revents != 0) return false;
+    std::array<NodeSignal, 64> received{};
+    if (events[1].revents != 0) {
+      if (read(kWorkerDescriptor, received.data(), 1) > 0) SendNodeSignal(first_node, received[0]);
+      return false;
+    }
+    if (events[0].revents != 0) {
+      if (read(first_node, received.data(), received.size()) <= 0) return true;
+      missed_count = 0;
+    }
+    if (events[2].revents != 0) AcceptRemoteCommand(listener.get(), first_node, options);
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    if (GetMonotonicTime() < heartbeat_time) continue;
+    heartbeat_time = GetMonotonicTime() + kNodeHeartbeatInterval;
+    SendNodeSignal(first_node, NodeSignal::kHeartbeat);
+    ++missed_count;
+  }
+  return false;
+}
+
+[[noreturn]] void RunNodeServer(int worker_socket, NodeServerOptions options) {
+  // The agent kills the process group of a worker that has exited.
+  setpgid(0, 0);
+  prctl(PR_SET_NAME, "metacomm-nodes");
+  dup2(worker_socket, kWorkerDescriptor);
+  CloseDescriptorsFrom(kWorkerDescriptor + 1);
+  AdoptOrphans();
+  signal(SIGCHLD, SIG_DFL);
+  // The first node's directory for temporary files is local to that.
+  std::error_code error;
+  std::string temporary_path = std::filesystem::temp_directory_path(error) / "metacomm-node-XXXXXX";
+  if (mkdtemp(temporary_path.data()) != nullptr) options.variables["TMPDIR"] = temporary_path;
+  FileDescriptor first_node;
+  bool has_ended = false;
+  try {
+    const NodeInvitation& invitation = options.invitation;
+    first_node =
+        ConnectToNode({invitation.address, invitation.port}, invitation.token, options.silence_timeout);
+    has_ended = ServeAttempt(first_node.get(), options);
+  } catch (const std::exception& exception) {
+    LogMessage(exception.what());
+  }
+  KillChildren();
+  std::filesystem::remove_all(temporary_path, error);
+  if (has_ended) SendNodeSignal(first_node.get(), NodeSignal::kEnded);
+  _exit(0);
+}
+
+}  // namespace
+
+NodeServer::NodeServer(const NodeServerOptions& options) {
+  SocketPair sockets;
+  pid_ = ForkWithBlockedSignals();
+  if (pid_ == 0) RunNodeServer(sockets.child_end.get(), options);
+  if (pid_ < 0) ThrowSystemError("cannot create the process for a member's further node");
+  socket_ = std::move(sockets.parent_end);
+}
+
+void NodeServer::WaitForEnd() const {
+  while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+}
+
+}  // namespace metacomm

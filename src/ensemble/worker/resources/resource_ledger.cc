@@ -1,0 +1,87 @@
+#include "ensemble/worker/resources/resource_ledger.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <bit>
+
+namespace metacomm {
+namespace {
+
+// The lock on byte 0 guards the file's contents and name, and that on byte 1 + I the claim in slot I.
+bool LockLedgerByte(int descriptor, size_t offset, int16_t type = F_WRLCK) {
+  struct flock lock = {
+      .l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(offset), .l_len = 1};
+  return fcntl(descriptor, F_SETLK, &lock) == 0;
+}
+
+// With a `count` of 0, it covers all slots from `index` on.
+bool HasOtherHolder(int descriptor, size_t index, off_t count) {
+  struct flock lock = {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(1 + index), .l_len = count};
+  return fcntl(descriptor, F_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
+}
+
+}  // namespace
+
+std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
+                                                         bool is_queued) {
+  if (!file_) file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (!file_) ThrowSystemError("cannot open " + path_);
+  if (!LockLedgerByte(file_.get(), 0)) return std::nullopt;
+  struct stat status{};
+  if (fstat(file_.get(), &status) != 0 || status.st_nlink == 0) {
+    file_ = {};
+    slot_index_.reset();
+    return std::nullopt;
+  }
+  std::vector<ResourceClaim> claims(status.st_size / sizeof(ResourceClaim));
+  if (pread(file_.get(), claims.data(), claims.size() * sizeof(ResourceClaim), 0) < 0)
+    ThrowSystemError("cannot read " + path_);
+  ResourceAmounts free = size_;
+  uint64_t used_gpu_mask = 0;
+  bool has_declared_cores = claim.declares_cores != 0;
+  std::optional<size_t> free_index = slot_index_;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    if (index == slot_index_ || !HasOtherHolder(file_.get(), index, 1)) {
+      free_index = free_index.value_or(index);
+      continue;
+    }
+    free.Subtract(claims[index].amounts);
+    used_gpu_mask |= claims[index].gpu_mask;
+    has_declared_cores = has_declared_cores || claims[index].declares_cores != 0;
+  }
+  // As in HostPacker.
+  if (!has_declared_cores) free.core_count = claim.amounts.core_count;
+  const bool fits = free.Covers(claim.amounts);
+  for (const uint64_t candidate_mask : {preferred_gpu_mask, UINT64_MAX}) {
+    for (size_t index = 0; fits && index < size_.gpu_count; ++index) {
+      if (std::cmp_less(std::popcount(claim.gpu_mask), claim.amounts.gpu_count))
+        claim.gpu_mask |= candidate_mask & ~used_gpu_mask & uint64_t{1} << index;
+    }
+  }
+  if (fits || is_queued) {
+    slot_index_ = free_index.value_or(claims.size());
+    if (!LockLedgerByte(file_.get(), 1 + *slot_index_) ||
+        pwrite(file_.get(), &claim, sizeof claim, static_cast<off_t>(*slot_index_ * sizeof claim)) !=
+            sizeof claim) {
+      const FileDescriptor unlocked_file = std::exchange(file_, {});
+      slot_index_.reset();
+      ThrowSystemError("cannot write " + path_);
+    }
+  }
+  LockLedgerByte(file_.get(), 0, F_UNLCK);
+  return fits ? std::optional(claim.gpu_mask) : std::nullopt;
+}
+
+void ResourceLedger::ReleaseResources() {
+  if (!file_) return;
+  if (slot_index_) LockLedgerByte(file_.get(), 1 + *std::exchange(slot_index_, std::nullopt), F_UNLCK);
+  struct stat status{};
+  if (LockLedgerByte(file_.get(), 0) && !HasOtherHolder(file_.get(), 0, 0) &&
+      fstat(file_.get(), &status) == 0 && status.st_nlink > 0)
+    unlink(path_.c_str());
+  file_ = {};
+}
+
+}  // namespace metacomm

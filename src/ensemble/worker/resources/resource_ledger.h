@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/system/file_descriptor.h"
+#include "ensemble/protocol/unit_class.h"
+
+namespace metacomm {
+
+// What one worker holds of its host.
+struct ResourceClaim {
+  ResourceAmounts amounts;
+  uint64_t gpu_mask = 0;  // Bit I stands for the host's GPU I.
+  uint64_t declares_cores = 0;
+};
+
+// The host's own record of its resources, which holds even while two dispatchers assign units to it. It is a
+// file in memory with a claim for each worker, which counts while that process holds a lock on it. A process
+// has at most one ledger for each path.
+class ResourceLedger {
+ public:
+  ResourceLedger(std::string path, const ResourceAmounts& size) : path_(std::move(path)), size_(size) {}
+  ResourceLedger(const ResourceLedger&) = delete;
+  ~ResourceLedger() { ReleaseResources(); }
+
+  // Does not block. Returns the claim's gpu_mask, with the GPUs of `preferred_gpu_mask` where they are free,
+  // or nullopt if the host lacks the resources now. With `is_queued`, no other worker then gets them until
+  // ReleaseResources. Throws kSystem.
+  std::optional<uint64_t> AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
+                                           bool is_queued = false);
+  void ReleaseResources();
+
+ private:
+  const std::string path_;
+  const ResourceAmounts size_;
+  FileDescriptor file_;
+  std::optional<size_t> slot_index_;
+};
+
+}  // namespace metacomm
