@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import signal
 import socket
 
 import psutil
@@ -74,3 +75,27 @@ def finish_job(job, hold_path):
     hold_path.unlink()
     job.wait_for_exit()
     job.verify_results()
+
+
+def count_ancestors(process):
+    try:
+        return len(process.parents())
+    except psutil.NoSuchProcess:
+        return 0
+
+
+def kill_at_once(processes):
+    """No process gets to react to the death of another, as when their host fails.
+
+    Children die first: the kernel sends SIGCONT to a stopped process group whose leader's parent has died.
+    """
+    processes = sorted(processes, key=count_ancestors, reverse=True)
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
+
+
+def fail_submit_host(job):
+    launcher = psutil.Process(job.process.pid)
+    kill_at_once([launcher, *launcher.children(recursive=True)])

@@ -1,14 +1,12 @@
 """The Slurm launcher, against a real Slurm."""
 
-import contextlib
 import os
-import signal
 
 import psutil
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
-from launcher_support import assign_ports, find_processes_named, finish_job, hold_unit, wait_for_workers
+from launcher_support import assign_ports, fail_submit_host, find_processes_named, finish_job, hold_unit, kill_at_once, wait_for_workers
 from revision_support import UNIT_COUNT, Probe, export_column
 
 
@@ -41,30 +39,6 @@ def wait_for_worker_processes(job, minimum_incarnation=0):
     entries = wait_until(find_workers, description="three worker processes")
     wait_for_workers(job, 3)
     return entries
-
-
-def count_ancestors(process):
-    try:
-        return len(process.parents())
-    except psutil.NoSuchProcess:
-        return 0
-
-
-def kill_at_once(processes):
-    """No process gets to react to the death of another, as when their host fails.
-
-    Children die first: the kernel sends SIGCONT to a stopped process group whose leader's parent has died.
-    """
-    processes = sorted(processes, key=count_ancestors, reverse=True)
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(signal_number)
-
-
-def fail_submit_host(job):
-    launcher = psutil.Process(job.process.pid)
-    kill_at_once([launcher, *launcher.children(recursive=True)])
 
 
 def test_automatic_workers_take_whole_nodes(workspace, cluster, program):

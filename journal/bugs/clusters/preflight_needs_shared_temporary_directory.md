@@ -5,7 +5,7 @@ Test: `tests/cases/bugs/clusters/preflight_needs_shared_temporary_directory.sh`.
 
 ## Symptom
 
-The first configuration of docs/slurm.md, on a cluster whose compute nodes see the output directory but, as usual, have
+The first configuration of docs/batch-systems.md, on a cluster whose compute nodes see the output directory but, as usual, have
 their own directory for temporary files. With CONTROL=1, they share that of the login node.
 
 Expected: preflight accepts the site, at which `metacomm run` with the same arguments succeeds.

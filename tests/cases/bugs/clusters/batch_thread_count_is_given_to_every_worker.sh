@@ -1,6 +1,6 @@
 #!/bin/bash
 # Promise: a member gets cores_per_worker threads unless the user has set OMP_NUM_THREADS (docs/configuration.md), also
-# in a script for another batch system (docs/slurm.md).
+# in a script for another batch system (docs/batch-systems.md).
 # Trigger: HTCondor sets OMP_NUM_THREADS to the processors of the whole job, here 4, and the script starts 4 workers.
 # Expected: each member has 1 thread, not 4. The variables are those of a job of HTCondor 23.9 with request_cpus = 4.
 # CONTROL=1 leaves out the thread counts.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: a member may call srun on its own node (docs/slurm.md). A request for more must then fail, or be honoured.
+# Promise: a member may call srun on its own node (docs/batch-systems.md). A request for more must then fail, or be honoured.
 # Trigger: a member calls `srun --nodes=2` in an allocation of two nodes. Both tasks run on the member's node, without a
 # message and with status 0, so a model that needs the memory of two nodes gets that of one.
 # Likely cause: SLURM_HOSTFILE, which the worker sets, overrides --nodes. With CONTROL=1, the member unsets it.

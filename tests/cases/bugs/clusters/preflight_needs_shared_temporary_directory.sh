@@ -1,5 +1,5 @@
 #!/bin/bash
-# The first configuration of docs/slurm.md, on a cluster whose compute nodes see the output directory but, as usual,
+# The first configuration of docs/batch-systems.md, on a cluster whose compute nodes see the output directory but, as usual,
 # have their own directory for temporary files. With CONTROL=1, they share that of the login node.
 # Expected: preflight accepts the site, at which `metacomm run` with the same arguments succeeds.
 source "$(dirname "$0")/../../lib/clusters.sh"
