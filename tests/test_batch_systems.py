@@ -158,6 +158,17 @@ def test_accepted_request_that_no_node_satisfies_is_reported(workspace, system, 
     wait_until(lambda: not cluster.list_jobs())
 
 
+@select_systems(GridEngine, Lsf)
+def test_job_of_a_killed_agent_is_replaced(workspace, cluster):
+    job, hold_path = start_held_table(workspace, cluster.describe_site())
+    incarnation = wait_for_new_workers(job)
+    first_id = wait_for_only_job(cluster)
+    psutil.Process(job.wait_for_agent(cluster.launcher)["pid"]).kill()
+    wait_for_new_workers(job, incarnation)
+    wait_for_only_job(cluster, first_id)
+    finish_held_table(job, hold_path, cluster)
+
+
 def test_job_without_work_or_contact_ends_but_not_during_a_cut(workspace, cluster):
     links = [{"sites": ["home", cluster.launcher], "emulate": {"delay": "1ms"}}]
     site = cluster.describe_site(idle_timeout="1s")
@@ -226,7 +237,9 @@ def test_variable_of_each_job_starts_no_site_check(workspace, cluster):
     site = cluster.describe_site(idle_timeout="1s")
     site["command_prefix"] = ["sh", "-c", 'test "$2" = agent || export JOB_TOKEN=$$; exec "$@"', "sh"]
     # A program that names the variable would be refused for another value.
-    script = f"test ! -e {hold_path} || sleep 1; echo {{x}} $(env | grep ^JOB_TOK) >> {trace_path}; printf {{x}}"
+    script = (
+        f"test ! -e {hold_path} || sleep 1; echo {{x}} $(env | grep ^JOB_TOK) >> {trace_path}; printf {{x}}"
+    )
     configuration = write_configuration(workspace, site)
     job = start_table(workspace, format_numbered_table(300), "sh", "-c", script, configuration=configuration)
     job.wait_for_saved_count(1)
@@ -289,7 +302,7 @@ def test_job_that_cannot_start_its_pilot_is_reported_with_its_output(workspace, 
 @select_systems(HtCondor)
 def test_node_without_shared_files_continues_a_checkpoint_after_an_eviction(workspace, cluster):
     project = workspace.directory / "project"
-    workspace.write_file("project/model", f'#!/bin/sh\n{RESUMING_SCRIPT}; cat "${{0%/*}}/data/rain"\n', 0o755)
+    workspace.write_file("project/model", f'#!/bin/sh\n{RESUMING_SCRIPT}; cat "$1"\n', 0o755)
     workspace.write_file("project/data/rain", " heavy")
     workspace.write_file("project/members.csv", "x\n1\n")
     cluster.hide_directories(project, workspace.prefix)
@@ -297,7 +310,7 @@ def test_node_without_shared_files_continues_a_checkpoint_after_an_eviction(work
     shutil.copy(write_configuration(workspace, site), project)
     workspace.directory, directory = project, workspace.directory
     options = ["--table", "members.csv", "--checkpoint", "state"]
-    job = workspace.start_job("./model", configuration="job.toml", options=options)
+    job = workspace.start_job("./model", "data/rain", configuration="job.toml", options=options)
     wait_for_checkpoint(workspace)
     cluster.requeue_job(wait_for_only_job(cluster))
     job.wait_for_exit()

@@ -6,7 +6,15 @@ import psutil
 import pytest
 from cluster_services import SlurmCluster
 from harness import wait_until
-from launcher_support import assign_ports, fail_submit_host, find_processes_named, finish_job, hold_unit, kill_at_once, wait_for_workers
+from launcher_support import (
+    assign_ports,
+    fail_submit_host,
+    find_processes_named,
+    finish_job,
+    hold_unit,
+    kill_at_once,
+    wait_for_workers,
+)
 from revision_support import UNIT_COUNT, Probe, export_column
 
 

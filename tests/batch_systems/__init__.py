@@ -273,7 +273,9 @@ class StandInCluster(BatchCluster):
         super().__init__(workspace)
         for name in self.command_names:
             self.add_command(name, sys.executable, "-S", DIRECTORY / "stand_in.py", self.directory, name)
-        self.start_daemon(sys.executable, DIRECTORY / "stand_in.py", self.directory, "serve", HOME=self.directory)
+        self.start_daemon(
+            sys.executable, DIRECTORY / "stand_in.py", self.directory, "serve", HOME=self.directory
+        )
 
     def list_jobs(self):
         return sorted(path.stem for path in self.directory.glob("*.json"))

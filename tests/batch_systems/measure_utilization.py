@@ -16,10 +16,11 @@ from collections import Counter
 from datetime import datetime
 from pathlib import Path
 
-from batch_systems import GridEngine, HtCondor, Slurm
 from harness import Workspace, wait_until
 from launcher_support import assign_ports
 from table_support import start_table
+
+from batch_systems import GridEngine, HtCondor, Slurm
 
 CORES_PER_JOB, JOBS_PER_SITE, STEP_SECONDS, MODULUS = 2, 2, 0.5, 1_000_003
 MODEL = f"""import os, sys, time
@@ -50,7 +51,10 @@ def read_slurm_seconds(slurm):
     """Returns the run time of each job that the controller still knows, by id."""
     pattern = r"JobId=(\d+) .* StartTime=(\d\S+) EndTime=(\d\S+) .* NodeList=node"
     jobs = re.findall(pattern, slurm.run_command("scontrol", "--oneliner", "show", "job"))
-    return {id: (datetime.fromisoformat(end) - datetime.fromisoformat(start)).total_seconds() for id, start, end in jobs}
+    return {
+        id: (datetime.fromisoformat(end) - datetime.fromisoformat(start)).total_seconds()
+        for id, start, end in jobs
+    }
 
 
 def read_grid_engine_seconds(grid_engine):
@@ -79,15 +83,26 @@ def measure_utilization(workspace, limit_seconds, seed):
     while sum(step_counts) * STEP_SECONDS < 3.3 * limit_seconds * 3 * CORES_PER_JOB * JOBS_PER_SITE:
         step_counts.append(generator.randint(8, 24))
     table = "member,steps\n" + "".join(f"{member},{count}\n" for member, count in enumerate(step_counts))
-    command = ["/usr/bin/python3", "-S", workspace.write_file("model.py", MODEL), "{member}", "{steps}", trace_path]
-    job = start_table(workspace, table, *command, configuration=configuration, options=["--checkpoint", "state"])
+    command = [
+        "/usr/bin/python3",
+        "-S",
+        workspace.write_file("model.py", MODEL),
+        "{member}",
+        "{steps}",
+        trace_path,
+    ]
+    job = start_table(
+        workspace, table, *command, configuration=configuration, options=["--checkpoint", "state"]
+    )
 
     start_time, slurm_seconds = time.monotonic(), {}
     eviction_times = [limit_seconds * share for share in (0.4, 1.7, 2.6)]
     while job.process.poll() is None:
         time.sleep(2)
         slurm_seconds |= read_slurm_seconds(slurm)
-        running_ids = htcondor.run_command("condor_q", "-constraint", "JobStatus == 2", "-af", "ClusterId").split()
+        running_ids = htcondor.run_command(
+            "condor_q", "-constraint", "JobStatus == 2", "-af", "ClusterId"
+        ).split()
         if running_ids and eviction_times and time.monotonic() - start_time > eviction_times[0]:
             htcondor.requeue_job(running_ids[-1])
             del eviction_times[0]
@@ -96,7 +111,9 @@ def measure_utilization(workspace, limit_seconds, seed):
     time.sleep(2)
     results = [row["stdout"] for row in job.export_rows()]
     assert results == [compute_result(*member) for member in enumerate(step_counts)]
-    print(f"{len(results)} exact results after {time.monotonic() - start_time:.0f} s, {3 - len(eviction_times)} evictions")
+    print(
+        f"{len(results)} exact results after {time.monotonic() - start_time:.0f} s, {3 - len(eviction_times)} evictions"
+    )
 
     job_seconds = {
         "slurm": list((slurm_seconds | read_slurm_seconds(slurm)).values()),

@@ -9,6 +9,9 @@ namespace metacomm {
 // The agent repeats its directive this often, which shows the tasks that it is alive.
 constexpr Duration kAllocationHeartbeatInterval = 1s;
 
+// The stream of a ProcessOutput that belongs in the log of the submit host's agent.
+constexpr int kPilotLogStream = -1;
+
 class AllocationDriver {
  public:
   // They are called from the loop or from HandleChildExit.

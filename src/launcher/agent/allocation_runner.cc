@@ -130,6 +130,8 @@ void AllocationRunner::HandleMessage(RequestId id, AgentMessageType type, const 
     if (report.is_stopped) SendDirective(id);
   } else {
     const auto output = Deserialize<ProcessOutput>(body);
+    if (output.stream == kPilotLogStream)
+      return callbacks_.write_log(shares_[request.share_index].state, output.text);
     callbacks_.agent.on_output(output.stream, output.text);
   }
 }

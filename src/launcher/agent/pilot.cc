@@ -1,5 +1,6 @@
 #include "launcher/agent/pilot.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/signalfd.h>
@@ -18,6 +19,7 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kPilotRedialInterval = 500ms;
+constexpr size_t kLogPieceSize = 256 << 10;
 
 PilotTask ParsePilotTask(const std::string& digits) {
   Bytes bytes;
@@ -60,6 +62,7 @@ class Pilot {
       loop_.Stop();
     });
     loop_.Run();
+    ForwardLog();
     if (connection_) connection_->Flush();
     KillChildren();
     return exit_status_;
@@ -105,9 +108,9 @@ class Pilot {
     });
   }
 
-  // Grid Engine and HTCondor do not signal the workers, which lead their own process groups.
+  // A batch system may not signal the workers, which lead their own process groups.
   void HandleWarning(int signal_number) {
-    if (signal_number == SIGUSR2 && system_.EndsWithUserSignal()) return HandleTermination();
+    if (system_.AnnouncesEnd(signal_number)) return HandleTermination();
     if (!task_) return;
     for (const pid_t pid : task_->ListWorkers()) kill(pid, signal_number);
   }
@@ -165,6 +168,8 @@ class Pilot {
       agent.directory = std::filesystem::absolute(kPilotInstallationDirectory) / "site";
       agent.code_directory = agent.directory / kCodeDirectory;
       std::filesystem::create_directories(agent.directory / kLogsDirectory);
+      log_ = OpenFile(agent.directory / kLogsDirectory / (agent.plan.name + ".log"), O_RDONLY | O_CREAT);
+      loop_.StartPeriodicTimer(1s, [this] { ForwardLog(); });
       WriteJobFiles(agent.directory / kJobDirectory,
                     {{kJobFile, grant.job_text}, {kSecretFile, ticket_.secret}});
     }
@@ -185,6 +190,16 @@ class Pilot {
                                           }});
   }
 
+  // The node's own files are lost with the job.
+  void ForwardLog() {
+    std::string text(kLogPieceSize, '\0');
+    const ssize_t size = log_ ? read(log_.get(), text.data(), text.size()) : 0;
+    if (size <= 0) return;
+    text.resize(size);
+    SendPilotMessage(*connection_, AgentMessageType::kOutput,
+                     Serialize(ProcessOutput{kPilotLogStream, text}));
+  }
+
   size_t GetQueuedSize() const {
     if (!connection_->IsOpen()) return 0;
     return is_output_paused_ ? SIZE_MAX : connection_->GetQueuedSize();
@@ -195,7 +210,7 @@ class Pilot {
   PilotHello hello_;
   EventLoop loop_;
   SignalHandler signals_;
-  FileDescriptor warnings_;
+  FileDescriptor warnings_, log_;
   std::set<pid_t> remote_pids_;
   std::unique_ptr<Connection> connection_;
   std::string dial_error_ = "it does not answer";

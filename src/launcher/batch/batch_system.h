@@ -79,8 +79,8 @@ class BatchSystem {
   virtual JobPlacement ReadPlacement(const Variables& variables, const TextReader& read_text) const = 0;
   // Precedes a command that is to run on another of the job's hosts.
   virtual CommandLine MakeRemotePrefix(const JobHost& host) const = 0;
-  // Whether SIGUSR2 announces the job's end, as SIGTERM does.
-  virtual bool EndsWithUserSignal() const { return false; }
+  // Whether SIGUSR1 or SIGUSR2 announces the job's end, as SIGTERM does.
+  virtual bool AnnouncesEnd(int /*signal_number*/) const { return false; }
 };
 
 // `system` must use pilot jobs.

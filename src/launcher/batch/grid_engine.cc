@@ -108,7 +108,8 @@ class GridEngineSystem : public BatchSystem {
     return {"qrsh", "-inherit", "-nostdin", "-noshell", host.name};
   }
 
-  bool EndsWithUserSignal() const override { return true; }
+  // SIGUSR1 precedes a suspension, which would stop the pilot but not its members.
+  bool AnnouncesEnd(int /*signal_number*/) const override { return true; }
 };
 
 }  // namespace

@@ -90,7 +90,6 @@ class HtCondorSystem : public BatchSystem {
     return {"condor_q", "-analyze", job_id + ".0"};
   }
 
-  // The analysis finds no machine also when the job's requirements reject only busy, partitionable slots.
   void ParseReason(const std::string& output, ListedJob& job) const override {
     job.reason = MatchLine(output, "(No machines matched .*)");
     if (!job.reason.empty()) job.state = BatchJobState::kImpossible;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <csignal>
 #include <sstream>
 
 #include "launcher/batch/batch_system.h"
@@ -89,7 +90,7 @@ class LsfSystem : public BatchSystem {
 
   CommandLine MakeRemotePrefix(const JobHost& host) const override { return {"blaunch", "-z", host.name}; }
 
-  bool EndsWithUserSignal() const override { return true; }
+  bool AnnouncesEnd(int signal_number) const override { return signal_number == SIGUSR2; }
 };
 
 }  // namespace
