@@ -16,6 +16,7 @@ from launcher_support import finish_job, hold_unit, wait_for_workers
 from prometheus_client.parser import text_string_to_metric_families
 from selenium.webdriver import ActionChains
 from selenium.webdriver.support.ui import Select
+from study_file_support import prepare_failing_study, run_study
 from table_support import format_numbered_table, run_copies, run_table, start_table
 
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
@@ -483,3 +484,13 @@ def test_cards_and_unit_ids_fit_a_narrow_screen(workspace, browser, width):
         browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     marker.touch()
     job.wait_for_exit()
+
+
+def test_page_shows_the_stages_of_a_study(workspace, browser):
+    job = run_study(workspace, configuration=prepare_failing_study(workspace), expected_status=1)
+    browser.get(start_server(workspace, job.output_directory)[1])
+    wait_for_text(browser, "#failures summary", "1 unit of a")
+    assert get_texts(browser, "#stages [data-name=b] td")[:10] == ["b", "4", "0", "0", "0", "0", "2", "1", "0", "1"]
+    browser.find_element("css selector", "#failures summary").click()
+    wait_until(lambda: get_texts(browser, "#failures tbody td")[:2] == ["2", "3"])
+    wait_until(lambda: get_texts(browser, "#ensemble-field option") == ["a.y", "b.y"])

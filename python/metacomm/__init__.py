@@ -3,6 +3,7 @@
 import os
 
 from ._checkpoints import load_checkpoint, save_checkpoint
+from ._study import run_study
 from ._table import map
 from .errors import Error, RefusedError, ResultsWarning, StoppedError, UnitsFailedError
 from .pool import Pool
@@ -20,10 +21,14 @@ __all__ = [
     "load_checkpoint",
     "map",
     "open",
+    "run_study",
     "save_checkpoint",
 ]
 
 
-def open(output_directory: str | os.PathLike[str]) -> Results:
-    """Returns the results that a run has saved so far. Values are read when they are indexed."""
-    return Results(output_directory)
+def open(output_directory: str | os.PathLike[str], stage: str | None = None) -> Results:
+    """Returns the results that a run has saved so far. Values are read when they are indexed.
+
+    Of a study, it returns those of `stage`, whose rows are the unit ids.
+    """
+    return Results(output_directory, stage)

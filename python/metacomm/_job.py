@@ -53,8 +53,9 @@ def make_command_error(status: int, output: bytes) -> Error:
 class LaunchedJob:
     """`metacomm run`, as a child of this process."""
 
-    def __init__(self, output_directory: Path, options: list[str]) -> None:
+    def __init__(self, output_directory: Path, options: list[str], has_program: bool = True) -> None:
         self.output_directory = output_directory
+        self.has_program = has_program  # A study has its own commands.
         self.working_directory = os.getcwd()
         self.options = options
         self.environment = dict(
@@ -96,9 +97,9 @@ class LaunchedJob:
         processors = find_unbound_processors()
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
-            [*command, "--", *make_python_command(self.working_directory)],
+            [*command, "--", *make_python_command(self.working_directory)] if self.has_program else command,
             cwd=self.working_directory,
-            env=make_job_environment(self.environment),
+            env=make_job_environment(self.environment) if self.has_program else self.environment,
             stdin=subprocess.DEVNULL,
             stdout=self.messages,
             stderr=self.messages,
@@ -114,15 +115,20 @@ class LaunchedJob:
         except ChildProcessError:
             return False
 
-    def wait_for_end(self) -> Error | None:
-        """Returns the reason if the job has not computed all of its calls. Its messages are in the error."""
-        if self.process is None:
-            return None
+    def wait_for_exit(self) -> tuple[int, bytes]:
+        """Returns the status and the messages of the command, which must have been started."""
+        assert self.process is not None
         status = self.process.wait()
         self.process = None
         with self.messages:
             self.messages.seek(0)
-            output = self.messages.read()
+            return status, self.messages.read()
+
+    def wait_for_end(self) -> Error | None:
+        """Returns the reason if the job has not computed all of its calls. Its messages are in the error."""
+        if self.process is None:
+            return None
+        status, output = self.wait_for_exit()
         if status in (SUCCESS, ERROR_UNIT_FAILED, -signal.SIGKILL):
             return None
         return make_command_error(status, output)

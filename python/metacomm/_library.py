@@ -58,11 +58,12 @@ class Client:
     functions = library.mc_python_open, library.mc_python_close, library.mc_python_send_request
     get_last_error = library.mc_get_last_error
 
-    def __init__(self, output_directory: Path) -> None:
+    def __init__(self, output_directory: Path, *arguments: bytes) -> None:
         open_handle, close_handle, self.answer_request = self.functions
         self.handle = ctypes.c_void_p()
         self.lock = threading.Lock()
-        check_status(open_handle(bytes(output_directory), ctypes.byref(self.handle)), self.get_last_error)
+        status = open_handle(bytes(output_directory), *arguments, ctypes.byref(self.handle))
+        check_status(status, self.get_last_error)
         weakref.finalize(self, close_handle, self.handle).atexit = False
 
     def send_request(

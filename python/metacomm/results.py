@@ -206,7 +206,7 @@ class Field:
         import numpy
 
         is_saved = self._results._saved_units.find_members(unit_ids)
-        if not self._results._failed_units.find_members(unit_ids[~is_saved]).all():
+        if (self._results._get_statuses(unit_ids[~is_saved]) == "").any():
             self._results._warn_of_missing_units()
         if len(self._member_units) > 1:
             examples = [f"unit {first} has {units!r}" for units, first in self._member_units.items()][:2]
@@ -326,12 +326,18 @@ class Table(Mapping[str, Any]):
 class Results(Mapping[str, Field]):
     """The fields of the results that were saved when this object was made."""
 
-    def __init__(self, output_directory: str | os.PathLike[str]) -> None:
+    def __init__(self, output_directory: str | os.PathLike[str], stage: str | None = None) -> None:
         self.output_directory = Path(output_directory).expanduser().absolute()
-        self._reader = Reader(self.output_directory)
+        self.stage = stage
+        self._reader = Reader(self.output_directory, (stage or "").encode())
         self._description = self._reader.send_request("describe_run")[0]
         self._saved_units = UnitRanges(self._description["saved_units"])
         self._failed_units = UnitRanges(self._description["failed_units"])
+        # Only a stage has these. A provisional unit is also among the saved or the skipped ones.
+        self._stage_units = {
+            status: UnitRanges(self._description[f"{status}_units"])
+            for status in ("skipped", "blocked", "provisional")
+        }
         self.unit_count: int = self._description["unit_count"]
         self.saved_count = len(self._saved_units)
         self.failed_count = len(self._failed_units)
@@ -357,7 +363,7 @@ class Results(Mapping[str, Field]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy in another process, such as a Dask worker, opens the directory again."""
-        return Results, (self.output_directory,)
+        return Results, (self.output_directory, self.stage)
 
     @functools.cached_property
     def _dataset_description(self) -> dict[str, Any]:
@@ -373,6 +379,16 @@ class Results(Mapping[str, Field]):
         """The ids of the units with a result, in ascending order."""
         return self._saved_units.to_array()
 
+    @property
+    def skipped_units(self) -> numpy.ndarray:
+        """The rows of a stage that its conditions or its selection leave out."""
+        return self._stage_units["skipped"].to_array()
+
+    @property
+    def blocked_units(self) -> numpy.ndarray:
+        """The rows of a stage that a failure in an earlier stage keeps from running."""
+        return self._stage_units["blocked"].to_array()
+
     @functools.cached_property
     def failures(self) -> dict[int, str]:
         """The message of each failed unit."""
@@ -381,7 +397,21 @@ class Results(Mapping[str, Field]):
     def _list_ended_units(self) -> numpy.ndarray:
         import numpy
 
-        return numpy.union1d(self.saved_units, self._failed_units.to_array())
+        parts = [self.saved_units, self._failed_units.to_array(), self.skipped_units, self.blocked_units]
+        return numpy.unique(numpy.concatenate(parts))
+
+    def _get_statuses(self, unit_ids: numpy.ndarray) -> numpy.ndarray:
+        """Returns an empty string for a unit that has not ended."""
+        import numpy
+
+        statuses = numpy.full(len(unit_ids), "", object)
+        for status, units in {
+            "saved": self._saved_units,
+            "failed": self._failed_units,
+            **self._stage_units,
+        }.items():
+            statuses[units.find_members(unit_ids)] = status
+        return statuses
 
     def _check_unit(self, unit_id: int) -> int:
         """Returns the non-negative id of a saved unit."""
@@ -391,6 +421,9 @@ class Results(Mapping[str, Field]):
         if unit_id in self._failed_units:
             message = self.failures[unit_id]
             raise UnitsFailedError(f"unit {unit_id} has failed: {message}", {unit_id: message}, self)
+        for status in ("skipped", "blocked"):
+            if unit_id in self._stage_units[status]:
+                raise Error(f"unit {unit_id} is {status}, and has no result")
         if unit_id not in self._saved_units:
             raise Error(f"unit {unit_id} has no result yet")
         return unit_id
@@ -469,7 +502,7 @@ class Results(Mapping[str, Field]):
 
         self._warn_of_missing_units()
         unit_ids = self._list_ended_units()
-        status = numpy.where(self._saved_units.find_members(unit_ids), "saved", "failed")
+        status = self._get_statuses(unit_ids)
         labels = read_table_index(self.output_directory)
         index = pandas.Index(unit_ids, name="unit_id") if labels is None else labels[unit_ids]
         columns: dict[str, Any] = {"status": status} | ({} if labels is None else {"unit_id": unit_ids})

@@ -125,8 +125,9 @@ class MetacommBackend(BackendEntrypoint):
         mask_and_scale: bool = True,
         decode_times: bool = True,
         decode_timedelta: bool = False,
+        stage: str | None = None,
     ) -> xarray.Dataset:
-        results = filename_or_obj if isinstance(filename_or_obj, Results) else Results(filename_or_obj)
+        results = filename_or_obj if isinstance(filename_or_obj, Results) else Results(filename_or_obj, stage)
         dataset = xarray.decode_cf(
             build_dataset(results),
             drop_variables=drop_variables,

@@ -21,6 +21,11 @@ struct CommandRegistration {
 // Adds the positional words "PROGRAM ARGUMENT...". Those that follow "--" are stored exactly as given.
 CLI::Option* AddProgramOption(CLI::App& command, std::vector<std::string>& program);
 
+inline void AddStageOption(CLI::App& command, std::string& stage_name) {
+  command.add_option("--stage", stage_name, "Of a study; unit ids are then the rows of this stage")
+      ->type_name("NAME");
+}
+
 inline void AddRevisionOptions(CLI::App& command, bool& accepts_changes, bool& recomputes) {
   command.add_flag("--accept-changes", accepts_changes,
                    "Resume with another program, arguments or inputs, as the next revision");

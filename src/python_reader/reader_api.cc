@@ -32,9 +32,9 @@ extern "C" {
 
 const char* mc_reader_get_last_error() { return mc_get_last_error(); }
 
-int mc_reader_open(const char* output_directory, RunReader** reader) {
+int mc_reader_open(const char* output_directory, const char* stage_name, RunReader** reader) {
   return GuardApiCall([&] {
-    *reader = new RunReader(output_directory);
+    *reader = new RunReader(output_directory, stage_name);
     return MC_SUCCESS;
   });
 }

@@ -12,6 +12,7 @@
 #include "launcher/config/host.h"
 #include "python_reader/dataset_recorder.h"
 #include "result_log/reader/log_location.h"
+#include "study/reader/stage_view.h"
 #include "summary/field_summary.h"
 #include "table/input/text.h"
 
@@ -44,13 +45,15 @@ std::vector<ByteView> GetParts(const NetcdfVariable& variable, const BlockRows& 
 
 }  // namespace
 
-RunReader::RunReader(const std::string& output_directory) : results_(FindResultDirectory(output_directory)) {
+RunReader::RunReader(const std::string& output_directory, const std::string& stage_name)
+    : results_(FindResultDirectory(output_directory),
+               LoadStageView(FindResultDirectory(output_directory), stage_name)) {
   results_.RestrictLayouts(results_.state().saved_units);
 }
 
 void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =
-      units.Subtract(results_.state().saved_units).Subtract(results_.state().failed_units);
+      units.Subtract(results_.state().saved_units).Subtract(results_.ListUnitsWithoutResult());
   if (missing.empty()) return;
   throw Error(ErrorCode::kNotFound, "unit " + std::to_string(missing.front()) + " has no outcome");
 }
@@ -124,14 +127,24 @@ RunReader::Json RunReader::DescribeRun() {
              results_.state().job->attributes == python::kJobAttributes) {
     for (const Field& field : type->fields()) column_names.push_back(field.name);
   }
-  const Completeness completeness = AssessCompleteness(results_.state());
+  Completeness completeness = AssessCompleteness(results_.state());
+  const StageView* stage = results_.stage().get();
+  const auto list_stage_units = [&](const RangeSet StageView::* units) {
+    return ListBoundaries(stage != nullptr ? stage->*units : RangeSet());
+  };
+  const bool is_complete = completeness.HasAllResults() && completeness.outdated_units.empty() &&
+                           (stage == nullptr || stage->provisional_units.empty());
+  completeness.missing_units.Erase(results_.ListUnitsWithoutResult());
   return {
       {"unit_count", results_.unit_count()},
-      {"is_complete", completeness.HasAllResults() && completeness.outdated_units.empty()},
+      {"is_complete", is_complete},
       {"result_warnings", completeness.ListResultWarnings()},
       {"missing_unit_warning", completeness.missing_units.empty() ? "" : completeness.ListWarnings().back()},
       {"saved_units", ListBoundaries(results_.state().saved_units)},
       {"failed_units", ListBoundaries(results_.state().failed_units)},
+      {"skipped_units", list_stage_units(&StageView::skipped_units)},
+      {"blocked_units", list_stage_units(&StageView::blocked_units)},
+      {"provisional_units", list_stage_units(&StageView::provisional_units)},
       {"columns", column_names},
       {"fields", fields}};
 }
@@ -234,7 +247,7 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
   // The layouts of other units must not shape the summary, and results_ must keep them.
   std::optional<RunResults> selection;
   if (results_.layouts().size() > 1 && selected_units.size() < saved_units.size()) {
-    selection.emplace(results_.output_directory()).RestrictLayouts(selected_units);
+    selection.emplace(results_.output_directory(), results_.stage()).RestrictLayouts(selected_units);
     selection->RestoreShapes();
   }
   RunResults& results = selection ? *selection : results_;

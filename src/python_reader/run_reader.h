@@ -12,7 +12,8 @@ class RunReader {
   using Json = nlohmann::json;
   using Reply = python::Reply;
 
-  explicit RunReader(const std::string& output_directory);
+  // `stage_name` is empty unless the run is a study.
+  RunReader(const std::string& output_directory, const std::string& stage_name);
 
   // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
   Json DescribeRun();

@@ -9,6 +9,7 @@
 #include "ensemble/master/requested_steering.h"
 #include "export/netcdf/result_survey.h"
 #include "status_server/histogram.h"
+#include "study/reader/stage_view.h"
 #include "summary/field_summary.h"
 
 namespace metacomm {
@@ -195,12 +196,34 @@ std::vector<std::string> ListPlottableFields(const RunResults& results) {
   return names;
 }
 
+// Returns "STAGE.FIELD" for the numbers that the master has.
+std::vector<std::string> ListPlottableFields(const StudyDefinition& study) {
+  std::vector<std::string> names;
+  for (const StageDefinition& stage : study.stages) {
+    for (const StageField& field : stage.fields) {
+      if (field.kind != OutputKind::kFile && field.store == StageField::Store::kMaster)
+        names.push_back(stage.name + '.' + field.name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request) {
   std::optional<RunResults> opened;
+  std::vector<std::string> names;
+  std::string name = request.field_name, stage_prefix;
   try {
-    opened.emplace(output_directory);
+    std::shared_ptr<const StageView> stage;
+    if (const auto snapshot = StudySnapshot::Open(output_directory, "")) {
+      names = ListPlottableFields(snapshot->study());
+      if (names.empty()) return {{"fields", names}};
+      if (name.empty()) name = names.front();
+      stage = snapshot->MakeStageView(snapshot->GetStageIndex(name.substr(0, name.find('.'))));
+      stage_prefix = stage->name + '.';
+    }
+    opened.emplace(output_directory, stage);
   } catch (const Error& error) {
     // An MPI job has no log, and a starting ensemble has none yet.
     if (error.code() != ErrorCode::kInvalidArgument) throw;
@@ -208,11 +231,15 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   }
   RunResults& results = *opened;
   const LogState& state = results.state();
-  const std::vector<std::string> names = ListPlottableFields(results);
-  const RangeSet saved_units = state.saved_units.Subtract(SelectPendingRetryUnits(output_directory, state));
+  if (!results.stage()) names = ListPlottableFields(results);
+  const RangeSet saved_units =
+      results.stage() ? state.saved_units
+                      : state.saved_units.Subtract(SelectPendingRetryUnits(output_directory, state));
+  if (results.stage() && saved_units.empty())
+    return {{"fields", names}, {"field", name}, {"refusal", "the stage has no result yet"}};
   if (names.empty() || saved_units.empty()) return {{"fields", Json::array()}};
-  const std::string& name = request.field_name.empty() ? names.front() : request.field_name;
-  const size_t variable_index = FindNumericVariable(results, name);
+  if (name.empty()) name = names.front();
+  const size_t variable_index = FindNumericVariable(results, name.substr(stage_prefix.size()));
   const uint64_t result_size = state.saved_size / state.saved_units.size() + 1;
   const uint64_t sample_count = std::clamp(kMaxSampleSize / result_size, kMinSampleCount, kMaxSampleCount);
   const RangeSet sample = SampleUnits(saved_units, sample_count);

@@ -13,21 +13,26 @@ class FailureSummary {
  public:
   explicit FailureSummary(Path output_directory) : output_directory_(std::move(output_directory)) {}
 
-  // Returns {group_count, groups: [{count, unit_id, message}]}. It spends at most a
+  // Returns {group_count, groups: [{count, stage, unit_id, message}]}. It spends at most a
   // twentieth of the time reading the log, and otherwise repeats its last result.
   Json GetGroups();
   // Returns {column_names, units: [{unit_id, cells, host, message}], remaining_count}: the next few hundred
   // units, from `first_unit_id` on, of the group that has the unit `group_unit_id`. Throws kNotFound if none
   // has.
-  Json GetUnits(uint64_t group_unit_id, uint64_t first_unit_id);
+  Json GetUnits(const std::string& stage_name, uint64_t group_unit_id, uint64_t first_unit_id);
 
  private:
+  struct Group {
+    FailureGroup failures;
+    std::shared_ptr<RunResults> results;
+    std::string stage_name;  // Empty unless the job is a study.
+  };
+
   void RefreshGroups();
 
   Path output_directory_;
   std::mutex mutex_;
-  std::unique_ptr<RunResults> results_;
-  std::vector<FailureGroup> groups_;
+  std::vector<Group> groups_;
   TimePoint next_read_time_;
 };
 

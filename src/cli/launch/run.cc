@@ -64,7 +64,7 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
   command.add_flag("--quiet", options.is_quiet, "Show no progress");
   AddProgramOption(command, options.program);
   auto apply_table_options = AddTableOptions(command);
-  return [arguments, is_trial, apply_table_options, apply_study_option = AddStudyOption(command)] {
+  return [arguments, is_trial, apply_table_options, apply_study_option = AddStudyOption(command, is_trial)] {
     RunOptions& options = arguments->options;
     std::string config_path = arguments->config_path;
     if (!arguments->job_path.empty()) {
@@ -145,7 +145,7 @@ CommandAction DefinePreflight(CLI::App& command) {
     RunOptions options = get_options();
     options.job_directory.clear();  // A trial must not take over the hosts of the real job.
     options.fault_schedule.clear();
-    return RunPreflight(options, ParseDuration(*timeout));
+    return (options.run_preflight ? options.run_preflight : RunPreflight)(options, ParseDuration(*timeout));
   };
 }
 

@@ -14,6 +14,8 @@
 #include "study/definition/study_file.h"
 #include "study/definition/study_installation.h"
 #include "study/master/study_master.h"
+#include "study/preflight/study_preflight.h"
+#include "study/preflight/trial_study.h"
 #include "study/worker/study_ensemble.h"
 #include "study/master/study_master.h"
 #include "study/worker/study_worker.h"
@@ -88,7 +90,7 @@ void JoinLiveStudy(const std::shared_ptr<const StudyDefinition>& study, bool may
   AppendRows(options, kTableFile, row_count, store_rows, has_logged_rows);
 }
 
-void ConfigureStudy(const std::string& path, bool may_append, RunOptions& options) {
+void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, RunOptions& options) {
   const std::optional<StudyDefinition> earlier = LoadIntactStudy(options.output_directory);
   StudyFileOptions file_options{.earlier_study = earlier ? &*earlier : nullptr,
                                 .recomputes = options.recomputes};
@@ -114,7 +116,11 @@ void ConfigureStudy(const std::string& path, bool may_append, RunOptions& option
     CheckOutputAbis(job.definition, local_config);
     CheckLocalExecutables(job, local_config);
   };
-  const auto study = std::make_shared<const StudyDefinition>(ReadStudyFile(path, file_options));
+  auto study = std::make_shared<const StudyDefinition>(ReadStudyFile(path, file_options));
+  if (is_trial) {
+    options.run_preflight = std::bind_front(RunStudyPreflight, *study);
+    study = std::make_shared<const StudyDefinition>(MakeTrialStudy(*study));
+  }
   // No member gets the standard input, and a calling script may need the rest of it.
   dup2(OpenFile("/dev/null", O_RDONLY).get(), STDIN_FILENO);
 
@@ -147,7 +153,7 @@ const CommandRegistration kStudyRank(kStudyRankCommand, "Run the master or a wor
 
 }  // namespace
 
-std::function<bool(RunOptions& options)> AddStudyOption(CLI::App& command) {
+std::function<bool(RunOptions& options)> AddStudyOption(CLI::App& command, bool is_trial) {
   const auto path = std::make_shared<std::string>();
   CLI::Option* program = command.get_option("program");
   CLI::Option* table = command.get_option("--table");
@@ -161,8 +167,8 @@ std::function<bool(RunOptions& options)> AddStudyOption(CLI::App& command) {
             program->required(false);
             append->remove_needs(table);
           });
-  return [path, study, append](RunOptions& options) {
-    if (!study->empty()) ConfigureStudy(*path, !append->empty(), options);
+  return [path, study, append, is_trial](RunOptions& options) {
+    if (!study->empty()) ConfigureStudy(*path, !append->empty(), is_trial, options);
     return !study->empty();
   };
 }

@@ -14,7 +14,7 @@ namespace metacomm {
 namespace {
 
 struct ExportOptions {
-  std::string output_directory;
+  std::string output_directory, stage_name;
   OutputFileOptions file{{OutputFormat::kCsv, OutputFormat::kNetcdf, OutputFormat::kGeotiff}};
   UnitFilter filter;
   std::vector<std::string> field_names;
@@ -28,10 +28,12 @@ int RunExport(ExportOptions options) {
     throw Error(ErrorCode::kInvalidArgument, format == OutputFormat::kNetcdf
                                                  ? "NetCDF export needs --output FILE"
                                                  : "GeoTIFF export needs --output FILE");
-  RunResults results(options.output_directory);
+  RunResults results(options.output_directory, LoadStageView(options.output_directory, options.stage_name));
   results.CheckOutputPath(options.file.path);
-  const ExportContents contents{SelectUnits(results, options.filter),
-                                SelectVariables(results, options.field_names)};
+  ExportContents contents{SelectUnits(results, options.filter),
+                          SelectVariables(results, options.field_names)};
+  const StageView* stage = results.stage().get();
+  if (stage != nullptr && options.filter.status == "saved") contents.units.Erase(stage->provisional_units);
   const Completeness completeness = AssessSelection(results, options.filter);
   results.RestrictLayouts(contents.units);
   // The columns of CSV, and the padding of NetCDF, do not depend on the selection.
@@ -48,9 +50,16 @@ int RunExport(ExportOptions options) {
       if (!file) ThrowSystemError("close " + options.file.path);
     });
   }
-  const uint64_t pending_count = completeness.missing_units.size();
-  fmt::print(stderr, "Exported {} of {} units ({} failed){}.\n", contents.units.size(), results.unit_count(),
-             contents.units.Intersect(completeness.failed_units).size(),
+  const uint64_t pending_count = completeness.missing_units.Subtract(results.ListUnitsWithoutResult()).size();
+  std::string counts = fmt::format("{} failed", contents.units.Intersect(completeness.failed_units).size());
+  if (stage != nullptr) {
+    counts +=
+        fmt::format(", {} skipped, {} blocked, {} provisional",
+                    contents.units.Intersect(stage->skipped_units).Subtract(stage->provisional_units).size(),
+                    contents.units.Intersect(stage->blocked_units).size(),
+                    contents.units.Intersect(stage->provisional_units).size());
+  }
+  fmt::print(stderr, "Exported {} of {} units ({}){}.\n", contents.units.size(), results.unit_count(), counts,
              pending_count > 0 ? fmt::format("; {} have no outcome yet", pending_count) : "");
   PrintWarnings(completeness.ListResultWarnings());
   if (format == OutputFormat::kGeotiff && !contents.units.Intersect(completeness.failed_units).empty())
@@ -61,10 +70,11 @@ int RunExport(ExportOptions options) {
 CommandAction DefineExport(CLI::App& command) {
   auto options = std::make_shared<ExportOptions>();
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  AddStageOption(command, options->stage_name);
   options->file.AddOptions(command, "The .csv, .nc or .tif file to write; default: standard output");
   AddFieldOption(command, options->field_names);
   command.add_option("--status", options->filter.status, "Only units with this outcome")
-      ->check(CLI::IsMember({"saved", "failed"}));
+      ->check(CLI::IsMember({"saved", "failed", "skipped", "blocked", "provisional"}));
   AddUnitFilterOptions(command, options->filter);
   command.add_flag("--provenance", options->csv.includes_provenance,
                    "CSV: add each unit's site, host, rank, revision, seconds, attempts, memory and restarts");

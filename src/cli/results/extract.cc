@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 constexpr const char* kManifestFile = ".metacomm-extracted";
 
 struct ExtractOptions {
-  std::string output_directory;
+  std::string output_directory, stage_name;
   std::string target_directory;
   UnitFilter filter{.status = "saved"};
   std::vector<std::string> field_names;
@@ -45,7 +45,7 @@ void RemoveEarlierExtraction(const fs::path& directory) {
 }
 
 int ExtractFiles(const ExtractOptions& options) {
-  RunResults results(options.output_directory);
+  RunResults results(options.output_directory, LoadStageView(options.output_directory, options.stage_name));
   const SavedFiles files(results.RequireTableJob("extract"), options.field_names);
   if (files.empty())
     throw Error(ErrorCode::kInvalidArgument, "the run saved no files; `metacomm export` gives its numbers");
@@ -80,6 +80,7 @@ int ExtractFiles(const ExtractOptions& options) {
 CommandAction DefineExtract(CLI::App& command) {
   const auto options = std::make_shared<ExtractOptions>();
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  AddStageOption(command, options->stage_name);
   command.add_option("--output", options->target_directory, "Gets a subdirectory for each unit id")
       ->type_name("DIR")
       ->required();

@@ -7,6 +7,7 @@
 #include "export/run_results.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
+#include "study/reader/stage_rerun.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/stored_inputs.h"
@@ -16,7 +17,7 @@ namespace metacomm {
 namespace {
 
 struct RerunOptions {
-  std::string output_directory;
+  std::string output_directory, stage_name;
   uint64_t unit_id = 0;
   std::string scratch_path;
   std::string site_name;
@@ -64,7 +65,9 @@ void UseSourcesOfSentPrograms(const Path& job_directory, MemberDefinition& defin
 }
 
 int RerunMember(const RerunOptions& options) {
-  RunResults results(options.output_directory);
+  const auto snapshot = StudySnapshot::Open(options.output_directory, options.stage_name);
+  const uint32_t stage_index = snapshot ? snapshot->GetStageIndex(options.stage_name) : 0;
+  RunResults results(options.output_directory, snapshot ? snapshot->MakeStageView(stage_index) : nullptr);
   const TableJob& job = results.RequireTableJob("rerun");
   if (options.unit_id >= results.unit_count()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("unit {} does not exist; the ids are 0 to {}",
@@ -106,7 +109,9 @@ int RerunMember(const RerunOptions& options) {
                        .variables = ListThreadVariables(site ? site->cores_per_worker : 1)});
   Bytes result;
   const ExecutionOutcome outcome =
-      runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);
+      snapshot ? RerunStageMember(*snapshot, {stage_index, static_cast<uint32_t>(options.unit_id)},
+                                  current_job, runner, result)
+               : runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);
   fmt::print("{}", AsText(runner.latest_outcome().standard_output));
   std::fflush(stdout);
   fmt::print(stderr, "{}metacomm: ran {} in {}\n", AsText(runner.latest_outcome().standard_error),
@@ -125,6 +130,7 @@ int RerunMember(const RerunOptions& options) {
 CommandAction DefineRerun(CLI::App& command) {
   const auto options = std::make_shared<RerunOptions>();
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  AddStageOption(command, options->stage_name);
   command.add_option("UNIT", options->unit_id, "The unit id: the row's index, from 0")->required();
   command.add_option("--directory", options->scratch_path, "The new directory to run in; default: unit-UNIT")
       ->type_name("DIR");

@@ -17,6 +17,7 @@ struct SummarizeOptions {
   std::vector<std::string> field_names;
   std::vector<double> percentiles;
   std::vector<std::string> statistic_names;
+  std::string stage_name;
   UnitFilter filter;
   SummaryOptions summary;
 };
@@ -35,7 +36,7 @@ int RunSummarize(SummarizeOptions options) {
   resources.thread_count = GetProcessorCount();
   if (resources.temporary_directory.empty())
     resources.temporary_directory = GetParentDirectory(options.file.path);
-  RunResults results(options.output_directory);
+  RunResults results(options.output_directory, LoadStageView(options.output_directory, options.stage_name));
   results.CheckOutputPath(options.file.path);
   const OutputFormat format = options.file.ResolveFormat();
   const LogState& state = results.state();
@@ -73,6 +74,7 @@ CommandAction DefineSummarize(CLI::App& command) {
         ->allow_extra_args(false);
   };
   command.add_option("DIR", options->output_directory, "The output directory of the run")->required();
+  AddStageOption(command, options->stage_name);
   add_list("--field,--fields", options->field_names, "The result fields to summarize", "NAME,...")
       ->required();
   add_list("--statistics", options->statistic_names,

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "export/selection.h"
+#include "study/reader/stage_view.h"
 
 namespace metacomm {
 

@@ -10,12 +10,13 @@
 #include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
 #include "launcher/supervisor/control.h"
+#include "study/reader/stage_view.h"
 
 namespace metacomm {
 namespace {
 
 struct RetryArguments {
-  std::string directory;
+  std::string directory, stage_name;
   std::optional<std::string> unit_list, site_name;
   RetryRequest request;
 };
@@ -90,14 +91,28 @@ RangeSet ListSiteResults(RunResults& results, const std::string& site_name) {
   return units;
 }
 
+// Returns the units of the log that --units and --stage select, or nullopt for all.
+std::optional<RangeSet> SelectRetriedUnits(const RetryArguments& arguments, const RunResults& results) {
+  if (!arguments.unit_list && arguments.stage_name.empty()) return std::nullopt;
+  const auto snapshot = StudySnapshot::Open(arguments.directory, arguments.stage_name);
+  if (!snapshot) return ParseUnitList(arguments.unit_list.value(), results.unit_count());
+  const uint32_t stage_index = snapshot->GetStageIndex(arguments.stage_name);
+  const uint64_t row_count = snapshot->study().stages[stage_index].unit_count();
+  const RangeSet units = snapshot->state().SelectUnits(
+      stage_index,
+      arguments.unit_list ? ParseUnitList(*arguments.unit_list, row_count) : RangeSet(0, row_count));
+  const bool selects_saved_units = arguments.unit_list || arguments.site_name || arguments.request.revision;
+  return selects_saved_units ? units : units.Intersect(results.state().failed_units);
+}
+
 int RunRetry(RetryArguments arguments) {
   CheckOutputDirectory(arguments.directory);
   RunResults results(arguments.directory, UnitScope::kAll);
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
-  if (arguments.unit_list || arguments.site_name) {
-    RangeSet units =
-        arguments.unit_list ? ParseUnitList(*arguments.unit_list, results.unit_count()) : state.saved_units;
+  if (const auto selected_units = SelectRetriedUnits(arguments, results);
+      selected_units || arguments.site_name) {
+    RangeSet units = selected_units.value_or(state.saved_units);
     if (arguments.site_name) units = units.Intersect(ListSiteResults(results, *arguments.site_name));
     request.unit_ranges = units.ranges().ToMap();
   }
@@ -123,6 +138,7 @@ int RunRetry(RetryArguments arguments) {
 CommandAction DefineRetry(CLI::App& command) {
   const auto arguments = std::make_shared<RetryArguments>();
   command.add_option("directory", arguments->directory, "Output directory")->required();
+  AddStageOption(command, arguments->stage_name);
   command.add_option("--units", arguments->unit_list, "These units, saved ones too, such as 0-99,250")
       ->type_name("LIST");
   command.add_option("--site", arguments->site_name, "The units that this site has saved")->type_name("NAME");

@@ -135,7 +135,7 @@ bool AwaitConnections(RunOptions options, TrialConnections& connections, Duratio
 }
 
 // Returns nullopt if the user interrupted it.
-std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout) {
+std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration timeout, bool samples_units) {
   SiteTrial trial{.site = site,
                   .directory = std::make_shared<TemporaryDirectory>(
                       SelectTemporaryRunParent(options.config, options.output_directory))};
@@ -156,7 +156,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     trial.problems = connections.ListProblems();
     if (status.sites[site].mean_unit_seconds > 0 && awaits_sample != true)
       awaits_sample = IsSampleAffordable(status.sites[site], timeout);
-    if (status.saved_count + status.failed_count > 0 &&
+    if (samples_units && status.saved_count + status.failed_count > 0 &&
         HasTrialOutcomes(directory.path(), status.unit_count, awaits_sample.value_or(true))) {
       has_outcomes = true;
       const bool is_measured = status.saved_count == 0 || status.sites[site].mean_unit_seconds > 0;
@@ -181,6 +181,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     }
   }
   trial.workers_per_host = connections.GetWorkersPerHost();
+  if (!samples_units) return trial;
   if (trial.status.unit_count > 0) ReadFirstOutcomes(directory.path(), is_remote, trial);
   if (trial.result_type && has_stopped) {
     const ResultReader reader(directory.path());
@@ -198,48 +199,6 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
 
 std::string FormatSeconds(double seconds) {
   return seconds < 1e9 ? FormatDuration(FromSeconds(seconds)) : "decades";
-}
-
-std::string FormatTrial(const Config& config, const SiteTrial& trial) {
-  std::string text =
-      fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
-  for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
-  for (const PeerLinkStatus& link : trial.status.sites[trial.site].links) {
-    if (!link.is_up) continue;
-    text += fmt::format("  link to {}: round trip {}{}\n", link.peer,
-                        FormatDuration(FromSeconds(link.round_trip_seconds)),
-                        link.is_detoured ? ", through another site" : "");
-    if (link.outbound_bandwidth && link.inbound_bandwidth) {
-      text += fmt::format("  bandwidth: {:.1f} Mbit/s to {}, {:.1f} Mbit/s from it\n",
-                          *link.outbound_bandwidth * 8e-6, link.peer, *link.inbound_bandwidth * 8e-6);
-    }
-  }
-  if (!trial.result_type) return text;
-  std::set<std::string> formats;
-  CollectFormats(*trial.result_type, formats);
-  text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
-                      FormatSize(trial.result_size));
-  if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
-    text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
-  if (trial.has_timed_out && trial.unfinished_count > 0) {
-    text += fmt::format(
-        "  warning: {} sampled units have no result, so they are long or hang, and the projection is only a "
-        "lower bound; see --wait\n",
-        trial.unfinished_count);
-  } else if (trial.unfinished_count > 0) {
-    text += fmt::format(
-        "  {} sampled units were not awaited, so the projection assumes that they are like the first ones; "
-        "raise --wait to run them\n",
-        trial.unfinished_count);
-  }
-  if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
-  if (const uint64_t count = trial.status.conversion_refusal_count) {
-    text += fmt::format(
-        "  warning: the master's ABI cannot hold {} results; they are saved exactly, but handle_result gets "
-        "MC_ERR_CONVERSION\n",
-        count);
-  }
-  return text + (trial.comparison.empty() ? "" : fmt::format("  {}\n", trial.comparison));
 }
 
 // Resumes the reference's trial with the workers of `site`, whose context the master then checks.
@@ -289,14 +248,6 @@ void CompareTrials(const RunOptions& options, const SiteTrial& reference, SiteTr
                                         : record->message);
 }
 
-// Returns the measured bytes per second towards the master's site, or 0.
-double GetLinkBandwidth(const SiteTrial& trial) {
-  for (const PeerLinkStatus& link : trial.status.sites.at(trial.site).links) {
-    if (link.outbound_bandwidth) return *link.outbound_bandwidth;
-  }
-  return 0;
-}
-
 std::string FormatPrecisionAdvice(const CompressionEstimate& estimate, double seconds) {
   std::vector<std::string> steps;
   steps.reserve(estimate.precisions.size());
@@ -308,6 +259,83 @@ std::string FormatPrecisionAdvice(const CompressionEstimate& estimate, double se
 }
 
 }  // namespace
+
+std::vector<SiteIndex> SelectTrialSites(const Config& config) {
+  if (config.sites[config.master_site].launcher == LauncherKind::kManual) {
+    throw Error(ErrorCode::kInvalidArgument,
+                R"(preflight cannot start a master's site with launcher = "manual")");
+  }
+  std::vector<SiteIndex> sites;
+  for (size_t index = 0; index < config.sites.size(); ++index) {
+    const SiteConfig& site = config.sites[index];
+    if (site.launcher != LauncherKind::kManual && site.worker_count > 0) {
+      sites.push_back(index);
+    } else {
+      fmt::print("site {}: no trial, because it {}\n", site.name,
+                 site.worker_count == 0 ? "has no workers" : "is started manually");
+    }
+  }
+  return sites;
+}
+
+std::optional<SiteTrial> RunWholeTrial(const RunOptions& options, SiteIndex site, Duration timeout) {
+  return RunTrial(options, site, timeout, /*samples_units=*/false);
+}
+
+double GetLinkBandwidth(const SiteTrial& trial) {
+  for (const PeerLinkStatus& link : trial.status.sites.at(trial.site).links) {
+    if (link.outbound_bandwidth) return *link.outbound_bandwidth;
+  }
+  return 0;
+}
+
+std::string FormatTrial(const Config& config, const SiteTrial& trial) {
+  std::string text =
+      fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
+  for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
+  for (const PeerLinkStatus& link : trial.status.sites[trial.site].links) {
+    if (!link.is_up) continue;
+    text += fmt::format("  link to {}: round trip {}{}\n", link.peer,
+                        FormatDuration(FromSeconds(link.round_trip_seconds)),
+                        link.is_detoured ? ", through another site" : "");
+    if (link.outbound_bandwidth && link.inbound_bandwidth) {
+      text += fmt::format("  bandwidth: {:.1f} Mbit/s to {}, {:.1f} Mbit/s from it\n",
+                          *link.outbound_bandwidth * 8e-6, link.peer, *link.inbound_bandwidth * 8e-6);
+    }
+  }
+  if (!trial.result_type) return text;
+  std::set<std::string> formats;
+  CollectFormats(*trial.result_type, formats);
+  text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
+                      FormatSize(trial.result_size));
+  if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
+    text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
+  if (trial.has_timed_out && trial.unfinished_count > 0) {
+    text += fmt::format(
+        "  warning: {} sampled units have no result, so they are long or hang, and the projection is only a "
+        "lower bound; see --wait\n",
+        trial.unfinished_count);
+  } else if (trial.unfinished_count > 0) {
+    text += fmt::format(
+        "  {} sampled units were not awaited, so the projection assumes that they are like the first ones; "
+        "raise --wait to run them\n",
+        trial.unfinished_count);
+  }
+  if (!formats.empty()) text += fmt::format("  formats: {}\n", fmt::join(formats, ", "));
+  if (const uint64_t count = trial.status.conversion_refusal_count) {
+    text += fmt::format(
+        "  warning: the master's ABI cannot hold {} results; they are saved exactly, but handle_result gets "
+        "MC_ERR_CONVERSION\n",
+        count);
+  }
+  return text + (trial.comparison.empty() ? "" : fmt::format("  {}\n", trial.comparison));
+}
+
+std::string FormatFreeSpace(const RunOptions& options) {
+  const Path directory = options.output_directory.empty() ? "." : options.output_directory;
+  return fmt::format("free space for {}: {}\n", directory.string(),
+                     FormatSize(std::filesystem::space(FindExistingAncestor(directory)).available));
+}
 
 std::string FormatProjection(const Config& config, const std::vector<SiteTrial>& trials) {
   std::string links;
@@ -358,19 +386,9 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
 
 int RunPreflight(const RunOptions& options, Duration timeout) {
   const Config& config = options.config;
-  if (config.sites[config.master_site].launcher == LauncherKind::kManual) {
-    throw Error(ErrorCode::kInvalidArgument,
-                R"(preflight cannot start a master's site with launcher = "manual")");
-  }
   std::vector<SiteTrial> trials;
-  for (size_t index = 0; index < config.sites.size(); ++index) {
-    const SiteConfig& site = config.sites[index];
-    if (site.launcher == LauncherKind::kManual || site.worker_count == 0) {
-      fmt::print("site {}: no trial, because it {}\n", site.name,
-                 site.worker_count == 0 ? "has no workers" : "is started manually");
-      continue;
-    }
-    std::optional<SiteTrial> trial = RunTrial(options, index, timeout);
+  for (const SiteIndex site : SelectTrialSites(config)) {
+    std::optional<SiteTrial> trial = RunTrial(options, site, timeout, /*samples_units=*/true);
     if (!trial) return kExitInterrupted;
     if (trial->status.mode == JobMode::kMpi) return RunMpiPreflight(options, timeout);
     const auto reference =
@@ -381,9 +399,7 @@ int RunPreflight(const RunOptions& options, Duration timeout) {
     std::fflush(stdout);
     trials.push_back(std::move(*trial));
   }
-  const Path directory = options.output_directory.empty() ? "." : options.output_directory;
-  fmt::print("{}free space for {}: {}\n", FormatProjection(config, trials), directory.string(),
-             FormatSize(std::filesystem::space(FindExistingAncestor(directory)).available));
+  fmt::print("{}{}", FormatProjection(config, trials), FormatFreeSpace(options));
   return std::ranges::all_of(trials, [](const SiteTrial& trial) { return trial.problems.empty(); })
              ? kExitSuccess
              : kExitFailure;

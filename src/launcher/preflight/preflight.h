@@ -25,6 +25,16 @@ struct SiteTrial {
   bool has_timed_out = false;     // Otherwise the trial has not awaited those units.
 };
 
+// Returns the sites that get a trial, and prints why the others get none. Throws kInvalidArgument.
+std::vector<SiteIndex> SelectTrialSites(const Config& config);
+// Runs the job with the workers of one site until it ends, or for `timeout`. It reads no result. Returns nullopt
+// if the user interrupted it.
+std::optional<SiteTrial> RunWholeTrial(const RunOptions& options, SiteIndex site, Duration timeout);
+// Returns the measured bytes per second towards the master's site, or 0.
+double GetLinkBandwidth(const SiteTrial& trial);
+
+std::string FormatTrial(const Config& config, const SiteTrial& trial);
+std::string FormatFreeSpace(const RunOptions& options);
 // Lists the projected run time, disk space and link use of the whole job, from the trials with a result.
 std::string FormatProjection(const Config& config, const std::vector<SiteTrial>& trials);
 

@@ -16,6 +16,8 @@ struct RunOptions : LaunchRequest {
   std::function<void(RunOptions& options)> join_live_run;
   // Optional. Returns `program` without the differences that a job on another host ignores.
   std::function<CommandLine(const Path& output_directory)> match_live_program;
+  // Optional. Takes the place of RunPreflight.
+  std::function<int(const RunOptions& options, Duration timeout)> run_preflight;
   std::string additional_lock_name;  // If set, it attaches to a running job beside another launcher.
   // Optional. Called with the job's status several times a second, until it returns true and so interrupts
   // the job. Such a run has no standard input, and shows nothing.

@@ -12,7 +12,8 @@ async function loadMembers(details, isRefresh = false) {
   try {
     const getUnitId = (row) => Number(row.firstChild.textContent);
     const firstUnit = isRefresh || body.rows.length === 0 ? 0 : getUnitId(body.lastChild) + 1;
-    const page = await fetchJson(`failed_units.json?group=${details.dataset.unit}&first_unit=${firstUnit}`);
+    const { stage, unit: groupUnit } = details.dataset;
+    const page = await fetchJson(`failed_units.json?stage=${stage}&group=${groupUnit}&first_unit=${firstUnit}`);
     const createCells = (tag, texts) => createHtml("tr", {}, ...texts.map((text) => createHtml(tag, {}, text)));
     table.tHead.replaceChildren(createCells("th", ["Unit", ...page.column_names, "Last host", "Message"]));
     if (isRefresh) {
@@ -39,7 +40,7 @@ function createGroup(group) {
   const button = createHtml("button", { hidden: "" });
   const details = createHtml(
     "details",
-    { "data-key": group.key },
+    { "data-key": group.key, "data-stage": group.stage },
     createHtml("summary", {}, createHtml("b", {}), " ", createHtml("span", {})),
     createHtml("pre", {}),
     createHtml("div", { class: "members" }, createHtml("table", {}, createHtml("thead", {}), createHtml("tbody", {}))),
@@ -67,7 +68,7 @@ function renderGroups({ groups, group_count: groupCount }) {
     const details = oldElements.get(group.key) ?? createGroup(group);
     const oldText = details.querySelector("summary").textContent + details.dataset.unit;
     details.dataset.unit = group.unit_id;
-    replaceText(details.querySelector("summary b"), formatQuantity(group.count, "unit"));
+    replaceText(details.querySelector("summary b"), formatQuantity(group.count, "unit") + (group.stage && ` of ${group.stage}`));
     replaceText(details.querySelector("summary span"), group.message.split("\n")[0]);
     replaceText(details.querySelector("pre"), `Unit ${group.unit_id}: ${group.message}`);
     if (group.count < details.querySelector("tbody").rows.length) details.dispatchEvent(new Event("toggle"));
