@@ -12,7 +12,9 @@ def write_study(workspace, text, table="x\n1\n2\n3\n", directory="."):
 
 def start_study(workspace, *options, study="study.toml", configuration=None):
     sites = ["--config", configuration] if configuration else ["--workers", 2]
-    process = workspace.start_command("metacomm", "run", "--study", study, "--output", "output", *sites, *options)
+    process = workspace.start_command(
+        "metacomm", "run", "--study", study, "--output", "output", *sites, *options
+    )
     return Job(workspace, workspace.directory / "output", process)
 
 
@@ -47,5 +49,3 @@ def prepare_failing_study(workspace):
     write_study(workspace, FAILING_STUDY, "x\n1\n2\n3\n4\n")
     workspace.environment["BROKEN"] = str(workspace.write_file("broken", "3"))
     return workspace.write_configuration([{"name": "here", "workers": 2}], ignored_paths=["broken"])
-
-

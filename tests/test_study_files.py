@@ -78,7 +78,9 @@ def test_mistake_is_refused_with_its_line(workspace, text, expected_message):
     write_study(workspace, text, TABLE)
     workspace.write_file("basins.csv", "basin,x,area\neast,9,120\n")
     workspace.write_file("model.tpl", "{a.volume}\n")
-    completed = workspace.run_metacomm("run", "--study", "study.toml", "--output", "output", expected_status=2)
+    completed = workspace.run_metacomm(
+        "run", "--study", "study.toml", "--output", "output", expected_status=2
+    )
     line_number = text[: text.index(" #\n")].count("\n") + 1
     assert f"study.toml:{line_number}: " in completed.stderr
     assert expected_message in completed.stderr
@@ -105,7 +107,11 @@ def test_file_from_windows_with_paths_relative_to_it(workspace, encoding):
     workspace.write_file("basin/study.toml", text.replace("\n", "\r\n").encode(encoding))
     workspace.write_file("basin/rows.csv", "Events\r\n\r\nx;y\r\n1,5;7\r\n")
     workspace.write_file("basin/model", '#!/bin/sh\necho "$1" $(cat model.ini forcing.txt rain.txt)\n', 0o755)
-    for name, contents in {"model.ini.tpl": "{y}\n", "forcing.txt": "forcing\n", "rain/0.txt": "rain\n"}.items():
+    for name, contents in {
+        "model.ini.tpl": "{y}\n",
+        "forcing.txt": "forcing\n",
+        "rain/0.txt": "rain\n",
+    }.items():
         workspace.write_file(f"basin/{name}", contents)
     job = run_study(workspace, study="basin/study.toml")
     assert list_cells(job, "a", "stdout") == ["1.5 7 forcing rain\n"]

@@ -34,7 +34,10 @@ def test_one_row_passes_all_stages_at_each_site(workspace):
     configuration = workspace.write_configuration(sites)
     report = workspace.run_metacomm("preflight", "--study", "study.toml", "--config", configuration).stdout
     assert re.findall(r"site (\w+): ok", report) == ["home", "far"]
-    assert re.findall(r"stage (\w+): unit (\d+) took", report) == [("spinup", "1"), ("runoff", "10"), ("flood", "10")] * 2
+    assert (
+        re.findall(r"stage (\w+): unit (\d+) took", report)
+        == [("spinup", "1"), ("runoff", "10"), ("flood", "10")] * 2
+    )
     assert re.findall(r"stage \w+: (.*) members", report) == ["2", "100", "at most 10"]
     assert re.search(r"disk: 1\.0\d* MB for the log", report)
     temporary_sizes = re.findall(r"stay, and ([\d.]+) ([kM])B are temporary", report)
@@ -47,6 +50,8 @@ def test_one_row_passes_all_stages_at_each_site(workspace):
 def test_failure_names_its_stage(workspace):
     write_study(workspace, STUDY.replace('"cat"', '"false"'), TABLE)
     workspace.write_file("basins.csv", "basin\neast\nwest\n")
-    report = workspace.run_metacomm("preflight", "--study", "study.toml", "--workers", 1, expected_status=1).stdout
+    report = workspace.run_metacomm(
+        "preflight", "--study", "study.toml", "--workers", 1, expected_status=1
+    ).stdout
     assert "problem: unit 10 of the stage flood failed" in report
     assert "for the measured stages" in report

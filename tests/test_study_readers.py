@@ -5,6 +5,7 @@ import json
 import xarray
 from study_file_support import list_cells, prepare_failing_study, run_study
 
+
 def test_commands_take_the_rows_of_a_stage(workspace):
     configuration = prepare_failing_study(workspace)
     job = run_study(workspace, configuration=configuration, expected_status=1)
@@ -20,7 +21,10 @@ def test_commands_take_the_rows_of_a_stage(workspace):
     assert list(dataset.y.fillna(-1).values) == [-1, 20, -1, 40]
     assert "units" not in dataset.y.attrs
     for options in ([], ["--stage", "c"]):
-        assert "--stage, or stage= in Python: a, b" in workspace.run_metacomm("export", "output", *options, expected_status=2).stderr
+        assert (
+            "--stage, or stage= in Python: a, b"
+            in workspace.run_metacomm("export", "output", *options, expected_status=2).stderr
+        )
 
     workspace.run_metacomm("extract", "output", "--stage", "b", "--output", "files")
     paths = (workspace.directory / "files").glob("*/log.txt")
@@ -36,11 +40,16 @@ def test_commands_take_the_rows_of_a_stage(workspace):
 
     completed = workspace.run_metacomm("rerun", "output", 3, "--stage", "b")
     assert (completed.stdout, "identical" in completed.stderr) == ("40\n", True)
-    assert "is blocked" in workspace.run_metacomm("rerun", "output", 2, "--stage", "b", expected_status=2).stderr
+    assert (
+        "is blocked" in workspace.run_metacomm("rerun", "output", 2, "--stage", "b", expected_status=2).stderr
+    )
 
     workspace.run_metacomm("retry", "output", "--units", 1, expected_status=2)
     assert "No unit" in workspace.run_metacomm("retry", "output", "--stage", "b").stdout
-    assert "1 saved and 0 failed" in workspace.run_metacomm("retry", "output", "--stage", "b", "--units", "0-1").stdout
+    assert (
+        "1 saved and 0 failed"
+        in workspace.run_metacomm("retry", "output", "--stage", "b", "--units", "0-1").stdout
+    )
     assert "0 saved and 1 failed" in workspace.run_metacomm("retry", "output", "--stage", "a").stdout
     workspace.write_file("broken", "")
     job = run_study(workspace, configuration=configuration)
@@ -51,4 +60,6 @@ def test_commands_take_the_rows_of_a_stage(workspace):
 def test_stage_of_a_table_run_is_refused(workspace):
     workspace.write_file("rows.csv", "x\n1\n")
     workspace.run_job("echo", "{x}", options=["--table", "rows.csv", "--workers", 1])
-    assert "is no study" in workspace.run_metacomm("export", "output", "--stage", "a", expected_status=2).stderr
+    assert (
+        "is no study" in workspace.run_metacomm("export", "output", "--stage", "a", expected_status=2).stderr
+    )

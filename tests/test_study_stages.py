@@ -26,13 +26,15 @@ def test_members_get_scalars_files_and_their_row(workspace):
         [[stage]]
         name = "a"
         command = ["./produce", "{x}"]
-        output_column = ["peak=-,shape=scalar", "ratio=ratio.txt,shape=scalar,type=float", "series=series-{x}.txt"]
+        output_column = ["peak=-,shape=scalar", "ratio=ratio.txt,shape=scalar,type=float",
+                         "series=series-{x}.txt"]
         output_file = ["maps=out/maps", "logs=out/*.log"]
         [[stage]]
         name = "b"
         where = ["a.series[2]>=2"]
         command = ["sh", "-c", '''echo {a.peak} {unit_id} $METACOMM_UNIT_ID $(({seed} == METACOMM_SEED)) \\
-            $(basename {a.series}) $(basename {a.maps}) $(cat model.ini {a.series} {a.maps}/a {a.logs}/* in/2 stdout)''']
+            $(basename {a.series}) $(basename {a.maps}) \\
+            $(cat model.ini {a.series} {a.maps}/a {a.logs}/* in/2 stdout)''']
         template = ["model.ini.tpl"]
         input = ["{a.series}:in/2", "{a.stdout}"]
         [[stage]]
@@ -53,7 +55,9 @@ def test_members_get_scalars_files_and_their_row(workspace):
 
 def test_group_gets_one_argument_for_each_row(workspace):
     workspace.write_file("years.csv", "year,level\n2002,20\n2001,10\n2003,30\n")
-    workspace.write_file("show", '#!/bin/sh\nfor word; do cat "$word" 2>/dev/null || echo "$word"; done | xargs\n', 0o755)
+    workspace.write_file(
+        "show", '#!/bin/sh\nfor word; do cat "$word" 2>/dev/null || echo "$word"; done | xargs\n', 0o755
+    )
     write_study(
         workspace,
         """
@@ -72,7 +76,8 @@ def test_group_gets_one_argument_for_each_row(workspace):
         name = "year"
         group_by = "year"
         join = { tide = "year" }
-        command = ["./show", "{unit_id}:{year}:{tide.level}", "{x}", "{event.peak}", "{event.stdout}", "{note}"]
+        command = ["./show", "{unit_id}:{year}:{tide.level}", "{x}", "{event.peak}",
+                   "{event.stdout}", "{note}"]
         """,
         "x,year,note\n1,2001,one.txt\n2,2002,two\n3,2003,three\n4,2001,four\n",
     )
@@ -118,7 +123,9 @@ def write_conversion_study(workspace, contents, declaration, producer_abi, reade
     ids=["float", "stored_long", "fortran", "detected_fortran"],
 )
 def test_array_is_converted_to_the_abi_of_its_reader(workspace, declaration, contents, expected):
-    run_study(workspace, configuration=write_conversion_study(workspace, contents, declaration, "ppc32", "x86_64"))
+    run_study(
+        workspace, configuration=write_conversion_study(workspace, contents, declaration, "ppc32", "x86_64")
+    )
     workspace.run_metacomm("extract", "output", "--stage", "b", "--output", "files")
     assert (workspace.directory / "files/0/copy.bin").read_bytes() == expected
 
@@ -129,7 +136,9 @@ def test_array_is_converted_to_the_abi_of_its_reader(workspace, declaration, con
 )
 def test_conversion_that_would_lose_data_is_refused(workspace, declaration, expected_message):
     contents = struct.pack("<3q", 1, 5_000_000_000, 2)
-    configuration = write_conversion_study(workspace, contents, "format=raw," + declaration, "x86_64", "ppc32")
+    configuration = write_conversion_study(
+        workspace, contents, "format=raw," + declaration, "x86_64", "ppc32"
+    )
     job = run_study(workspace, configuration=configuration, expected_status=1)
     assert expected_message in list_cells(job, "b", "error")[0]
 
@@ -210,13 +219,17 @@ def test_resume_repeats_only_what_an_edit_changes(workspace):
 
     write_study(workspace, LOGGED_STUDY.replace('name = "b"', 'name = "c"'), table)
     assert "its stages are a, b" in run_study(workspace, "--accept-changes", expected_status=2).read_output()
-    completed = workspace.run_metacomm("run", "--output", "output", "--table", "rows.csv", "--", "echo", expected_status=2)
+    completed = workspace.run_metacomm(
+        "run", "--output", "output", "--table", "rows.csv", "--", "echo", expected_status=2
+    )
     assert "different run" in completed.stderr
 
 
 def test_rows_are_appended_to_a_running_study(workspace):
     workspace.environment["RELEASE"] = str(workspace.directory / "release")
-    workspace.write_file("model", '#!/bin/sh\nwhile [ $1 = 2 ] && [ ! -p "$RELEASE" ]; do sleep 0.05; done\ncat rain\n', 0o755)
+    workspace.write_file(
+        "model", '#!/bin/sh\nwhile [ $1 = 2 ] && [ ! -p "$RELEASE" ]; do sleep 0.05; done\ncat rain\n', 0o755
+    )
     text = """
         table = "rows.csv"
         [[stage]]
@@ -237,7 +250,9 @@ def test_rows_are_appended_to_a_running_study(workspace):
     job = start_study(workspace, configuration=configuration)
     job.wait_for_saved_count(2)
     write_study(workspace, text, table + "3,2001\n4,2003\n")
-    assert "add --append" in run_study(workspace, configuration=configuration, expected_status=2).read_output()
+    assert (
+        "add --append" in run_study(workspace, configuration=configuration, expected_status=2).read_output()
+    )
     appending_job = start_study(workspace, "--append", configuration=configuration)
     wait_until(lambda: "rows now" in appending_job.read_output())
     wait_until(lambda: list_cells(job, "sum", "stdout") == ["10 30\n", "40\n"])

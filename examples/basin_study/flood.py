@@ -31,5 +31,6 @@ for column in range(COLUMN_COUNT):
     elevations = [get_elevation(column, row) for row in range(ROW_COUNT)]
     level = find_water_level(elevations, peak, float(sys.argv[2]))
     columns.append([f"{level - bed:.3f}" if level > bed else str(DRY) for bed in elevations])
-header = f"ncols {COLUMN_COUNT}\nnrows {ROW_COUNT}\nxllcorner 0\nyllcorner 0\ncellsize {CELL_SIZE}\nNODATA_value {DRY}\n"
+header = f"ncols {COLUMN_COUNT}\nnrows {ROW_COUNT}\nxllcorner 0\nyllcorner 0\n"
+header += f"cellsize {CELL_SIZE}\nNODATA_value {DRY}\n"
 Path("depth.asc").write_text(header + "".join(" ".join(row) + "\n" for row in zip(*columns, strict=True)))

@@ -14,11 +14,15 @@ figure = Figure(figsize=(12, 2.9), layout="constrained")
 depths = hazard["depth_largest"]
 for axes, rank in zip(depth_axes, reversed(hazard["rank"].values), strict=True):
     depth = depths.sel(rank=rank)
-    mesh = axes.pcolormesh(hazard.x, hazard.y, depth.where(depth > 0), cmap="Blues", vmin=0, vmax=depths.max())
+    mesh = axes.pcolormesh(
+        hazard.x, hazard.y, depth.where(depth > 0), cmap="Blues", vmin=0, vmax=depths.max()
+    )
     axes.set(title=f"{YEAR_COUNT // rank}-year depth", aspect="equal", xlabel="x (m)")
 figure.colorbar(mesh, ax=depth_axes, label="m", shrink=0.7)
 probability = hazard["depth_exceedance"][0]
-mesh = probability_axes.pcolormesh(hazard.x, hazard.y, probability.where(probability > 0), cmap="magma_r", vmin=0)
+mesh = probability_axes.pcolormesh(
+    hazard.x, hazard.y, probability.where(probability > 0), cmap="magma_r", vmin=0
+)
 probability_axes.set(title="Annual probability of more than 0.1 m", aspect="equal", xlabel="x (m)")
 depth_axes[0].set_ylabel("y (m)")
 figure.colorbar(mesh, ax=probability_axes, shrink=0.7)

@@ -15,5 +15,7 @@ for hour in range(72):
         outflow = (storage + depth) / RESIDENCE_HOURS
         storages[index], depth = storage + depth - outflow, outflow
     flows.append(depth * AREA_KM2 / 3.6)
-Path("flow.csv").write_text("hour,flow\n" + "".join(f"{hour},{flow:.2f}\n" for hour, flow in enumerate(flows)))
+Path("flow.csv").write_text(
+    "hour,flow\n" + "".join(f"{hour},{flow:.2f}\n" for hour, flow in enumerate(flows))
+)
 Path("peak.txt").write_text(f"{max(flows):.2f}\n")

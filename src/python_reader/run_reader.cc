@@ -251,8 +251,9 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
     selection->RestoreShapes();
   }
   RunResults& results = selection ? *selection : results_;
-  const FieldSummary summary =
-      SummarizeField(results, {selected_units}, FindNumericVariable(results, request.at("field")), options);
+  const FieldSummary summary = SummarizeField(
+      results, ClassifySummaryUnits(results_, request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX)),
+      FindNumericVariable(results, request.at("field")), options);
   Reply reply;
   reply.document["warnings"] =
       AssessCompleteness(results_.state(), request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX))

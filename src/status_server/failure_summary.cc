@@ -46,11 +46,14 @@ Json FailureSummary::GetGroups() {
   const std::lock_guard lock(mutex_);
   RefreshGroups();
   Json document = {{"group_count", groups_.size()}, {"groups", Json::array()}};
-  for (const auto& [group, results, stage_name] : std::span(groups_).first(std::min(groups_.size(), kShownGroupCount))) {
-    document["groups"].push_back({{"stage", stage_name}, {"key", stage_name + EscapeUnprintable(GetFailureGroupKey(group.example.message))},
-                                  {"count", group.units.size()},
-                                  {"unit_id", group.example.unit_id},
-                                  {"message", FormatMessage(group.example)}});
+  for (const auto& [group, results, stage_name] :
+       std::span(groups_).first(std::min(groups_.size(), kShownGroupCount))) {
+    document["groups"].push_back(
+        {{"stage", stage_name},
+         {"key", stage_name + EscapeUnprintable(GetFailureGroupKey(group.example.message))},
+         {"count", group.units.size()},
+         {"unit_id", group.example.unit_id},
+         {"message", FormatMessage(group.example)}});
   }
   return document;
 }
@@ -58,8 +61,9 @@ Json FailureSummary::GetGroups() {
 Json FailureSummary::GetUnits(const std::string& stage_name, uint64_t group_unit_id, uint64_t first_unit_id) {
   const std::lock_guard lock(mutex_);
   RefreshGroups();
-  const auto group = std::ranges::find_if(
-      groups_, [&](const Group& candidate) { return candidate.stage_name == stage_name && candidate.failures.units.Contains(group_unit_id); });
+  const auto group = std::ranges::find_if(groups_, [&](const Group& candidate) {
+    return candidate.stage_name == stage_name && candidate.failures.units.Contains(group_unit_id);
+  });
   if (group == groups_.end())
     throw Error(ErrorCode::kNotFound, "unit " + std::to_string(group_unit_id) + " has not failed");
   const TableJob* job = group->results->table_job();

@@ -129,7 +129,8 @@ void ServeStatus(const Path& directory, int port) {
     return FormatJson(status);
   });
   AddRoute(server, R"(/failed_units\.json)", kJsonType, [&](const httplib::Request& request) {
-    return FormatJson(failures.GetUnits(request.get_param_value("stage"), std::stoull(request.get_param_value("group")),
+    return FormatJson(failures.GetUnits(request.get_param_value("stage"),
+                                        std::stoull(request.get_param_value("group")),
                                         std::stoull(request.get_param_value("first_unit"))));
   });
   AddRoute(server, R"(/history\.json)", kJsonType, [&](const auto&) {

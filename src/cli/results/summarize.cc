@@ -40,7 +40,8 @@ int RunSummarize(SummarizeOptions options) {
   results.CheckOutputPath(options.file.path);
   const OutputFormat format = options.file.ResolveFormat();
   const LogState& state = results.state();
-  const RangeSet units = SelectUnits(results, options.filter).Intersect(state.saved_units);
+  const SummaryUnits summary_units = ClassifySummaryUnits(results, SelectUnits(results, options.filter));
+  const RangeSet& units = summary_units.saved;
   if (units.empty()) {
     throw Error(ErrorCode::kNotFound, state.saved_units.empty() ? "no unit has a saved result"
                                                                 : "no saved unit passes the filters");
@@ -53,7 +54,7 @@ int RunSummarize(SummarizeOptions options) {
   for (const std::string& name : options.field_names)
     variable_indices.push_back(FindNumericVariable(results, name));
   WriteFileAtomically(options.file.path, [&](const std::string& path) {
-    SummarySet summaries{{units}, options.summary};
+    SummarySet summaries{summary_units, options.summary};
     for (const size_t index : variable_indices)
       summaries.fields.push_back(SummarizeField(results, summaries.units, index, options.summary));
     if (format == OutputFormat::kGeotiff) return WriteGeotiffSummaries(results, summaries, path);

@@ -27,8 +27,8 @@ struct SiteTrial {
 
 // Returns the sites that get a trial, and prints why the others get none. Throws kInvalidArgument.
 std::vector<SiteIndex> SelectTrialSites(const Config& config);
-// Runs the job with the workers of one site until it ends, or for `timeout`. It reads no result. Returns nullopt
-// if the user interrupted it.
+// Runs the job with the workers of one site until it ends, or for `timeout`. It reads no result. Returns
+// nullopt if the user interrupted it.
 std::optional<SiteTrial> RunWholeTrial(const RunOptions& options, SiteIndex site, Duration timeout);
 // Returns the measured bytes per second towards the master's site, or 0.
 double GetLinkBandwidth(const SiteTrial& trial);

@@ -11,7 +11,6 @@
 #include "study/preflight/study_projection.h"
 #include "study/reader/stage_view.h"
 #include "study/worker/stage_input.h"
-#include "table/input/resource_options.h"
 
 namespace metacomm {
 namespace {
@@ -58,8 +57,8 @@ class TrialEvaluator {
     const RowState state = snapshot.state().GetRowState(member);
     if (state == RowState::kBlocked || state == RowState::kWaiting) return "not reached";
     if (state == RowState::kReady) {
-      trial.problems.push_back(fmt::format("unit {} of the stage {} has no result after {}; see --wait", member.index,
-                                           stage.name, FormatDuration(timeout_)));
+      trial.problems.push_back(fmt::format("unit {} of the stage {} has no result after {}; see --wait",
+                                           member.index, stage.name, FormatDuration(timeout_)));
       return "";
     }
     const std::optional<uint64_t> unit_id = snapshot.state().FindUnit(member);
@@ -72,30 +71,22 @@ class TrialEvaluator {
     const StoredResult result = snapshot.reader().ReadResult(*unit_id);
     const TypePtr type = ParseType(snapshot.reader().state().types.at(result.type_id));
     MemberMeasurement& measurement = sites_.back().stages[stage_index];
-    measurement = {std::max(ToSeconds(result.cost.duration), 1e-3), CountOccupiedWorkers(snapshot, member, trial.site),
+    measurement = {std::max(ToSeconds(result.cost.duration), 1e-3), 1,
                    static_cast<double>(result.bytes.size())};
     double stored_size = 0;
     for (const StoredField& field : ListStoredFields(*type, result.bytes))
       stored_size += measurement.stored_sizes[field.name] = static_cast<double>(field.reference.id.size);
     return fmt::format("unit {} took {}, with {} for the master and {} for the store{}", member.index,
                        FormatDuration(result.cost.duration), FormatSize(measurement.logged_size),
-                       FormatSize(stored_size), CompareWithFirstSite(stage_index, SampleValues(*type, result.bytes)));
-  }
-
-  double CountOccupiedWorkers(StudySnapshot& snapshot, MemberId member, SiteIndex site) const {
-    const TableJob& job = snapshot.study().stages[member.stage_index].job;
-    const std::vector<std::string> cells =
-        ListStageCells(snapshot.study(), member.stage_index, member.index, snapshot.state().ListPassingRows(member),
-                       std::bind_front(&StudySnapshot::ReadUpstreamResult, &snapshot));
-    const UnitClass unit_class = ResourceOptions(job.resources, job.definition.column_names)
-                                     .ResolveClass(member.index, std::vector<std::string_view>(cells.begin(), cells.end()));
-    const double cores_per_worker = std::max<uint32_t>(config_.sites[site].cores_per_worker, 1);
-    return unit_class.needs.node_count * (unit_class.needs.core_count > 0 ? unit_class.needs.core_count / cores_per_worker : 1);
+                       FormatSize(stored_size),
+                       CompareWithFirstSite(stage_index, SampleValues(*type, result.bytes)));
   }
 
   std::string CompareWithFirstSite(uint32_t stage_index, const ValueSample& values) {
-    const auto [first, is_first] = first_results_.try_emplace(stage_index, FirstResult{sites_.back().name, values});
-    const auto differences = MeasureDifferences(first->second.values, values, config_.settings.result_tolerance);
+    const auto [first, is_first] =
+        first_results_.try_emplace(stage_index, FirstResult{sites_.back().name, values});
+    const auto differences =
+        MeasureDifferences(first->second.values, values, config_.settings.result_tolerance);
     if (is_first || differences.empty()) return "";
     return fmt::format("\n  warning: it differs from site {} in {}", first->second.site_name,
                        FormatDifferences(differences));

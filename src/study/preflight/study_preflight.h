@@ -6,8 +6,8 @@
 
 namespace metacomm {
 
-// `options` start MakeTrialStudy(study). Runs that at each site, prints a report, and returns 0 unless a site has
-// a problem.
+// `options` start MakeTrialStudy(study). Runs that at each site, prints a report, and returns 0 unless a site
+// has a problem.
 int RunStudyPreflight(const StudyDefinition& study, const RunOptions& options, Duration timeout);
 
 }  // namespace metacomm

@@ -40,19 +40,22 @@ double ProjectRankSize(const StudyDefinition& study, const StudySummary& summary
   if (summary.definition.ranks.empty() || member == site.stages.end()) return 0;
   const auto size = member->second.stored_sizes.find(study.GetField(summary.field).name);
   if (size == member->second.stored_sizes.end()) return 0;
-  return size->second * std::min(member_count, static_cast<double>(std::ranges::max(summary.definition.ranks)));
+  return size->second *
+         std::min(member_count, static_cast<double>(std::ranges::max(summary.definition.ranks)));
 }
 
 std::string FormatStoreUse(const MeasuredSite& site, const SiteTotals& totals) {
   if (totals.site_size + totals.temporary_size == 0) return "";
-  std::string text = fmt::format("  store of {}: {} stay, and {} are temporary, of which {} are needed at once", site.name,
-                                 FormatSize(totals.site_size), FormatSize(totals.temporary_size),
-                                 FormatSize(totals.running_temporary_size));
+  std::string text =
+      fmt::format("  store of {}: {} stay, and {} are temporary, of which {} are needed at once", site.name,
+                  FormatSize(totals.site_size), FormatSize(totals.temporary_size),
+                  FormatSize(totals.running_temporary_size));
   if (!site.store_capacity) return text + '\n';
   const auto capacity = static_cast<double>(*site.store_capacity);
   text += fmt::format("; it holds {}\n", FormatSize(capacity));
   if (totals.site_size + totals.running_temporary_size <= capacity) return text;
-  return text + fmt::format("  warning: the store of {} is too small for that; raise its store_size\n", site.name);
+  return text +
+         fmt::format("  warning: the store of {} is too small for that; raise its store_size\n", site.name);
 }
 
 }  // namespace
@@ -72,11 +75,14 @@ std::string FormatStudyProjection(const StudyDefinition& study, const std::vecto
     for (const MeasuredSite& site : sites) {
       const auto member = site.stages.find(index);
       const bool is_measured = member != site.stages.end();
-      total_rate += rates.emplace_back(
-          is_measured ? std::max(site.worker_count / member->second.worker_count, 1.0) / member->second.seconds : 0);
+      total_rate +=
+          rates.emplace_back(is_measured ? std::max(site.worker_count / member->second.worker_count, 1.0) /
+                                               member->second.seconds
+                                         : 0);
       if (is_measured) member_seconds = std::max(member_seconds, member->second.seconds);
     }
-    for (const uint32_t upstream : stage.ListUpstreamStages()) start_seconds = std::max(start_seconds, end_seconds[upstream]);
+    for (const uint32_t upstream : stage.ListUpstreamStages())
+      start_seconds = std::max(start_seconds, end_seconds[upstream]);
     chain_seconds = std::max(chain_seconds, end_seconds.emplace_back(start_seconds + member_seconds));
     const auto count = static_cast<double>(estimates[index].count);
     is_upper_bound |= estimates[index].is_upper_bound;
@@ -106,12 +112,14 @@ std::string FormatStudyProjection(const StudyDefinition& study, const std::vecto
     double link_size = totals[index].logged_size;
     std::string advice;
     for (const StudySummary& summary : study.summaries) {
-      const double size = ProjectRankSize(study, summary, site, member_counts[index][summary.field.stage_index]);
+      const double size =
+          ProjectRankSize(study, summary, site, member_counts[index][summary.field.stage_index]);
       link_size += size;
       if (site.bandwidth == 0 || size / site.bandwidth <= computation_seconds) continue;
-      advice += fmt::format("  warning: `largest` of the summary {} sends {} from {}, which takes longer than the "
-                            "computation; return_periods with a resolution sends less\n",
-                            summary.name, FormatSize(size), site.name);
+      advice += fmt::format(
+          "  warning: `largest` of the summary {} sends {} from {}, which takes longer than the "
+          "computation; return_periods with a resolution sends less\n",
+          summary.name, FormatSize(size), site.name);
     }
     site_lines += fmt::format("  link from {}: {} before compression", site.name, FormatSize(link_size));
     if (site.bandwidth > 0) {
@@ -120,9 +128,10 @@ std::string FormatStudyProjection(const StudyDefinition& study, const std::vecto
     }
     site_lines += '\n' + advice;
   }
-  return fmt::format("projection, if the members are like those of the trial:\n{}  time: {}{}{}\n  disk: {} for the log\n{}",
-                     stage_lines, is_upper_bound && is_complete ? "at most " : "", FormatProjectedTime(seconds),
-                     is_complete ? "" : " for the measured stages", FormatSize(logged_size), site_lines);
+  return fmt::format(
+      "projection, if the members are like those of the trial:\n{}  time: {}{}{}\n  disk: {} for the log\n{}",
+      stage_lines, is_upper_bound && is_complete ? "at most " : "", FormatProjectedTime(seconds),
+      is_complete ? "" : " for the measured stages", FormatSize(logged_size), site_lines);
 }
 
 }  // namespace metacomm

@@ -89,11 +89,13 @@ std::vector<MemberCountEstimate> EstimateMemberCounts(const StudyDefinition& stu
     for (uint64_t row = 0; row < stage.row_count(); ++row) {
       if (!candidates[estimates.size()][row]) continue;
       is_candidate[stage.GetUnitOfRow(row)] = true;
-      if (selection) ++group_sizes[selection->group_column ? stage.rows.GetCell(row, *selection->group_column) : ""];
+      if (selection)
+        ++group_sizes[selection->group_column ? stage.rows.GetCell(row, *selection->group_column) : ""];
     }
     MemberCountEstimate estimate{static_cast<uint64_t>(std::ranges::count(is_candidate, true)),
                                  selection.has_value()};
-    for (const StudyCondition& condition : stage.conditions) estimate.is_upper_bound |= condition.operand.field.has_value();
+    for (const StudyCondition& condition : stage.conditions)
+      estimate.is_upper_bound |= condition.operand.field.has_value();
     if (selection) {
       uint64_t selected_count = 0;
       for (const auto& [cell, size] : group_sizes)

@@ -73,4 +73,12 @@ std::shared_ptr<const StageView> LoadStageView(const std::string& output_directo
   return snapshot ? snapshot->MakeStageView(snapshot->GetStageIndex(stage_name)) : nullptr;
 }
 
+SummaryUnits ClassifySummaryUnits(const RunResults& results, const RangeSet& units) {
+  const RangeSet saved_units = units.Intersect(results.state().saved_units);
+  if (!results.stage()) return {saved_units};
+  const RangeSet& skipped_units = results.stage()->skipped_units;
+  return {saved_units, units.Intersect(skipped_units),
+          units.Intersect(results.ListUnitsWithoutResult()).Subtract(skipped_units)};
+}
+
 }  // namespace metacomm

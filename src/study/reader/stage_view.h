@@ -5,6 +5,7 @@
 #include "study/definition/study_definition.h"
 #include "study/planner/study_state.h"
 #include "study/worker/stage_input.h"
+#include "summary/summary_members.h"
 
 namespace metacomm {
 
@@ -37,5 +38,8 @@ class StudySnapshot {
 // Returns the argument of RunResults for the option --stage: null unless the directory has a study.
 std::shared_ptr<const StageView> LoadStageView(const std::string& output_directory,
                                                const std::string& stage_name);
+
+// Sorts `units` by what they are to a summary. Only a stage has skipped and omitted ones.
+SummaryUnits ClassifySummaryUnits(const RunResults& results, const RangeSet& units);
 
 }  // namespace metacomm

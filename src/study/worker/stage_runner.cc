@@ -89,6 +89,7 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("the reader of {{{}}} {}", reference.reference.name, problem.what()));
   } catch (const Error& error) {
+    if (error.code() != ErrorCode::kConversion) throw;
     throw Error(error.code(), fmt::format("{{{}}} cannot be converted to the ABI of the stage {}: {}",
                                           reference.reference.name, name(), error.what()));
   }
@@ -161,7 +162,9 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
     member = ExpandInput(input, blobs);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kConversion) return {ExecutionOutcome::Kind::kRefusal, error.what()};
-    if (error.code() != ErrorCode::kInvalidArgument) throw;
+    if (dynamic_cast<const BlobUnavailable*>(&error) != nullptr) throw;
+    if (error.code() != ErrorCode::kInvalidArgument)
+      return {ExecutionOutcome::Kind::kHostFault, error.what()};
     return {ExecutionOutcome::Kind::kFailure, error.what()};
   }
   ExecutionOutcome outcome = runner_.RunMember(unit_id, member, output);

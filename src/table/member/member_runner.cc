@@ -364,7 +364,13 @@ Abi MemberRunner::FindCommandAbi() const {
   // The program may be a shared input, which the working directory lacks.
   const auto get_path = [&](const std::string& word) {
     const InputFile* file = definition_.FindInputFile(word);
-    return file != nullptr && options_.cache ? options_.cache->StoreFile(*file) : word;
+    if (file == nullptr || !options_.cache) return word;
+    const auto read_contents = [](const InputFile& inline_file, uint64_t offset,
+                                  const BlockConsumer& consume) {
+      consume(inline_file.contents.view().subspan(offset));
+    };
+    return (file->is_inline() ? FileCache(options_.cache->directory(), read_contents) : *options_.cache)
+        .StoreFile(*file);
   };
   std::vector<std::string> arguments;
   std::ranges::transform(command_files().program, std::back_inserter(arguments), get_path);
