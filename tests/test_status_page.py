@@ -490,18 +490,7 @@ def test_page_shows_the_stages_of_a_study(workspace, browser):
     job = run_study(workspace, configuration=prepare_failing_study(workspace), expected_status=1)
     browser.get(start_server(workspace, job.output_directory)[1])
     wait_for_text(browser, "#failures summary", "1 unit of a")
-    assert get_texts(browser, "#stages [data-name=b] td")[:10] == [
-        "b",
-        "4",
-        "0",
-        "0",
-        "0",
-        "0",
-        "2",
-        "1",
-        "0",
-        "1",
-    ]
+    assert get_texts(browser, "#stages tr:last-child td")[:9] == ["b", "0", "0", "0", "0", "2", "0", "1", "1"]
     browser.find_element("css selector", "#failures summary").click()
     wait_until(lambda: get_texts(browser, "#failures tbody td")[:2] == ["2", "3"])
     wait_until(lambda: get_texts(browser, "#ensemble-field option") == ["a.y", "b.y"])

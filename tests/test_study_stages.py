@@ -292,7 +292,10 @@ def test_member_of_a_later_stage_continues_from_its_checkpoint(workspace):
 
 def test_basin_example_ends_with_a_map(workspace):
     directory = shutil.copytree(SOURCE_DIRECTORY / "examples/basin_study", workspace.directory / "basin")
-    workspace.run_command("basin/run.sh", "--workers", 4, environment={"PYTHON": sys.executable}, timeout=600)
+    (workspace.directory / "bin").mkdir()
+    (workspace.directory / "bin/python3").symlink_to(sys.executable)
+    workspace.environment["PATH"] = f"{workspace.directory}/bin:{workspace.environment['PATH']}"
+    workspace.run_command("basin/run.sh", "--workers", 4, timeout=600)
     assert (directory / "hazard.png").read_bytes().startswith(b"\x89PNG")
     costs = [float(line.split(",")[-2]) for line in (directory / "damage.csv").read_text().splitlines()[1:]]
     hazard = xarray.load_dataset(directory / "results/summaries/hazard.nc")

@@ -5,5 +5,5 @@ cd "$(dirname "$0")"
 ./sample_events.py 100 3 > events.csv
 metacomm run --study study.toml --output results "$@"
 metacomm export results --stage damage --status saved --output damage.csv
-"${PYTHON:-python3}" plot_hazard.py results/summaries/hazard.nc hazard.png
+./plot_hazard.py results/summaries/hazard.nc hazard.png
 echo "Wrote $PWD/hazard.png and damage.csv"

@@ -17,7 +17,6 @@
 #include "study/preflight/study_preflight.h"
 #include "study/preflight/trial_study.h"
 #include "study/worker/study_ensemble.h"
-#include "study/master/study_master.h"
 #include "study/worker/study_worker.h"
 #include "table/member/live_files.h"
 #include "table/member/staging/stored_inputs.h"

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "ensemble/protocol/resource_values.h"
 #include "study/definition/name_resolver.h"
 #include "table/input/text_template.h"
 #include "table/member/input_options.h"
@@ -21,7 +22,6 @@ namespace {
 
 using Syntax = TextTemplate::Syntax;
 
-constexpr std::array<std::string_view, 5> kResourceKeys = {"cores", "memory", "gpus", "nodes", "priority"};
 constexpr const char* kOutputKeys[] = {"output_file", "output_array", "output_column"};
 
 std::string GetKeyName(std::string option_name) {
@@ -84,7 +84,7 @@ class StageParser {
         } else if constexpr (std::is_same_v<Value, std::string>) {
           *value =
               option.choices.empty() ? keys_.GetStringOrInteger(key) : keys_.GetChoice(key, option.choices);
-          if (std::ranges::count(kResourceKeys, key) > 0) resource_texts_.push_back({key, *value});
+          if (std::ranges::count(kResourceNames, key) > 0) resource_texts_.push_back({key, *value});
         } else {
           *value = keys_.GetInteger(key, 0, 1, INT32_MAX);
         }

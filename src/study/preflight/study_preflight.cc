@@ -11,6 +11,7 @@
 #include "study/preflight/study_projection.h"
 #include "study/reader/stage_view.h"
 #include "study/worker/stage_input.h"
+#include "table/input/resource_options.h"
 
 namespace metacomm {
 namespace {
@@ -71,7 +72,8 @@ class TrialEvaluator {
     const StoredResult result = snapshot.reader().ReadResult(*unit_id);
     const TypePtr type = ParseType(snapshot.reader().state().types.at(result.type_id));
     MemberMeasurement& measurement = sites_.back().stages[stage_index];
-    measurement = {std::max(ToSeconds(result.cost.duration), 1e-3), 1,
+    measurement = {std::max(ToSeconds(result.cost.duration), 1e-3),
+                   CountOccupiedWorkers(snapshot, member, trial.site),
                    static_cast<double>(result.bytes.size())};
     double stored_size = 0;
     for (const StoredField& field : ListStoredFields(*type, result.bytes))
@@ -80,6 +82,19 @@ class TrialEvaluator {
                        FormatDuration(result.cost.duration), FormatSize(measurement.logged_size),
                        FormatSize(stored_size),
                        CompareWithFirstSite(stage_index, SampleValues(*type, result.bytes)));
+  }
+
+  double CountOccupiedWorkers(StudySnapshot& snapshot, MemberId member, SiteIndex site) const {
+    const TableJob& job = snapshot.study().stages[member.stage_index].job;
+    const std::vector<std::string> cells = ListStageCells(
+        snapshot.study(), member.stage_index, member.index, snapshot.state().ListPassingRows(member),
+        std::bind_front(&StudySnapshot::ReadUpstreamResult, &snapshot));
+    const UnitClass unit_class =
+        ResourceOptions(job.resources, job.definition.column_names)
+            .ResolveClass(member.index, std::vector<std::string_view>(cells.begin(), cells.end()));
+    const double cores_per_worker = std::max<uint32_t>(config_.sites[site].cores_per_worker, 1);
+    return unit_class.needs.node_count *
+           (unit_class.needs.core_count > 0 ? unit_class.needs.core_count / cores_per_worker : 1);
   }
 
   std::string CompareWithFirstSite(uint32_t stage_index, const ValueSample& values) {
