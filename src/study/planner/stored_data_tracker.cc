@@ -13,7 +13,7 @@ StoredDataTracker::StoredDataTracker(const StudyGraph& graph) : graph_(graph), s
     for (const uint32_t field_index : graph.GetNode(stage_index).stored_fields)
       stage.blobs[field_index].resize(definition.unit_count());
     stage.row_holds.resize(definition.row_count());
-    for (uint32_t index = 0; index < definition.row_count(); ++index) SetRowHold({stage_index, index}, true);
+    for (uint32_t index = 0; index < definition.row_count(); ++index) SetRowHold({stage_index, index}, Hold::kDemand);
   }
   for (const StudySummary& summary : graph.study().summaries)
     summary_holds_.emplace_back(graph.GetStage(summary.field.stage_index).unit_count());
@@ -26,7 +26,7 @@ void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
   ++stage.result_count;
   for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
     Blob& blob = stage.blobs[field_index][member.index];
-    blob = {facts.fields[field_index].stored_size, blob.holder_count, facts.site, Blob::State::kPresent};
+    blob = {facts.fields[field_index].stored_size, blob.holder_count, blob.demand_count, facts.site, Blob::State::kPresent};
     used_sizes_[blob.site] += blob.size;
     stage.field_sizes[field_index] += blob.size;
     stage.total_result_size += blob.size;
@@ -57,26 +57,24 @@ void StoredDataTracker::CheckRelease(MemberId member, uint32_t field_index) {
     release_candidates_.push_back({member, field_index});
 }
 
-void StoredDataTracker::ChangeHolderCount(MemberId member, uint32_t field_index, bool is_held) {
-  uint32_t& count = stages_[member.stage_index].blobs[field_index][member.index].holder_count;
-  count = is_held ? count + 1 : count - 1;
+void StoredDataTracker::ChangeHold(MemberId member, uint32_t field_index, Hold previous_hold, Hold hold) {
+  Blob& blob = stages_[member.stage_index].blobs[field_index][member.index];
+  blob.holder_count += (hold != Hold::kNone ? 1 : 0) - (previous_hold != Hold::kNone ? 1 : 0);
+  blob.demand_count += (hold == Hold::kDemand ? 1 : 0) - (previous_hold == Hold::kDemand ? 1 : 0);
   CheckRelease(member, field_index);
 }
 
-void StoredDataTracker::SetRowHold(StageRowId row, bool is_held) {
-  std::vector<bool>& holds = stages_[row.stage_index].row_holds;
-  if (holds[row.index] == is_held) return;
-  holds[row.index] = is_held;
+void StoredDataTracker::SetRowHold(StageRowId row, Hold hold) {
+  const Hold previous_hold = std::exchange(stages_[row.stage_index].row_holds[row.index], hold);
+  if (hold == previous_hold) return;
   for (const FieldId field : graph_.GetNode(row.stage_index).stored_inputs)
-    ChangeHolderCount(graph_.GetSource(row, field.stage_index), field.field_index, is_held);
+    ChangeHold(graph_.GetSource(row, field.stage_index), field.field_index, previous_hold, hold);
 }
 
-void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_index, bool is_held) {
-  std::vector<bool>& holds = summary_holds_[summary_index];
-  if (holds[member_index] == is_held) return;
-  holds[member_index] = is_held;
+void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_index, Hold hold) {
+  const Hold previous_hold = std::exchange(summary_holds_[summary_index][member_index], hold);
   const FieldId field = graph_.study().summaries[summary_index].field;
-  ChangeHolderCount({field.stage_index, member_index}, field.field_index, is_held);
+  if (hold != previous_hold) ChangeHold({field.stage_index, member_index}, field.field_index, previous_hold, hold);
 }
 
 std::vector<StoredDataTracker::Release> StoredDataTracker::TakeReleases() {

@@ -12,24 +12,30 @@ class StoredDataTracker {
 
     uint64_t size = 0;
     uint32_t holder_count = 0;  // Rows and summaries.
+    uint32_t demand_count = 0;  // Of those, the ones with kDemand.
     SiteIndex site = 0;
     State state = State::kNone;
+  };
+  enum class Hold : uint8_t {
+    kNone,
+    kKeep,    // For a retry. If the data is lost, it is not computed again.
+    kDemand,  // The holder is going to read it.
   };
   struct Release {
     MemberId member;
     uint32_t field_index = 0;
   };
 
-  // At the start, each row holds the fields that it references. `graph` must outlive this object.
+  // At the start, each row demands the fields that it references. `graph` must outlive this object.
   explicit StoredDataTracker(const StudyGraph& graph);
 
   void AddResult(MemberId member, const ResultFacts& facts);
   void RemoveResult(MemberId member);
   // `state` is kReleased or kLost. It has no effect unless the blob is present.
   void RemoveBlob(MemberId member, uint32_t field_index, Blob::State state);
-  void SetRowHold(StageRowId row, bool is_held);
+  void SetRowHold(StageRowId row, Hold hold);
   // For a summary of a stored field. It holds nothing at the start.
-  void SetSummaryHold(size_t summary_index, uint32_t member_index, bool is_held);
+  void SetSummaryHold(size_t summary_index, uint32_t member_index, Hold hold);
   // Returns the temporary fields that nobody holds, and marks them as released.
   std::vector<Release> TakeReleases();
 
@@ -47,16 +53,16 @@ class StoredDataTracker {
   struct Stage {
     std::vector<std::vector<Blob>> blobs;  // By field, then by member. A field at the master has none.
     std::vector<uint64_t> field_sizes;     // Of the present blobs.
-    std::vector<bool> row_holds;
+    std::vector<Hold> row_holds;
     uint64_t result_count = 0, total_result_size = 0;
   };
 
-  void ChangeHolderCount(MemberId member, uint32_t field_index, bool is_held);
+  void ChangeHold(MemberId member, uint32_t field_index, Hold previous_hold, Hold hold);
   void CheckRelease(MemberId member, uint32_t field_index);
 
   const StudyGraph& graph_;
   std::vector<Stage> stages_;
-  std::vector<std::vector<bool>> summary_holds_;
+  std::vector<std::vector<Hold>> summary_holds_;
   std::vector<uint64_t> used_sizes_;  // By site.
   std::vector<Release> release_candidates_;
 };

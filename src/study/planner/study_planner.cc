@@ -148,8 +148,14 @@ void StudyPlanner::RemoveUnits(const RangeSet& units) {
 
 void StudyPlanner::UpdateHold(StageRowId row) {
   const MemberId member = graph_.GetMember(row);
-  const bool has_run = members_.GetMember(member).state == MemberState::kCommitted && !HasRepetition(member);
-  data_.SetRowHold(row, !has_run && members_.GetRowVerdict(row) != Verdict::kSkip);
+  using enum StoredDataTracker::Hold;
+  const MemberState state = members_.GetMember(member).state;
+  const Verdict verdict = members_.GetRowVerdict(row);
+  if (verdict == Verdict::kSkip || (state == MemberState::kCommitted && !HasRepetition(member)))
+    return data_.SetRowHold(row, kNone);
+  const bool is_stopped =
+      verdict == Verdict::kBlock || state == MemberState::kFailed || state == MemberState::kBlocked;
+  data_.SetRowHold(row, is_stopped ? kKeep : kDemand);
 }
 
 void StudyPlanner::UpdateHolds(MemberId member) {
@@ -211,9 +217,9 @@ StudyPlanner::Availability StudyPlanner::GetInputAvailability(MemberId member) c
   return availability;
 }
 
-bool StudyPlanner::LacksHeldField(MemberId member, std::optional<StageField::Store> policy) const {
+bool StudyPlanner::LacksDemandedField(MemberId member, std::optional<StageField::Store> policy) const {
   return std::ranges::any_of(graph_.GetNode(member.stage_index).stored_fields, [&](uint32_t field_index) {
-    return data_.GetBlob(member, field_index).holder_count > 0 &&
+    return data_.GetBlob(member, field_index).demand_count > 0 &&
            GetAvailability(member, field_index) != Availability::kAvailable &&
            (!policy || graph_.study().GetField({member.stage_index, field_index}).store == policy);
   });
@@ -276,7 +282,7 @@ void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_un
 }
 
 void StudyPlanner::RequestRepetition(MemberId member) {
-  if (unrestorable_members_.contains(member) && !LacksHeldField(member, StageField::Store::kTemporary))
+  if (unrestorable_members_.contains(member) && !LacksDemandedField(member, StageField::Store::kTemporary))
     return;
   if (!repetitions_.try_emplace(member).second) return;
   UpdateHolds(member);
@@ -294,13 +300,22 @@ void StudyPlanner::DropRepetition(MemberId member) {
   summaries_.UpdateMember(member);
 }
 
+// A repetition of a later stage may be the only reason for one of an earlier stage.
+void StudyPlanner::DropUnneededRepetitions() {
+  const auto keys = repetitions_ | std::views::keys | std::views::reverse;
+  for (const MemberId member : std::vector(keys.begin(), keys.end())) {
+    if (!LacksDemandedField(member)) DropRepetition(member);
+  }
+  has_unneeded_repetitions_ = false;
+}
+
 void StudyPlanner::ResolveRepetition(MemberId member) {
   const auto entry = repetitions_.find(member);
   if (entry == repetitions_.end() || !entry->second.has_ended) return;
   const Repetition repetition = entry->second;
   // Otherwise the member may have been shown as saved.
   const bool is_provisional =
-      !repetition.is_restoration && LacksHeldField(member, StageField::Store::kTemporary);
+      !repetition.is_restoration && LacksDemandedField(member, StageField::Store::kTemporary);
   const bool is_equal = repetition.facts && graph_.GetNode(member.stage_index).has_site_field &&
                         members_.HasSameFields(member, *repetition.facts);
   if (!is_provisional && !is_equal) {
@@ -404,7 +419,7 @@ void StudyPlanner::AddUnits(std::vector<MemberId> members, StudyPlan& plan) {
     const uint32_t unit_id = unit_count();
     PlannedUnit unit{PlannedUnit::Kind::kMember, member, members_.ComputeInputHash(member)};
     if (const auto entry = repetitions_.find(member); entry != repetitions_.end()) {
-      entry->second = {unit_id, !LacksHeldField(member, StageField::Store::kTemporary)};
+      entry->second = {unit_id, !LacksDemandedField(member, StageField::Store::kTemporary)};
       unit.kind =
           entry->second.is_restoration ? PlannedUnit::Kind::kRestoration : PlannedUnit::Kind::kRepetition;
     } else {
@@ -449,6 +464,7 @@ void StudyPlanner::AddFolds(TimePoint now, StudyPlan& plan) {
 StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   StudyPlan plan{.first_unit_id = unit_count()};
   UpdateStates();
+  if (!ended_repetitions_.empty()) DropUnneededRepetitions();
   // A replaced input may make a later repetition obsolete.
   std::ranges::sort(ended_repetitions_);
   const std::vector<MemberId> ended_members = std::exchange(ended_repetitions_, {});
@@ -460,13 +476,7 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   }
   AddMembers(plan);
   AddFolds(now, plan);
-  if (std::exchange(has_unneeded_repetitions_, false)) {
-    std::vector<MemberId> unneeded_members;
-    for (const auto& [member, repetition] : repetitions_) {
-      if (!LacksHeldField(member)) unneeded_members.push_back(member);
-    }
-    for (const MemberId member : unneeded_members) DropRepetition(member);
-  }
+  if (has_unneeded_repetitions_) DropUnneededRepetitions();
   for (const auto& [member, field_index] : data_.TakeReleases()) {
     plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
     summaries_.UpdateMember(member);
@@ -522,7 +532,7 @@ std::string StudyPlanner::GetStopReason() const {
         graph_.study().GetField(largest_field).name, data_.GetFieldSize(largest_field));
   }
   for (const MemberId member : unrestorable_members_) {
-    if (!LacksHeldField(member)) continue;
+    if (!LacksDemandedField(member)) continue;
     return fmt::format(
         "the stored data of row {0} of stage {1} is lost, and a repetition has not given the saved result; "
         "`metacomm retry DIR --stage {1} --units {0}` replaces that result and those that depend on it",

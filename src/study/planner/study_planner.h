@@ -124,13 +124,14 @@ class StudyPlanner {
   template <typename Function>
   void ForEachStoredInput(MemberId member, Function&& function) const;
   Availability GetInputAvailability(MemberId member) const;
-  // Returns whether a field of the member is held and not available. With `policy`, only such a field counts.
-  bool LacksHeldField(MemberId member, std::optional<StageField::Store> policy = std::nullopt) const;
+  // Returns whether a field of the member is demanded and not available. With `policy`, only such a field counts.
+  bool LacksDemandedField(MemberId member, std::optional<StageField::Store> policy = std::nullopt) const;
   void WithdrawOpenReaders(MemberId source, std::optional<uint32_t> field_index = std::nullopt);
   void WithdrawStarvedUnits(const RangeSet& units, Availability min_availability);
 
   void RequestRepetition(MemberId member);
   void DropRepetition(MemberId member);
+  void DropUnneededRepetitions();
   void ResolveRepetition(MemberId member);
 
   void EnqueueMember(MemberId member);

@@ -696,6 +696,7 @@ TEST(StudyPlannerTest, EqualsANewRunAfterLossesRetriesEditsAndAppends) {
                                {random.PickBelow(2) * 5, random.PickChance(50)});
     for (int count = 0; count < 150; ++count) {
       simulation.RunStep();
+      if (HasFailure()) return;
       InjectLoss(simulation, random);
       InjectCommand(simulation, random);
     }

@@ -118,7 +118,9 @@ void SummaryTracker::UpdateHold(size_t folded_index, uint32_t member_index) {
   const SummaryRole role = GetRole(summary_index, member_index);
   const bool is_held = role != SummaryRole::kExcluded &&
                        planner_->GetCoverage(folded_index, member_index) == MemberCoverage::kUncounted;
-  data_.SetSummaryHold(summary_index, member_index, is_held);
+  using enum StoredDataTracker::Hold;
+  const bool will_read = role == SummaryRole::kCounted || role == SummaryRole::kPending;
+  data_.SetSummaryHold(summary_index, member_index, !is_held ? kNone : will_read ? kDemand : kKeep);
   const MemberId member{field.stage_index, member_index};
   if (is_held && role == SummaryRole::kCounted && !HasData(member, field.field_index))
     needed_members_.push_back(member);
