@@ -1,5 +1,7 @@
 #include "study/planner/provisional_members.h"
 
+#include <unordered_map>
+
 namespace metacomm {
 namespace {
 
@@ -44,13 +46,24 @@ class ProvisionalSearch {
   void AddSummary(size_t summary_index) {
     const std::optional<size_t> folded_index = planner_.summaries().FindFoldedIndex(summary_index);
     if (!folded_index) return;
-    const FieldId field = graph_.study().summaries[summary_index].field;
+    const StudySummary& summary = graph_.study().summaries[summary_index];
+    const FieldId field = summary.field;
+    const MemberTable& members = graph_.GetStage(field.stage_index).job.members;
+    std::unordered_map<std::string_view, std::pair<bool, bool>> groups;
     for (uint32_t index = 0; index < graph_.GetStage(field.stage_index).unit_count(); ++index) {
       const SummaryRole role = planner_.summaries().GetRole(summary_index, index);
-      if (role == SummaryRole::kPending ||
-          (role == SummaryRole::kCounted &&
-           planner_.summaries().planner().GetCoverage(*folded_index, index) != MemberCoverage::kAtMaster))
+      const MemberCoverage coverage = planner_.summaries().planner().GetCoverage(*folded_index, index);
+      if (role == SummaryRole::kPending || (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster))
         NeedField({field.stage_index, index}, field.field_index, false);
+      // A partial has its earlier result, or its group's maximum without it.
+      bool may_discard_partial = role == SummaryRole::kPending && coverage != MemberCoverage::kUncounted;
+      if (summary.maximum_by_column) {
+        auto& [has_finished_member, has_open_member] = groups[members.GetCell(index, *summary.maximum_by_column)];
+        has_finished_member |= coverage == MemberCoverage::kAtMaster;
+        has_open_member |= role == SummaryRole::kPending || (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster);
+        may_discard_partial |= has_finished_member && has_open_member;
+      }
+      if (may_discard_partial) MarkSummaries(field.stage_index, false);
       FinishTasks();
     }
   }
