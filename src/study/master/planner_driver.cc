@@ -4,15 +4,35 @@
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
+namespace {
+
+// It takes the place of a StudyInputKind. No worker gets such an input.
+constexpr uint8_t kWithheldInputKind = 0xff;
+
+void PackWithholdingReason(std::string_view reason, Bytes& output) {
+  PackVariableArray(1 + reason.size(), std::array{kWithheldInputKind}, output);
+  output.insert(output.end(), reason.begin(), reason.end());
+}
+
+}  // namespace
 
 PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext& context)
     : study_(study),
       planner_(graph_,
                {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
       log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
-      check_references_(planner_, log_reader_,
- [this](MemberId member) { return ComputeDeclaredClass(member).needs.GetHostCount() == 1; }),
-      input_builder_(study, context.output_directory) {}
+      check_references_(
+          planner_, log_reader_,
+          [this](MemberId member) { return ComputeDeclaredClass(member).needs.GetHostCount() == 1; }),
+      input_builder_(study, context.output_directory) {
+  for (const StageDefinition& stage : study.stages) {
+    resource_options_.emplace_back(stage.job.resources, stage.job.definition.column_names);
+    have_field_resources_.push_back(std::ranges::any_of(stage.job.resources, [](const auto& option) {
+      const size_t placeholder_offset = option.second.find('{');
+      return option.second.find('.', placeholder_offset) != std::string::npos;
+    }));
+  }
+}
 
 void PlannerDriver::UpdateSites(PlannerStepInput& input) {
   std::erase_if(lost_sites_, [&](SiteIndex site) { return !input.overdue_sites.contains(site); });
@@ -67,7 +87,36 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   return output;
 }
 
-UnitClass PlannerDriver::ComputeDeclaredClass(MemberId /*member*/) { return {}; }
+UnitClass PlannerDriver::ResolveClass(MemberId member) {
+  const StageDefinition& stage = study_.stages[member.stage_index];
+  if (stage.job.resources.empty()) return {};
+  std::vector<std::string_view> cells;
+  std::vector<std::string> texts;
+  if (have_field_resources_[member.stage_index]) {
+    const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
+      const MemberTracker::Member& source =
+          planner_.members().GetMember({stage_index, static_cast<uint32_t>(index)});
+      if (source.state != MemberState::kCommitted) return std::nullopt;
+      auto [type_id, bytes] = class_result_reader_.ReadResult(log_reader_.LocateResult(source.unit_id));
+      return UpstreamResult{log_reader_.GetType(type_id), std::move(bytes)};
+    };
+    texts = ListStageCells(study_, member.stage_index, member.index, {}, read_upstream);
+    cells.assign(texts.begin(), texts.end());
+  } else {
+    SplitPackedRow(stage.job.members.GetPackedRow(member.index), cells);
+    cells.resize(stage.job.definition.column_names.size());
+  }
+  return resource_options_[member.stage_index].ResolveClass(member.index, cells);
+}
+
+UnitClass PlannerDriver::ComputeDeclaredClass(MemberId member) {
+  try {
+    return ResolveClass(member);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInvalidArgument) throw;
+    return {};
+  }
+}
 
 void PlannerDriver::ClassifyUnits(const RangeSet& units, UnitClasses& classes) {
   units.ForEach([&](uint64_t unit_id) {
@@ -103,10 +152,18 @@ void PlannerDriver::MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>
 void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
   std::unique_lock lock(mutex_);
   const InputLocations* reference_inputs = check_references_.FindInputs(unit_id);
-  if (reference_inputs == nullptr && !planner_.CanRunUnit(unit_id)) return PackVariableArray(0, {}, output);
+  if (reference_inputs == nullptr && !planner_.CanRunUnit(unit_id))
+    return PackWithholdingReason("the study has replaced this unit or one of its inputs", output);
   const std::optional<MemberId> member = planner_.FindMember(unit_id);
   if (!member) return MakeFoldInput(unit_id, lock, output);
-  const InputLocations locations = reference_inputs != nullptr ? *reference_inputs : LocateInputs(planner_, log_reader_, *member);
+  try {
+    ResolveClass(*member);
+  } catch (const Error& error) {
+    if (error.code() != ErrorCode::kInvalidArgument) throw;
+    return PackWithholdingReason(error.what(), output);
+  }
+  const InputLocations locations =
+      reference_inputs != nullptr ? *reference_inputs : LocateInputs(planner_, log_reader_, *member);
   lock.unlock();
   const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
     const auto location = locations.upstream_results.find({stage_index, static_cast<uint32_t>(index)});
@@ -119,7 +176,8 @@ void PlannerDriver::MakeInput(uint64_t unit_id, Bytes& output) {
 }
 
 std::string PlannerDriver::GetWithholdingReason(ByteView input) {
-  return input.size() > kArrayLengthSize ? "" : "the study has replaced this unit or one of its inputs";
+  if (input[kArrayLengthSize] != kWithheldInputKind) return "";
+  return {input.begin() + kArrayLengthSize + 1, input.end()};
 }
 
 }  // namespace metacomm

@@ -7,6 +7,7 @@
 #include "store/blob_reference.h"
 #include "study/master/check_references.h"
 #include "study/master/stage_progress.h"
+#include "table/input/resource_options.h"
 
 namespace metacomm {
 
@@ -54,6 +55,9 @@ class PlannerDriver {
 
  private:
   void UpdateSites(PlannerStepInput& input);
+  // Throws kInvalidArgument if an upstream field is no valid amount.
+  UnitClass ResolveClass(MemberId member);
+  // Such a member gets the default class, and fails.
   UnitClass ComputeDeclaredClass(MemberId member);
   void ClassifyUnits(const RangeSet& units, UnitClasses& classes);
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
@@ -61,6 +65,9 @@ class PlannerDriver {
 
   const StudyDefinition& study_;
   const StudyGraph graph_{study_};
+
+  std::vector<ResourceOptions> resource_options_;  // By stage.
+  std::vector<bool> have_field_resources_;         // Likewise: whether those name upstream fields.
 
   std::mutex mutex_;
   StudyPlanner planner_;

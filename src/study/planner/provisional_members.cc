@@ -53,14 +53,17 @@ class ProvisionalSearch {
     for (uint32_t index = 0; index < graph_.GetStage(field.stage_index).unit_count(); ++index) {
       const SummaryRole role = planner_.summaries().GetRole(summary_index, index);
       const MemberCoverage coverage = planner_.summaries().planner().GetCoverage(*folded_index, index);
-      if (role == SummaryRole::kPending || (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster))
+      if (role == SummaryRole::kPending ||
+          (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster))
         NeedField({field.stage_index, index}, field.field_index, false);
       // A partial has its earlier result, or its group's maximum without it.
       bool may_discard_partial = role == SummaryRole::kPending && coverage != MemberCoverage::kUncounted;
       if (summary.maximum_by_column) {
-        auto& [has_finished_member, has_open_member] = groups[members.GetCell(index, *summary.maximum_by_column)];
+        auto& [has_finished_member, has_open_member] =
+            groups[members.GetCell(index, *summary.maximum_by_column)];
         has_finished_member |= coverage == MemberCoverage::kAtMaster;
-        has_open_member |= role == SummaryRole::kPending || (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster);
+        has_open_member |= role == SummaryRole::kPending ||
+                           (role == SummaryRole::kCounted && coverage != MemberCoverage::kAtMaster);
         may_discard_partial |= has_finished_member && has_open_member;
       }
       if (may_discard_partial) MarkSummaries(field.stage_index, false);

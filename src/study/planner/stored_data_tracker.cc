@@ -13,7 +13,8 @@ StoredDataTracker::StoredDataTracker(const StudyGraph& graph) : graph_(graph), s
     for (const uint32_t field_index : graph.GetNode(stage_index).stored_fields)
       stage.blobs[field_index].resize(definition.unit_count());
     stage.row_holds.resize(definition.row_count());
-    for (uint32_t index = 0; index < definition.row_count(); ++index) SetRowHold({stage_index, index}, Hold::kDemand);
+    for (uint32_t index = 0; index < definition.row_count(); ++index)
+      SetRowHold({stage_index, index}, Hold::kDemand);
   }
   for (const StudySummary& summary : graph.study().summaries)
     summary_holds_.emplace_back(graph.GetStage(summary.field.stage_index).unit_count());
@@ -26,7 +27,8 @@ void StoredDataTracker::AddResult(MemberId member, const ResultFacts& facts) {
   ++stage.result_count;
   for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields) {
     Blob& blob = stage.blobs[field_index][member.index];
-    blob = {facts.fields[field_index].stored_size, blob.holder_count, blob.demand_count, facts.site, Blob::State::kPresent};
+    blob = {facts.fields[field_index].stored_size, blob.holder_count, blob.demand_count, facts.site,
+            Blob::State::kPresent};
     used_sizes_[blob.site] += blob.size;
     stage.field_sizes[field_index] += blob.size;
     stage.total_result_size += blob.size;
@@ -74,7 +76,8 @@ void StoredDataTracker::SetRowHold(StageRowId row, Hold hold) {
 void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_index, Hold hold) {
   const Hold previous_hold = std::exchange(summary_holds_[summary_index][member_index], hold);
   const FieldId field = graph_.study().summaries[summary_index].field;
-  if (hold != previous_hold) ChangeHold({field.stage_index, member_index}, field.field_index, previous_hold, hold);
+  if (hold != previous_hold)
+    ChangeHold({field.stage_index, member_index}, field.field_index, previous_hold, hold);
 }
 
 std::vector<StoredDataTracker::Release> StoredDataTracker::TakeReleases() {

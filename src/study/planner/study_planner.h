@@ -124,7 +124,8 @@ class StudyPlanner {
   template <typename Function>
   void ForEachStoredInput(MemberId member, Function&& function) const;
   Availability GetInputAvailability(MemberId member) const;
-  // Returns whether a field of the member is demanded and not available. With `policy`, only such a field counts.
+  // Returns whether a field of the member is demanded and not available. With `policy`, only such a field
+  // counts.
   bool LacksDemandedField(MemberId member, std::optional<StageField::Store> policy = std::nullopt) const;
   void WithdrawOpenReaders(MemberId source, std::optional<uint32_t> field_index = std::nullopt);
   void WithdrawStarvedUnits(const RangeSet& units, Availability min_availability);

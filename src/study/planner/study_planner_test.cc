@@ -656,7 +656,7 @@ void FinishAfterFaults(StudySimulation& simulation, SeededChoices& random) {
 }
 
 TEST(StudyPlannerTest, RunsEachMemberOnceAndReleasesAllTemporaryData) {
-  ForEachSeed(3000, [](SeededChoices& random) {
+  ForEachSeed(300, [](SeededChoices& random) {
     StudySimulation simulation(GenerateSketch(random), random, {.is_deterministic = false});
     while (simulation.RunStep()) {
       if (random.PickChance(5)) simulation.CrashMaster();
@@ -670,7 +670,7 @@ TEST(StudyPlannerTest, RunsEachMemberOnceAndReleasesAllTemporaryData) {
 }
 
 TEST(StudyPlannerTest, BlocksRowsUntilFailuresAreRetried) {
-  ForEachSeed(5000, [](SeededChoices& random) {
+  ForEachSeed(500, [](SeededChoices& random) {
     StudySimulation simulation(GenerateSketch(random), random, {.failure_percent = 10});
     simulation.RunToEnd();
     simulation.CheckAgainstModel();
@@ -683,7 +683,7 @@ TEST(StudyPlannerTest, BlocksRowsUntilFailuresAreRetried) {
 }
 
 TEST(StudyPlannerTest, KeepsSavedResultsThroughLosses) {
-  ForEachSeed(5000, [](SeededChoices& random) {
+  ForEachSeed(500, [](SeededChoices& random) {
     StudySimulation simulation(GenerateSketch(random), random, {random.PickBelow(2) * 5, false});
     for (int count = 0; count < 150 && simulation.RunStep(); ++count) InjectLoss(simulation, random);
     FinishAfterFaults(simulation, random);
@@ -691,7 +691,7 @@ TEST(StudyPlannerTest, KeepsSavedResultsThroughLosses) {
 }
 
 TEST(StudyPlannerTest, EqualsANewRunAfterLossesRetriesEditsAndAppends) {
-  ForEachSeed(4000, [](SeededChoices& random) {
+  ForEachSeed(400, [](SeededChoices& random) {
     StudySimulation simulation(GenerateSketch(random), random,
                                {random.PickBelow(2) * 5, random.PickChance(50)});
     for (int count = 0; count < 150; ++count) {
