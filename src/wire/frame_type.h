@@ -22,6 +22,7 @@ enum class FrameType : uint8_t {
   kAgentRanks = 12,          // Agent to gateway: wire/rank_restart.h.
   kRestartRank = 13,         // Gateway to agent: wire/rank_restart.h.
   kRunState = 14,            // Gateway to agent: wire/run_state.h.
+  kSiteSurvey = 15,          // Between an agent and a gateway: wire/run_state.h.
   // Between the agents of the log's holders.
   kHolderReport = 16,  // HolderReport.
   kMirroredFile = 17,  // A part of a file.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/range_set.h"
 #include "base/serialization.h"
 
 namespace metacomm {
@@ -16,8 +17,30 @@ struct RunState {
   bool is_aborted = false;
   LostSites lost_sites;
   bool has_remote_client = false;  // A rank or agent on another host is connected to it.
+  uint64_t ended_launch_id = 0;    // The latest launch whose end an agent of any site has announced.
   bool operator==(const RunState&) const = default;
-  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client)
+  METACOMM_FIELDS(has_master, has_ended, is_aborted, lost_sites, has_remote_client, ended_launch_id)
+};
+
+// FrameType::kSiteSurvey, from an agent that has no supervisor, or whose launch has ended.
+struct SiteSurveyRequest {
+  uint64_t ended_launch_id = 0;
+  METACOMM_FIELDS(ended_launch_id)
+};
+
+// What a site's dispatcher knows of the need for more workers.
+struct SiteWork {
+  uint64_t startable_count = 0;
+  bool has_master = false;  // Otherwise startable_count has only the units that the site has leased.
+  bool is_draining = false;
+  METACOMM_FIELDS(startable_count, has_master, is_draining)
+};
+
+// The answer.
+struct SiteSurvey {
+  RangeSet agent_ids;            // Of the connected agents of the same launch: their ClientIdentity::rank.
+  std::optional<SiteWork> work;  // Only from the dispatcher.
+  METACOMM_FIELDS(agent_ids, work)
 };
 
 }  // namespace metacomm

@@ -16,7 +16,7 @@ namespace metacomm {
 namespace {
 
 struct AgentArguments : AgentOptions {
-  bool is_daemon = false;
+  bool is_daemon = false, is_start = false;
 };
 
 CommandAction DefineAgent(CLI::App& command) {
@@ -26,7 +26,9 @@ CommandAction DefineAgent(CLI::App& command) {
   command.add_option("--directory", arguments->directory)->required();
   command.add_option("--output-of-run", arguments->output_run_id);
   command.add_flag("--daemon", arguments->is_daemon);
+  command.add_flag("--start", arguments->is_start);
   return [arguments] {
+    if (arguments->is_start) return RunAgentStart(*arguments);
     return arguments->is_daemon ? RunAgentDaemon(*arguments, RunSupervisor) : RunAgentConnector(*arguments);
   };
 }

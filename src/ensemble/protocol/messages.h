@@ -262,11 +262,8 @@ struct SiteLoad {
   std::string warning;
   bool has_unobserved_workers = false;
   SiteResources resources;
-  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
-                  backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
-                  input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
-                  has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
-                  has_unobserved_workers, resources)
+  uint64_t free_spool_size = 0;  // The sum of BacklogUpdate::free_size.
+  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size, input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check, has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning, has_unobserved_workers, resources, free_spool_size)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -389,9 +386,9 @@ struct SiteDirective {
   uint64_t launch_epoch = 0;  // As in LogState.
   UnitClasses changed_classes;
   bool has_classes = false;  // Any unit of the job has had one.
-  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
-                  confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
-                  unsaved_units, launch_epoch, changed_classes, has_classes)
+  uint64_t startable_count = 0;  // By more workers of the site.
+  bool is_draining = false;      // It implies is_paused.
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused, confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations, unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining)
 };
 
 // The master does not know this session.
@@ -482,8 +479,9 @@ struct BacklogUpdate {
   uint64_t removed_size = 0;
   uint64_t generation = 0;       // Of saved_units. A later generation may have discarded their outcomes.
   uint64_t duplicate_count = 0;  // Results that were discarded instead of sent.
+  uint64_t free_size = 0;        // Of the further results that its spool can take, before compression.
   METACOMM_FIELDS(is_snapshot, added_units, removed_units, saved_units, backlog_size, removed_size,
-                  generation, duplicate_count)
+                  generation, duplicate_count, free_size)
 };
 
 // From a gateway to a master that connects, or that a later master has replaced.

@@ -439,6 +439,14 @@ void GatewayNode::Flush(TimePoint now) {
   pruned_size_ = std::min<uint64_t>(pruned_size_, site_state_.inputs().resident_size());
 }
 
+std::optional<SiteWork> GatewayNode::GetSiteWork() const {
+  if (!dispatcher_ || !site_state_.steering()) return std::nullopt;
+  const SiteDirective& directive = dispatcher_->directive();
+  const uint64_t waiting_count = site_state_.steering()->is_paused ? 0 : site_state_.GetWaitingUnits().size();
+  return SiteWork{has_master() ? std::max(directive.startable_count, waiting_count) : waiting_count,
+                  has_master(), directive.is_draining};
+}
+
 void GatewayNode::HandlePause(Duration duration, TimePoint now) {
   // The siblings only seem silent. A stale mirror must not displace the dispatcher.
   earliest_election_time_ = now + kStartupWait;

@@ -5,6 +5,7 @@
 #include "ensemble/site/result_relay.h"
 #include "ensemble/site/site_dispatcher.h"
 #include "ensemble/site/site_inputs.h"
+#include "wire/run_state.h"
 
 namespace metacomm {
 
@@ -43,6 +44,8 @@ class GatewayNode {
   bool has_master() const {
     return ingress_master_connection_ != 0 && (ingress_ == id_ || environment_.IsReachable(*ingress_));
   }
+  // Returns nullopt unless this is the dispatcher.
+  std::optional<SiteWork> GetSiteWork() const;
   bool is_finished() const { return state_.is_finished; }
   bool is_aborted() const { return state_.is_aborted; }
 

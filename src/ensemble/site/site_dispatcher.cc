@@ -438,7 +438,7 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   // Checkpoints stay at the site, so a unit moves only once it has waited for workers for as long as it has
   // run.
   directive.recalled_units.Intersect(state_.leases()[kRetry]).ForEach([&](uint64_t unit_id) {
-    if (state_.GetAttempts(unit_id).checkpoint_progress > now - usable_worker_time_)
+    if (state_.GetAttempts(unit_id).checkpoint_progress > now - usable_worker_time_ && !directive.is_draining)
       directive.recalled_units.Erase(unit_id);
   });
   // A site keeps its units while its only workers restart.

@@ -44,6 +44,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   WorkerActivity GetActivity(uint64_t connection, const std::string& host);
   // Stops the worker if it runs only copies.
   void PreemptCopy(uint64_t connection);
+  const SiteDirective& directive() const { return directive_; }
 
  private:
   using Worker = WorkerPool::Worker;

@@ -73,6 +73,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                 RemoveCheckpoints(RangeSet::Of(*notice->running_unit));
               node_.HandleRankDeath({rank, incarnation}, notice, BeginEvent());
             },
+        .get_site_work = [this] { return node_.GetSiteWork(); },
     });
     router.SetHandlers(Service::kEnsemble,
                        {

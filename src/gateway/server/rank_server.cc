@@ -31,7 +31,8 @@ struct MembershipMessage {
   // As in RankRestarter::Actions.
   std::vector<ProcessId> orphans;
   std::optional<SiteCapacity> capacity;
-  METACOMM_FIELDS(liveness, exits, membership, orphans, capacity)
+  uint64_t ended_launch_id = 0;
+  METACOMM_FIELDS(liveness, exits, membership, orphans, capacity, ended_launch_id)
 };
 
 }  // namespace
@@ -62,7 +63,8 @@ class RankServer::Implementation {
     handlers.on_session = [this](GatewayId peer) {
       SendToGateway(peer,
                     {.liveness = peer.site == own_id_.site ? detector_.GetFullReport() : LivenessReport(),
-                     .membership = membership_});
+                     .membership = membership_,
+                     .ended_launch_id = ended_launch_id_});
     };
     handlers.on_message = [this](GatewayId peer, TrafficClass traffic_class, const SharedBytes& message) {
       if (traffic_class == TrafficClass::kControl)
@@ -81,6 +83,7 @@ class RankServer::Implementation {
     state.has_remote_client = std::ranges::any_of(direct_clients_, [this](const auto& entry) {
       return entry.second->connection->GetPeer().host != host_;
     });
+    state.ended_launch_id = ended_launch_id_;
     if (std::exchange(run_state_, state) == state) return;
     for (const auto& [id, client] : clients_) {
       if (client.connection->GetPeer().role == ClientRole::kAgent)
@@ -267,6 +270,10 @@ class RankServer::Implementation {
       UpdateMembership(update);
     } else if (type == FrameType::kAgentRanks && identity.role == ClientRole::kAgent && restarter_) {
       restarter_->SetAgent(id, Deserialize<AgentRanks>(frame));
+    } else if (type == FrameType::kSiteSurvey && identity.role == ClientRole::kAgent) {
+      RecordLaunchEnd(Deserialize<SiteSurveyRequest>(frame).ended_launch_id);
+      if (ended_launch_id_ == 0)
+        Send(id, FrameType::kSiteSurvey, Serialize(SurveySite(identity.launch_id)), {});
     } else if (type == FrameType::kExitNotice && identity.role == ClientRole::kAgent) {
       const auto notice = Deserialize<ExitNotice>(frame);
       Send(id, FrameType::kExitAcknowledgement, Serialize(ProcessId{notice.rank, notice.incarnation}), {});
@@ -275,6 +282,25 @@ class RankServer::Implementation {
       throw Error(ErrorCode::kProtocol, "unexpected frame type " + std::to_string(static_cast<int>(type)) +
                                             " from host " + identity.host);
     }
+  }
+
+  SiteSurvey SurveySite(uint64_t launch_id) const {
+    SiteSurvey survey{.work = callbacks_.get_site_work ? callbacks_.get_site_work() : std::nullopt};
+    for (const auto& [id, client] : direct_clients_) {
+      const ClientIdentity& identity = client->connection->GetPeer();
+      if (identity.role == ClientRole::kAgent && identity.launch_id == launch_id)
+        survey.agent_ids.Insert(identity.rank);
+    }
+    return survey;
+  }
+
+  // It reaches the sites to which no supervisor has access.
+  void RecordLaunchEnd(uint64_t launch_id) {
+    if (launch_id == 0 || launch_id != launch_id_ || std::exchange(ended_launch_id_, launch_id) != 0) return;
+    for (const auto* peers : {&site_peers_, &remote_peers_}) {
+      for (const GatewayId peer : *peers) SendToGateway(peer, {.ended_launch_id = launch_id});
+    }
+    SetRunState(run_state_);
   }
 
   void RoutePacket(Rank source, Packet packet) {
@@ -311,7 +337,7 @@ class RankServer::Implementation {
 
   void SendToGateway(GatewayId peer, const MembershipMessage& message) {
     if (message.liveness.empty() && message.exits.empty() && message.membership.empty() &&
-        message.orphans.empty() && !message.capacity) {
+        message.orphans.empty() && !message.capacity && message.ended_launch_id == 0) {
       return;
     }
     router_.SendMessage(peer, Service::kMembership, TrafficClass::kControl, {}, Serialize(message));
@@ -323,6 +349,7 @@ class RankServer::Implementation {
       for (const ExitNotice& notice : message.exits) HandleExit(notice);
     }
     UpdateMembership(message.membership);
+    RecordLaunchEnd(message.ended_launch_id);
     for (const ProcessId& orphan : message.orphans) {
       if (IsReissued(orphan.rank)) restarter_->HandleOrphan(orphan, peer.site, clock_.GetTime());
     }
@@ -540,6 +567,7 @@ class RankServer::Implementation {
   Membership membership_;
   Membership unannounced_;
   RunState run_state_;
+  uint64_t ended_launch_id_ = 0;
   Timer tick_timer_;
   Timer announcement_timer_;
 };

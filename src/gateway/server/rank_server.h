@@ -26,6 +26,8 @@ class RankServer {
     // notice, the process was silent towards all of the site's gateways; if it was only paused, it may
     // connect, and be reported dead, again. A newer incarnation may already be connected.
     std::function<void(Rank, Incarnation, const std::optional<ExitNotice>&)> on_rank_died;
+    // For the SiteSurvey of an agent.
+    std::function<std::optional<SiteWork>()> get_site_work;
   };
 
   // Installs the router's handlers for rank packets and Service::kMembership.

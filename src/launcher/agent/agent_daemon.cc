@@ -11,11 +11,14 @@
 #include <csignal>
 #include <deque>
 #include <future>
+#include <iostream>
+#include <iterator>
 #include <thread>
 
 #include "base/checksum.h"
 #include "launcher/agent/agent_protocol.h"
-#include "launcher/agent/node_agent.h"
+#include "launcher/agent/launch_record.h"
+#include "launcher/agent/site_autonomy.h"
 #include "launcher/batch/allocation_release.h"
 #include "launcher/takeover/master_inputs.h"
 #include "wire/directory_layout.h"
@@ -102,11 +105,15 @@ class AgentDaemon {
             [this](pid_t pid, ExitCode exit) {
               if (pid == supervisor_pid_) supervisor_pid_ = 0;
               if (agent_) agent_->HandleChildExit(pid, exit);
+              if (autonomy_) autonomy_->HandleChildExit(pid, exit);
               CheckProgress();
             }) {
     loop_.Watch(listener_.get(), EPOLLIN, [this](uint32_t) { AcceptSupervisor(); });
     loop_.StartPeriodicTimer(50ms, [this] { CheckProgress(); });
     loop_.StartPeriodicTimer(1s, [this] { StopIfAbandoned(); });
+    loop_.StartPeriodicTimer(kSupervisorHeartbeatInterval, [this] {
+      if (autonomy_) autonomy_->AdvanceTime();
+    });
   }
 
   void Run() {
@@ -118,6 +125,7 @@ class AgentDaemon {
       _exit(kExitFailure);  // Unwinding would wait for the supervisors.
     }
     socket_path_.RemoveFile();
+    autonomy_.reset();
     agent_.reset();
     for (auto& [directory, thread] : supervisor_threads_) thread.signals.has_stopped = true;
     supervisor_threads_.clear();
@@ -178,8 +186,9 @@ class AgentDaemon {
   }
 
   void HandleMessage(AgentMessageType type, const SharedBytes& body) {
+    if (autonomy_) autonomy_->RecordSupervisorMessage();
     if (type == AgentMessageType::kDirective && is_reporting_) {
-      agent_->ApplyDirective(Deserialize<Directive>(body));
+      ApplyDirective(Deserialize<Directive>(body));
     } else if (type == AgentMessageType::kDemand && is_reporting_) {
       agent_->SetDemand(Deserialize<SiteDemand>(body));
     } else if (type == AgentMessageType::kOutputPosition && is_reporting_) {
@@ -198,14 +207,20 @@ class AgentDaemon {
                                         agent_->job().CountActiveSites();
       if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
       agent_->FollowAddedSites();
+      autonomy_->HandleRequest(request);
       is_reporting_ = true;
       // The output precedes the states, which may end the job.
       supervisor_->Send(AgentMessageType::kOutputPosition, output_position_);
       for (const ProcessOutput& output : held_output_) supervisor_->Send(AgentMessageType::kOutput, output);
-      agent_->ApplyDirective(request.directive);
+      ApplyDirective(request.directive);
       agent_->ReportAllStates();
     }
     CheckProgress();
+  }
+
+  void ApplyDirective(const Directive& directive) {
+    if (directive.outcome) autonomy_->EndLaunch();
+    agent_->ApplyDirective(directive);
   }
 
   void StartAgent(const StartRequest& request) {
@@ -221,12 +236,18 @@ class AgentDaemon {
             },
         .on_output = [this](int stream, std::string_view text) { SendOutput({stream, std::string(text)}); },
         .on_supervisor_needed = std::bind_front(&AgentDaemon::KeepSupervisor, this)};
-    agent_.emplace(
-        loop_,
-        NodeAgentOptions{request.plan, request.run, directory_ / kJobDirectory, directory_,
-                         master_input_.get(), false, PrepareCodeDirectory(directory_, request.session),
-                         !request.is_temporary, request.session},
-        std::move(callbacks));
+    NodeAgentOptions options{request.plan,
+                             request.run,
+                             directory_ / kJobDirectory,
+                             directory_,
+                             master_input_.get(),
+                             false,
+                             PrepareCodeDirectory(directory_, request.session),
+                             !request.is_temporary,
+                             request.session};
+    options.agent_id = request.agent_id;
+    options.master_silence = request.master_silence;
+    autonomy_.emplace(agent_.emplace(loop_, std::move(options), std::move(callbacks)), directory_, request);
     agent_->ReportLostWorkers(request.lost_workers);
     session_ = request.session;
     is_remote_ = request.plan.is_remote;
@@ -273,14 +294,30 @@ class AgentDaemon {
   void StopIfAbandoned() {
     if (!lock_.IsHeld()) return StopAgent();
     const TimePoint now = GetMonotonicTime();
-    if (IsAttached()) last_attached_time_ = now;
+    if (IsAttached() && !(autonomy_ && autonomy_->IsSupervisorSilent())) last_attached_time_ = now;
     const Duration detached_time = now - last_attached_time_;
     if (detached_time < 5s) return;
-    if (!agent_ || std::ranges::any_of(agent_->holder_slots(), HasOutcome) ||
-        (detached_time > 30s && (HasJobEnded() || agent_->DescribeLossOfRun())) ||
-        detached_time > std::max<Duration>(2 * agent_->job().site_autonomy, 1h)) {
-      StopAgent();
-    }
+    if (!agent_) return StopAgent();
+    const SiteMonitor* monitor = agent_->site_monitor();
+    const bool has_ensemble_ended = monitor != nullptr && monitor->GetFinalState();
+    const bool has_job_ended =
+        detached_time > 30s &&
+        (HasJobEnded() || (has_ensemble_ended && !agent_->has_ranks() && agent_->holder_slots().empty()));
+    // The master's host has no access to every site, so an ensemble goes on for as long as it has a master.
+    const Duration unsupervised_time =
+        agent_->is_ensemble() ? std::min(detached_time, agent_->GetMasterSilence()) : detached_time;
+    const bool has_outcome = std::ranges::any_of(agent_->holder_slots(), HasOutcome);
+    // A holder of the log waits for the committed outcome.
+    const bool has_launch_ended = autonomy_->has_launch_ended() && agent_->holder_slots().empty();
+    if (!has_outcome && !has_launch_ended && !has_job_ended &&
+        !(detached_time > 30s && agent_->DescribeLossOfRun()) &&
+        unsupervised_time <= std::max<Duration>(2 * agent_->job().site_autonomy, 1h))
+      return;
+    if (has_outcome || (has_job_ended && has_ensemble_ended)) autonomy_->EndLaunch();
+    // A connection that is silent may never take the last output.
+    supervisor_.reset();
+    is_reporting_ = false;
+    StopAgent();
   }
 
   bool HasJobEnded() const {
@@ -311,6 +348,7 @@ class AgentDaemon {
   uint64_t output_position_ = 0;           // The number of acknowledged outputs.
   size_t held_size_ = 0;
   std::optional<NodeAgent> agent_;
+  std::optional<SiteAutonomy> autonomy_;  // Set with agent_.
   pid_t supervisor_pid_ = 0;
   std::map<Path, SupervisorThread> supervisor_threads_;
 };
@@ -393,6 +431,31 @@ int RunAgentConnector(const AgentOptions& options) {
   }).detach();
   CopyUntilClosed(connection.get(), STDOUT_FILENO);
   _exit(0);  // The other thread may be blocked in read.
+}
+
+int RunAgentStart(const AgentOptions& options) {
+  CloseInheritedDescriptors();
+  const std::string input(std::istreambuf_iterator<char>(std::cin), {});
+  const auto request = Deserialize<StartRequest>(SharedBytes::Copy(AsBytes(input)));
+  const Path directory = PinAgentDirectory(options);
+  const LaunchRecord record = ReadLaunchRecord(directory, options.name);
+  if (record.Supersedes(request.session)) return kLaunchEndedExitStatus;
+  const std::optional<LockHolder> holder = FindLockHolder(GetLockPath(directory, options.name));
+  if (holder && holder->is_local && record.session == request.session) return 0;
+  EventLoop loop;
+  std::string failure = "the agent has exited, or has not answered";
+  AgentStream stream(loop, ConnectToDaemon(options), AgentStream::Side::kSupervisor,
+                     {[&](AgentMessageType type, const SharedBytes& body) {
+                        if (type == AgentMessageType::kHello) return;
+                        failure = type == AgentMessageType::kRefusal ? Deserialize<std::string>(body) : "";
+                        loop.Stop();
+                      },
+                      [&](const std::string&) { loop.Stop(); }});
+  stream.Send(AgentMessageType::kStart, request);
+  loop.StartTimer(kStartTimeout, [&] { loop.Stop(); });
+  loop.Run();
+  if (!failure.empty()) throw Error(ErrorCode::kSystem, failure);
+  return 0;
 }
 
 int RunAgentDaemon(const AgentOptions& options, SupervisorFunction run_supervisor) {

@@ -19,6 +19,9 @@ struct AgentOptions {
 // Starts the daemon unless it is running, and copies between it and standard input and output until either
 // side closes.
 int RunAgentConnector(const AgentOptions& options);
+// Reads a StartRequest from standard input, and starts the daemon with it unless that serves the launch
+// already. It leaves the connection of the job's supervisor alone. Returns 0 or kLaunchEndedExitStatus.
+int RunAgentStart(const AgentOptions& options);
 
 // What an agent tells a supervisor that runs on one of its threads.
 struct AgentSignals {

@@ -22,13 +22,23 @@ enum class AgentMessageType : uint8_t {
   // A uint64_t that counts an agent's outputs. From the agent: those before the first on this connection.
   // To the agent: those that the supervisor has written. The agent repeats the others on its next connection.
   kOutputPosition,
-  kRefusal,  // From the agent: a std::string that says why it does not serve this launch.
+  kRefusal,    // From the agent: a std::string that says why it does not serve this launch.
+  kHeartbeat,  // To the agent, every kSupervisorHeartbeatInterval. Its body is ignored.
 };
+
+constexpr Duration kSupervisorHeartbeatInterval = 1s;
 
 struct AgentHello {
   pid_t pid = 0;
   uint64_t session = 0;  // 0 before the first StartRequest.
   METACOMM_FIELDS(pid, session)
+};
+
+// An agent that the supervisor of its site may start.
+struct SiteAgent {
+  uint32_t id = 0;  // Unique in the launch, and nonzero.
+  AgentPlan plan;
+  METACOMM_FIELDS(id, plan)
 };
 
 // An agent of an older session stops its processes and exits. One of this session reports their states.
@@ -40,7 +50,11 @@ struct StartRequest {
   Directive directive;
   bool is_temporary = false;            // A remote agent removes its directory when it exits.
   std::vector<ProcessId> lost_workers;  // They died with the previous agent of this plan.
-  METACOMM_FIELDS(session, run, plan, files, directive, is_temporary, lost_workers)
+  uint32_t agent_id = 0;
+  std::vector<SiteAgent> site_agents;  // For an agent with a gateway, which may supervise its site.
+  Duration master_silence{};           // As the site's supervisor has measured it.
+  METACOMM_FIELDS(session, run, plan, files, directive, is_temporary, lost_workers, agent_id, site_agents,
+                  master_silence)
 };
 
 struct ProcessOutput {

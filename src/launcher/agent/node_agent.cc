@@ -91,7 +91,9 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
         }
       });
     }
-    needs_gateways |= IsRank(range.role) || range.role == ProcessRole::kReplica;
+    // The site's supervisor takes an agent that the gateways do not hear for missing.
+    needs_gateways |=
+        IsRank(range.role) || range.role == ProcessRole::kReplica || !plan.site_connector_command.empty();
     for (uint32_t offset = 0; offset < range.count; ++offset)
       needs_gateways |= AddProcess(range, range.role, range.first_index + offset).is_idle_spare;
     if (range.has_additional_workers) {
@@ -104,11 +106,12 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
                                  .secret = ReadFile(options_.job_directory / kSecretFile),
                                  .job_directory = options_.job_directory,
                                  .site = job_.GetSiteIndex(plan.site),
+                                 .rank = options_.agent_id,
                                  .incarnation = GetUnixMicroseconds(),
                                  .host = plan.host,
                                  .run = options_.hides_run ? RunIdentity() : options_.run,
                                  .launch_id = options_.session};
-    site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime());
+    site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime(), options_.master_silence);
     master_site_probe_.emplace(loop_, job_, context.site, plan.host);
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());
     loop_.StartPeriodicTimer(SiteMonitor::kUpdateInterval, [this] { FollowSite(); });
@@ -145,6 +148,7 @@ SiteClient::Callbacks NodeAgent::MakeGatewayCallbacks() {
           .on_frame =
               [this](size_t index, FrameType type, const SharedBytes& frame) {
                 if (type == FrameType::kRestartRank) RestartRank(Deserialize<ProcessId>(frame));
+                if (type == FrameType::kSiteSurvey && on_survey_) on_survey_(Deserialize<SiteSurvey>(frame));
                 if (type == FrameType::kRunState)
                   site_monitor_->HandleRunState(index, Deserialize<RunState>(frame));
               }};
@@ -217,9 +221,16 @@ void NodeAgent::ReportRanks() {
   // Taking over at most doubles the load of a full host.
   const uint32_t limit = std::max<uint32_t>(report.ranks.size() - adopted_count_, GetProcessorCount());
   report.spare_count = limit - std::min(limit, adopted_count_);
-  for (size_t index = 0; index < site_client_->GetGatewayCount(); ++index) {
-    site_client_->Send(index, FrameType::kAgentRanks, Serialize(report));
-  }
+  SendToGateways(FrameType::kAgentRanks, Serialize(report));
+}
+
+void NodeAgent::SendToGateways(FrameType type, ByteView content) {
+  for (size_t index = 0; site_client_ && index < site_client_->GetGatewayCount(); ++index)
+    site_client_->Send(index, type, content);
+}
+
+Duration NodeAgent::GetMasterSilence() const {
+  return site_monitor_ ? site_monitor_->GetMasterSilence() : Duration::max();
 }
 
 void NodeAgent::RestartRank(ProcessId dead) {

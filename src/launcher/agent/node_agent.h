@@ -33,6 +33,8 @@ struct NodeAgentOptions {
   std::optional<TimePoint> host_deadline;  // From --time-limit.
   bool has_started_master = false;         // An earlier agent's master may have read from master_input.
   bool hides_run = false;                  // From the gateways, which must not take it from this agent.
+  uint32_t agent_id = 0;                   // These two are as in StartRequest.
+  Duration master_silence{};
 };
 
 class NodeAgent {
@@ -56,6 +58,11 @@ class NodeAgent {
   void ReportAllStates();
   void SetOutputPaused(bool is_paused);
   void SetDemand(const SiteDemand& demand) { allocations_.SetDemand(demand); }
+  // A gateway that is not connected misses the frame.
+  void SendToGateways(FrameType type, ByteView content);
+  void SetSurveyHandler(std::function<void(const SiteSurvey&)> on_survey) {
+    on_survey_ = std::move(on_survey);
+  }
 
   // Whether it has been told to terminate and its processes have exited.
   bool IsStopped() const;
@@ -70,6 +77,12 @@ class NodeAgent {
   // As SiteMonitor::DescribeLossOfRun. Empty while this host has the master, or its holder hears one.
   std::optional<std::string> DescribeLossOfRun() const;
   bool is_mpi_job() const { return directive_.mode == ProcessMode::kMpi; }
+  bool is_ensemble() const { return directive_.mode == ProcessMode::kEnsemble; }
+  bool is_stopping() const { return directive_.stop_stage != StopStage::kRunning; }
+  // Null if it has no connections to the gateways.
+  const SiteMonitor* site_monitor() const { return site_monitor_ ? &*site_monitor_ : nullptr; }
+  // Duration::max() without a site_monitor.
+  Duration GetMasterSilence() const;
   const JobDescription& job() const { return job_; }
   const std::vector<HolderSlot*>& holder_slots() const { return holder_slots_; }
 
@@ -109,6 +122,7 @@ class NodeAgent {
   EventLoop& loop_;
   NodeAgentOptions options_;
   Callbacks callbacks_;
+  std::function<void(const SiteSurvey&)> on_survey_;
   JobDescription job_;
   Directive directive_;
   std::unique_ptr<AgentUplink> site_client_;

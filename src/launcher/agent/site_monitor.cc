@@ -16,7 +16,8 @@ constexpr int kStartDelayFactor = 5;
 
 }  // namespace
 
-SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now)
+SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now,
+                         Duration master_silence)
     : regular_count_(job.sites.at(site).GetRegularGatewayCount()),
       spare_timeout_(LivenessTiming(job.reissue_timeout).holder_timeout),
       gateway_timeout_(std::max<Duration>(kGatewayTimeoutFactor * job.reissue_timeout, 30s)),
@@ -26,7 +27,7 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::s
       clock_(10 * kUpdateInterval, now),
       gateways_(job.sites[site].gateways.size(), {.unneeded_time = now}),
       gateway_time_(now + kStartDelayFactor * gateway_timeout_),
-      master_time_(now),
+      master_time_(now - master_silence),
       remote_host_time_(now) {
   const std::vector<std::string>& hosts = job.sites[site].gateway_hosts;
   for (size_t index = 0; index < std::min(hosts.size(), gateways_.size()); ++index)
@@ -35,6 +36,7 @@ SiteMonitor::SiteMonitor(const JobDescription& job, SiteIndex site, const std::s
 
 void SiteMonitor::HandleRunState(size_t gateway_index, const RunState& state) {
   gateways_.at(gateway_index).state = state;
+  ended_launch_id_ = std::max(ended_launch_id_, state.ended_launch_id);
   if (!state.has_ended || final_state_) return;
   final_state_ = state;
   end_time_ = clock_.GetTime();

@@ -12,7 +12,9 @@ class SiteMonitor {
  public:
   static constexpr Duration kUpdateInterval = 100ms;
 
-  SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now);
+  // `master_silence` has passed before `now`.
+  SiteMonitor(const JobDescription& job, SiteIndex site, const std::string& host, TimePoint now,
+              Duration master_silence = {});
 
   // A gateway sends its state first on each connection.
   void HandleRunState(size_t gateway_index, const RunState& state);
@@ -31,6 +33,10 @@ class SiteMonitor {
   // Whether only its own gateway has answered since this host was away. It may have missed the end of the
   // run, or its site may be cut off.
   bool IsIsolated() const { return is_isolated_; }
+  // Since a gateway has last had the master.
+  Duration GetMasterSilence() const { return clock_.GetTime() - master_time_; }
+  // As in RunState.
+  uint64_t ended_launch_id() const { return ended_launch_id_; }
   // Says why this host should assume that it has missed the end of the run. `is_refused` tells whether the
   // master's site refuses connections.
   std::optional<std::string> DescribeLossOfRun(bool is_refused = false) const;
@@ -50,6 +56,7 @@ class SiteMonitor {
   TimePoint master_time_;
   TimePoint remote_host_time_;  // Of the latest contact with another host of the site.
   bool is_isolated_ = false;
+  uint64_t ended_launch_id_ = 0;
   std::optional<RunState> final_state_;
   TimePoint end_time_;
 };

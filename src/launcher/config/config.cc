@@ -106,7 +106,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   require_launcher("gateway_hosts", site.launcher != LauncherKind::kLocal,
                    R"("ssh", "manual" or a batch system)");
   ParseBatchTable(table, site);
-  for (const char* key : {"directory", "metacomm_path", "ssh_command", "send_program"}) {
+  for (const char* key : {"directory", "metacomm_path", "ssh_command", "site_ssh_command", "send_program"}) {
     require_launcher(key, is_remote, R"("ssh" or a batch system)");
   }
   if (site.launcher == LauncherKind::kLocal) return;
@@ -123,6 +123,7 @@ void ParsePlacement(const ConfigTable& table, SiteConfig& site) {
   site.metacomm_path = ParsePath(table, "metacomm_path");
   site.ssh_command = table.GetStrings("ssh_command", site.ssh_command);
   if (site.ssh_command.empty()) table.RejectKey("ssh_command", "must not be empty");
+  if (table.Contains("site_ssh_command")) site.site_ssh_command = table.GetStrings("site_ssh_command");
 
   HostList candidates = ParseHosts(table, "gateway_hosts");
   site.has_named_gateway_hosts = !candidates.empty();
@@ -412,6 +413,7 @@ Config ParseConfig(std::string_view text, const std::string& file_name) {
                                                                        "directory",
                                                                        "metacomm_path",
                                                                        "ssh_command",
+                                                                       "site_ssh_command",
                                                                        "slurm",
                                                                        "pbs",
                                                                        "gridengine",

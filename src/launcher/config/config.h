@@ -77,6 +77,7 @@ struct SiteConfig {
   std::string working_directory;
   std::string metacomm_path;
   CommandLine ssh_command = {"ssh"};
+  std::optional<CommandLine> site_ssh_command;  // Between its own hosts. Empty for no site supervisor.
   BatchConfig batch;
   std::optional<SiteEmulation> emulation;
 };

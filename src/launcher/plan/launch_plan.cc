@@ -91,7 +91,9 @@ ProcessRange PlanAllocation(const SiteConfig& site, const AllocationShare& share
 class SitePlanner {
  public:
   SitePlanner(const LaunchRequest& request, const JobDescription& job, SiteIndex index)
-      : request_(request), job_(job), index_(index), site_(request.config.sites[index]) {}
+      : request_(request), job_(job), index_(index), site_(request.config.sites[index]), inner_site_(site_) {
+    inner_site_.ssh_command = site_.site_ssh_command.value_or(site_.ssh_command);
+  }
 
   std::vector<AgentPlan> PlanAgents() {
     const Config& config = request_.config;
@@ -199,6 +201,8 @@ class SitePlanner {
     // The master's agent always uses the output directory.
     if (host.empty() && index_ == job_.origin_site) agent.is_remote = false;
     agent.connector_command = MakeConnectorCommand(request_, site_, host, agent);
+    if (!host.empty() && !inner_site_.ssh_command.empty())
+      agent.site_connector_command = MakeConnectorCommand(request_, inner_site_, host, agent);
     return agent;
   }
 
@@ -206,6 +210,7 @@ class SitePlanner {
   const JobDescription& job_;
   SiteIndex index_;
   const SiteConfig& site_;
+  SiteConfig inner_site_;  // As its own hosts reach it.
   uint32_t first_part_ = 0;
   std::vector<AgentPlan> agents_;
   std::map<std::string, size_t> agent_indexes_;
@@ -244,6 +249,14 @@ const char* GetRoleName(ProcessRole role) {
 
 bool HasRole(const AgentPlan& agent, ProcessRole role) {
   return std::ranges::count(agent.ranges, role, &ProcessRange::role) != 0;
+}
+
+bool IsRemovedAgent(const AgentPlan& agent) {
+  return std::ranges::all_of(agent.ranges, [&](const ProcessRange& range) {
+    const RangeSet indices(range.first_index, uint64_t{range.first_index} + range.count);
+    return (range.role == ProcessRole::kWorker && indices.Subtract(agent.removed_workers).empty()) ||
+           (range.role == ProcessRole::kAllocation && indices.Subtract(agent.removed_allocations).empty());
+  });
 }
 
 CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/range_set.h"
 #include "launcher/batch/allocation_plan.h"
 #include "launcher/config/config.h"
 #include "launcher/config/host.h"
@@ -57,11 +58,16 @@ struct AgentPlan {
   std::vector<ProcessRange> ranges;
   AgentPlacement placement = AgentPlacement::kFixedHost;
   CommandLine master_command;  // For a replica that takes over; empty for the command of the first master.
-  METACOMM_FIELDS(name, site, host, is_remote, connector_command, working_directory, ranges, placement,
-                  master_command)
+  CommandLine site_connector_command;  // For another host of its site; empty if that is not to start it.
+  // Processes of `ranges` that a smaller configuration has removed. Their ranks are not used again.
+  RangeSet removed_workers, removed_allocations;
+  METACOMM_FIELDS(site_connector_command, removed_workers, removed_allocations, name, site, host, is_remote,
+                  connector_command, working_directory, ranges, placement, master_command)
 };
 
 bool HasRole(const AgentPlan& agent, ProcessRole role);
+// Whether a smaller configuration has removed all of its processes.
+bool IsRemovedAgent(const AgentPlan& agent);
 
 struct LaunchRequest {
   Config config;

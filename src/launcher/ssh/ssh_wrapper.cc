@@ -54,6 +54,15 @@ CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, con
   return host.empty() ? command : MakeSshCommand(site, host, command);
 }
 
+CommandLine AppendHostArgument(CommandLine command, const std::string& argument) {
+  if (IsSshCommand(command)) {
+    command.back() += " " + FormatShellCommand({argument});
+  } else {
+    command.push_back(argument);
+  }
+  return command;
+}
+
 bool IsSshCommand(const CommandLine& command) { return std::ranges::count(command, kBatchOption) != 0; }
 
 std::string FormatShellCommand(const CommandLine& command) {

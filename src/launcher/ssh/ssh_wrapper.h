@@ -16,6 +16,8 @@ CommandLine MakeSshCommand(const SiteConfig& site, const std::string& host,
 CommandLine MakeSiteCommand(const SiteConfig& site, bool is_remote, const CommandLine& arguments);
 // Returns the command that runs `metacomm <arguments>` on `host`, which is empty for this host.
 CommandLine MakeHostCommand(const SiteConfig& site, const std::string& host, const CommandLine& arguments);
+// Adds an argument to a command from MakeHostCommand.
+CommandLine AppendHostArgument(CommandLine command, const std::string& argument);
 bool IsSshCommand(const CommandLine& command);
 // Quotes each word, so that sh, csh and fish read it alike.
 std::string FormatShellCommand(const CommandLine& command);

@@ -9,7 +9,7 @@
 
 #include "base/quantity.h"
 #include "ensemble/master/requested_steering.h"
-#include "launcher/agent/agent_protocol.h"
+#include "launcher/agent/agent_starter.h"
 #include "launcher/agent/restart_policy.h"
 #include "launcher/batch/allocation_release.h"
 #include "launcher/batch/site_demand.h"
@@ -39,6 +39,8 @@ constexpr Duration kStandbyRetryDelay = 2s;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
+// For the gateways to pass the end of the launch on to the sites whose agents are not connected.
+constexpr Duration kEndAnnouncementTime = 1s;
 
 // The supervisor's view of one agent.
 struct AgentLink {
@@ -94,6 +96,12 @@ class Supervisor {
     }
     for (const uint16_t port : plan_.reserved_ports) reservation_.ReservePort(port);
     loop_.StartPeriodicTimer(10ms, [this] { SuperviseJob(); });
+    loop_.StartPeriodicTimer(kSupervisorHeartbeatInterval, [this] {
+      for (AgentLink& link : links_) {
+        if (link.has_hello && link.stream->GetQueuedSize() == 0)
+          link.stream->Send(AgentMessageType::kHeartbeat, 0);
+      }
+    });
     loop_.StartPeriodicTimer(1s, [this] {
       if (IsAbandoned()) monitor_.EndJob({kExitInterrupted, "the launcher has died"});
       is_superseded_ = !monitor_.outcome() && HasBeenExtended();
@@ -181,6 +189,15 @@ class Supervisor {
   Directive GetDirective(TimePoint now) {
     Directive directive = monitor_.UpdateDirective(now);
     if (role_.IsStandby() && !has_lost_directory_) directive.outcome.reset();
+    if (directive.outcome && !termination_time_) {
+      const bool has_detached_site = std::ranges::any_of(links_, [&](const AgentLink& link) {
+        return link.access && !link.has_hello && HasRole(plan_.agents[link.index], ProcessRole::kGateway);
+      });
+      const bool lingers = has_detached_site && directive.mode == ProcessMode::kEnsemble;
+      termination_time_ = now + (lingers ? kEndAnnouncementTime : 0s);
+    }
+    if (now < termination_time_.value_or(now))
+      directive.stop_stage = std::min(directive.stop_stage, StopStage::kDraining);
     return directive;
   }
 
@@ -411,10 +428,11 @@ class Supervisor {
     if (link.is_retired)
       std::erase_if(request.plan.ranges,
                     [](const auto& range) { return range.role != ProcessRole::kGateway; });
-    // A replica's host may later supervise the gateways.
-    const bool is_service_host =
-        HasRole(agent, ProcessRole::kGateway) || HasRole(agent, ProcessRole::kReplica);
-    if (agent.is_remote) request.files = is_service_host ? gateway_files_ : rank_files_;
+    if (agent.is_remote) request.files = IsServiceAgent(agent) ? gateway_files_ : rank_files_;
+    request.agent_id = link.index + 1;
+    // The agents of a temporary job remove their directories, and so leave no record of its end.
+    if (HasRole(agent, ProcessRole::kGateway) && !agent.site_connector_command.empty() && !plan_.is_temporary)
+      request.site_agents = ListSiteAgents(plan_.agents, agent.site);
     request.lost_workers = std::move(lost_workers);
     link.stream->Send(AgentMessageType::kStart, request);
     if (link.access && !link.has_hello) link.access->RecordSuccess(GetMonotonicTime());
@@ -441,6 +459,7 @@ class Supervisor {
   JobMonitor monitor_;
   StatusWriter status_writer_;
   Directive directive_;
+  std::optional<TimePoint> termination_time_;  // The earliest.
   std::optional<TimePoint> stop_deadline_;
   EventLoop loop_;
   std::optional<SignalHandler> signals_;  // Unless this is a thread of an agent.

@@ -30,6 +30,8 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
       master_time_(GetMonotonicTime()),
       has_master_moved_(state_.master_index.value_or(kOriginHolder) != kOriginHolder) {
   if (IsOrigin()) return;
+  const auto own_agent = std::ranges::find(plan.agents, state_.agent_name, &AgentPlan::name);
+  const std::string own_site = own_agent != plan.agents.end() ? own_agent->site : "";
   for (AgentPlan& agent : plan.agents) {
     if (IsOwnAgent(agent)) {
       agent.connector_command = MakeLocalConnectorCommand(agent.name, GetAgentDirectory(directory_));
@@ -40,6 +42,8 @@ SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
       agent.connector_command = MakeLocalConnectorCommand(agent.name, GetAgentDirectory(directory_));
     } else if (HasRole(agent, ProcessRole::kMaster)) {
       agent.connector_command = plan.origin_connector_command;
+    } else if (agent.site == own_site && !agent.site_connector_command.empty()) {
+      agent.connector_command = agent.site_connector_command;
     }
   }
 }

@@ -449,6 +449,8 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   directive.launch_epoch = log_.launch_epoch;
   directive.has_classes = classes_.is_used();
   directive.changed_classes = classes_.SplitUnits(reclassified_units);
+  directive.startable_count = CountStartableUnits(index);
+  directive.is_draining = site.is_draining;
   directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
