@@ -188,7 +188,7 @@ def test_large_result_resumes_after_gateway_and_master_deaths(workspace, probe):
 def test_full_spool_applies_backpressure(workspace, probe):
     sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
     links = [{"sites": ["home", "away"], "emulate": LINK | {"bandwidth": "400Mbit/s", "delay": "5ms"}}]
-    configuration = workspace.write_configuration(sites, links, spool_size="4MiB")
+    configuration = workspace.write_configuration(sites, links, spool_size="4MiB", compression=False)
     job = workspace.start_job(probe, 1500, 5, 10_000, configuration=configuration)
     job.wait_for_saved_count(50)
     workspace.run_metacomm("testbed", "cut", job.output_directory, "away")

@@ -10,7 +10,7 @@
 namespace metacomm {
 namespace {
 
-constexpr uint32_t kSpoolFormatVersion = 2;
+constexpr uint32_t kSpoolFormatVersion = 3;
 constexpr std::string_view kExtension = ".spool";
 constexpr size_t kHeaderBodySize = sizeof(uint32_t) + sizeof(uint64_t);
 
@@ -38,7 +38,7 @@ void Spool::RecoverSegment(uint64_t number) {
   const auto file = file_system_.OpenFile(path, OpenMode::kWrite);
   const uint64_t size = file->GetSize();
   segments_[number].size = size;
-  bool has_header = false;
+  uint32_t version = 0;
   for (RecordScanner scanner(*file, 0, size); scanner.position() < size;) {
     const uint64_t offset = scanner.position();
     const auto record = scanner.ReadRecord();
@@ -48,12 +48,13 @@ void Spool::RecoverSegment(uint64_t number) {
                              scanner.position() - offset, path, offset));
     } else if (record->header.type == RecordType::kSpoolHeader && record->body.size() >= kHeaderBodySize) {
       ByteReader reader(record->body);
-      CheckFormatVersion(reader.ReadFixed<uint32_t>(), path, kSpoolFormatVersion);
+      version = reader.ReadFixed<uint32_t>();
+      CheckFormatVersion(version, path, kSpoolFormatVersion);
       CheckRunId(reader.ReadFixed<uint64_t>(), run_id_, path);
-      has_header = true;
-    } else if (record->header.type == RecordType::kSpoolEntry && has_header) {
+    } else if (record->header.type == RecordType::kSpoolEntry && version != 0) {
       // Without the header, the entry could be another run's.
       recovered_count_ = AddEntry(number, offset, record->body.size()) + 1;
+      if (version < 3) uncompressed_ids_.Insert(recovered_count_ - 1);
     }
   }
   file->Sync();

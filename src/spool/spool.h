@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/files/file_system.h"
+#include "base/range_set.h"
 
 namespace metacomm {
 
@@ -22,6 +23,9 @@ class Spool {
   // The constructor found the entries with ids below this, in append order. They may include released
   // entries.
   uint64_t recovered_count() const { return recovered_count_; }
+
+  // Whether an earlier release has written this recovered entry, which is then one uncompressed batch.
+  bool IsUncompressed(uint64_t id) const { return uncompressed_ids_.Contains(id); }
 
   // Returns the id of the new entry. Ids ascend.
   uint64_t Append(ByteView bytes);
@@ -58,6 +62,7 @@ class Spool {
   std::unique_ptr<File> lock_;
   std::map<uint64_t, Segment> segments_;
   std::map<uint64_t, Location> locations_;
+  RangeSet uncompressed_ids_;
   std::optional<uint64_t> active_segment_;
   uint64_t next_segment_number_ = 0;
   uint64_t next_id_ = 0, recovered_count_ = 0;

@@ -59,6 +59,13 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
           FormatSize(static_cast<double>(*site.store_capacity_bytes)),
           site.store_refused_field.empty() ? "" : ", and has no room for " + site.store_refused_field);
     }
+    if (!site.drain.empty()) notes += fmt::format("site {} is {}\n", site.name, site.drain);
+    if (site.reserve_seconds &&
+        (site.state == SiteState::kConnected || site.state == SiteState::kUnreachable)) {
+      const double silence = site.state == SiteState::kConnected ? 0 : site.last_contact_seconds;
+      notes += fmt::format("site {} has a reserve of {} without the master, limited by {}\n", site.name,
+                           FormatSeconds(std::max(*site.reserve_seconds - silence, 0.0)), site.reserve_limit);
+    }
     if (site.state == SiteState::kUnreachable && site.last_contact_at) {
       notes += fmt::format("site {} is shown as it last reported, at {} ({} ago)\n", site.name,
                            FormatUnixTime(*site.last_contact_at), FormatSeconds(site.last_contact_seconds));

@@ -36,6 +36,29 @@ std::string FormatDispatcherKey(size_t site_index, const std::pair<Incarnation, 
   return fmt::format("{}-{}-{}", site_index, key.first, key.second);
 }
 
+std::string DescribeDrain(const SiteRecord& site) {
+  if (!site.is_draining) return "";
+  if (site.is_abandoned) return "abandoned";
+  const bool is_empty = site.contact != SiteContact::kWaiting && site.directive.is_draining &&
+                        site.leases.units().empty() && site.load.running_count == 0 &&
+                        site.load.backlog_count == 0;
+  return is_empty ? "drained" : "draining";
+}
+
+// `status` has mean_unit_seconds and queued_count.
+void EstimateReserve(const SiteRecord& site, Duration autonomy, SiteStatus& status) {
+  status.reserve_seconds.reset();
+  status.reserve_limit.clear();
+  if (!site.is_remote || site.load.usable_count == 0 || status.mean_unit_seconds == 0) return;
+  const double seconds_per_unit = status.mean_unit_seconds / site.load.usable_count;
+  const double storable_count = static_cast<double>(site.load.free_spool_size) /
+                                std::max(static_cast<double>(site.directive.result_size), 1.0);
+  std::tie(status.reserve_seconds, status.reserve_limit) = std::min<std::pair<double, std::string>>(
+      {{static_cast<double>(status.queued_count) * seconds_per_unit, "inputs"},
+       {storable_count * seconds_per_unit, "space"},
+       {ToSeconds(autonomy), "site_autonomy"}});
+}
+
 }  // namespace
 
 MasterStatus::MasterStatus(const ProcessContext& context) : context_(context) {
@@ -75,6 +98,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
     status.store_refused_field = usage.refused_field;
   }
   status.startable_count = scheduler.CountStartableUnits(index);
+  status.drain = DescribeDrain(site);
   if (site.contact == SiteContact::kWaiting) {
     const bool is_lost = status.state == SiteState::kUnreachable ||
                          (status.last_contact_at && now - site.contact_time > kReconnectionTimeout);
@@ -99,6 +123,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
       load.shared_size - std::min(load.missing_shared_size, load.shared_size);
   status.mean_unit_seconds = ToSeconds(unit_time);
   status.predicted_unit_seconds = scheduler.PredictUnitSeconds(index);
+  EstimateReserve(site, job.site_autonomy, status);
   status.links.clear();
   for (const LinkReport& link : site.links) {
     if (link.peer >= job.sites.size()) continue;

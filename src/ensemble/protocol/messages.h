@@ -263,7 +263,11 @@ struct SiteLoad {
   bool has_unobserved_workers = false;
   SiteResources resources;
   uint64_t free_spool_size = 0;  // The sum of BacklogUpdate::free_size.
-  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count, backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size, input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check, has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning, has_unobserved_workers, resources, free_spool_size)
+  METACOMM_FIELDS(worker_count, usable_count, idle_count, running_count, leased_count, assigned_count,
+                  backlog_count, backlog_size, backlog_delay, result_rate, round_trip_time, received_size,
+                  input_capacity, shared_size, missing_shared_size, deaths, reissue_count, needs_health_check,
+                  has_canary, has_healthy_worker, has_side_effects, has_checkpoints, time_limit, warning,
+                  has_unobserved_workers, resources, free_spool_size)
 };
 
 // A worker that has been busy without progress for a report interval. It runs the first of `units`, if any.
@@ -385,10 +389,12 @@ struct SiteDirective {
   RangeSet unsaved_units;     // Those of finished_units that are withdrawn or have failed.
   uint64_t launch_epoch = 0;  // As in LogState.
   UnitClasses changed_classes;
-  bool has_classes = false;  // Any unit of the job has had one.
+  bool has_classes = false;      // Any unit of the job has had one.
   uint64_t startable_count = 0;  // By more workers of the site.
   bool is_draining = false;      // It implies is_paused.
-  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused, confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations, unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining)
+  METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
+                  confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
+                  unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining)
 };
 
 // The master does not know this session.

@@ -10,10 +10,14 @@ ResultOutbox::Entry ResultOutbox::MakeEntry(SharedBytes encoded, const ResultBat
 }
 
 uint64_t ResultOutbox::Insert(Entry entry) {
+  Restore(next_batch_id_, std::move(entry));
+  return next_batch_id_++;
+}
+
+void ResultOutbox::Restore(uint64_t batch_id, Entry entry) {
   total_size_ += entry.size;
   memory_size_ += entry.encoded.size();
-  entries_.emplace_hint(entries_.end(), next_batch_id_, std::move(entry));
-  return next_batch_id_++;
+  entries_.emplace_hint(entries_.end(), batch_id, std::move(entry));
 }
 
 std::optional<ResultOutbox::Entry> ResultOutbox::Remove(uint64_t batch_id) {
@@ -46,6 +50,7 @@ void ResultOutbox::SendBatches(const TypeRegistry& types, const SendFunction& se
   uint32_t required_credit = credit_reserve_;
   for (auto next = entries_.lower_bound(next_batch_to_send_); next != entries_.end(); ++next) {
     const auto& [batch_id, entry] = *next;
+    if (batch_id >= send_limit_) break;
     if (entry.size > credit_) {
       required_credit = std::max(required_credit, entry.size);
       break;

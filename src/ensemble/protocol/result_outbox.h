@@ -35,6 +35,10 @@ class ResultOutbox {
   // Returns the batch id.
   uint64_t Insert(Entry entry);
   std::optional<Entry> Remove(uint64_t batch_id);
+  // Inserts a removed batch again.
+  void Restore(uint64_t batch_id, Entry entry);
+  // No batch from `batch_id` on is sent.
+  void SetSendLimit(uint64_t batch_id) { send_limit_ = batch_id; }
   // Drops or restores the bytes of a batch that is in the spool.
   void SetEncoded(uint64_t batch_id, SharedBytes encoded);
 
@@ -47,6 +51,7 @@ class ResultOutbox {
 
   const std::map<uint64_t, Entry>& entries() const { return entries_; }
   uint64_t next_batch_to_send() const { return next_batch_to_send_; }
+  uint64_t send_limit() const { return send_limit_; }
   uint64_t total_size() const { return total_size_; }
   uint64_t memory_size() const { return memory_size_; }
 
@@ -55,6 +60,7 @@ class ResultOutbox {
   std::map<uint64_t, Entry> entries_;
   uint64_t next_batch_id_ = 0;
   uint64_t next_batch_to_send_ = 0;
+  uint64_t send_limit_ = UINT64_MAX;
   uint64_t total_size_ = 0;
   uint64_t memory_size_ = 0;
   uint64_t credit_ = 0;

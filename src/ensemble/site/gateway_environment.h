@@ -14,6 +14,30 @@ struct PersistentGatewayState {
   METACOMM_FIELDS(commit_point, types)
 };
 
+// What a gateway must know about a batch without reading it.
+struct BatchSummary {
+  uint32_t size = 0;
+  uint64_t type_id = 0, generation = 0;
+  RangeSet units;  // As in ResultOutbox::Entry.
+  SiteIndex site = 0;
+  bool is_fragment = false;
+  METACOMM_FIELDS(size, type_id, generation, units, site, is_fragment)
+
+  // Throws kProtocol for a malformed batch.
+  static BatchSummary Of(const SharedBytes& encoded) {
+    const ResultBatch batch = ParseResultBatch(encoded);
+    ResultOutbox::Entry entry = ResultOutbox::MakeEntry(encoded, batch);
+    return {entry.size,       entry.type_id,
+            entry.generation, std::move(entry.units),
+            batch.site,       batch.fragment.has_value()};
+  }
+};
+
+struct SpoolUsage {
+  double compression_ratio = 1;         // Of its present or latest contents.
+  uint64_t free_size = UINT64_MAX / 2;  // The further bytes of its disk that it may use.
+};
+
 class DispatcherEnvironment {
  public:
   virtual ~DispatcherEnvironment() = default;
@@ -38,6 +62,8 @@ class GatewayEnvironment : public DispatcherEnvironment, public InputEnvironment
   virtual void WriteSpool(std::vector<std::pair<uint64_t, SharedBytes>> batches) = 0;
   // Ends in ResultRelay::HandleSpoolRead.
   virtual void ReadSpool(uint64_t batch_id) = 0;
+  // Ends in ResultRelay::HandleSpoolSummaries.
+  virtual void ReadSpoolSummaries(const RangeSet& /*batch_ids*/) {}
   // Ids that are not in the spool are ignored.
   virtual void ReleaseSpool(const RangeSet& batch_ids) = 0;
   // These units have a durable outcome.

@@ -25,8 +25,7 @@ GatewayStorage::GatewayStorage(FileSystem& file_system, const std::string& direc
       state_path_(directory + "/state"),
       commit_path_(directory + "/commit"),
       run_id_(run_id),
-      has_run_before_(!file_system.ListDirectory(directory + "/spool").empty()),
-      spool_(file_system, directory + "/spool", run_id) {}
+      has_run_before_(!file_system.ListDirectory(directory + "/spool").empty()) {}
 
 PersistentGatewayState GatewayStorage::ReadState() {
   PersistentGatewayState state = ReadStateFile();
@@ -77,46 +76,6 @@ void GatewayStorage::WriteState(const PersistentGatewayState& state) {
   writer.WriteRaw(body);
   is_state_stale_ =
       !TryStorageOperation([&] { ReplaceFile(state_path_, AsText(writer.bytes()), {}, file_system_); });
-}
-
-void GatewayStorage::RecoverBatches(ResultRelay& relay) {
-  for (uint64_t id = 0; id < spool_.recovered_count(); ++id) {
-    if (!TryStorageOperation([&] { entry_ids_[relay.RecoverBatch(spool_.Read(id))] = id; }))
-      TryStorageOperation([&] { spool_.ReleaseEntry(id); });
-  }
-}
-
-bool GatewayStorage::WriteBatches(const std::vector<std::pair<uint64_t, SharedBytes>>& batches) {
-  // A batch is of no use after a restart without its type, which is in the state file.
-  if (is_state_stale_) return false;
-  RangeSet appended;
-  const bool is_durable = TryStorageOperation([&] {
-    for (const auto& [batch_id, encoded] : batches) {
-      if (entry_ids_.contains(batch_id)) continue;
-      const uint64_t entry_id = spool_.Append(encoded);
-      entry_ids_[batch_id] = entry_id;
-      appended.Insert(batch_id);
-    }
-    spool_.Sync();
-  });
-  if (!is_durable) ReleaseBatches(appended);
-  return is_durable;
-}
-
-SharedBytes GatewayStorage::ReadBatch(uint64_t batch_id) {
-  SharedBytes encoded;
-  const auto entry = entry_ids_.find(batch_id);
-  if (entry != entry_ids_.end()) TryStorageOperation([&] { encoded = spool_.Read(entry->second); });
-  return encoded;
-}
-
-void GatewayStorage::ReleaseBatches(const RangeSet& batch_ids) {
-  for (const auto& [begin, end] : batch_ids.ranges()) {
-    for (auto entry = entry_ids_.lower_bound(begin); entry != entry_ids_.end() && entry->first < end;
-         entry = entry_ids_.erase(entry)) {
-      TryStorageOperation([&] { spool_.ReleaseEntry(entry->second); });
-    }
-  }
 }
 
 }  // namespace metacomm

@@ -1,29 +1,24 @@
 #pragma once
 
-#include "ensemble/site/result_relay.h"
-#include "spool/spool.h"
+#include "ensemble/site/gateway_environment.h"
 
 namespace metacomm {
 
-// A gateway's data directory: the spool, addressed by batch id, and the state file. Calls block.
+// The state files in a gateway's data directory. Calls block.
 class GatewayStorage {
  public:
+  // It must precede the spool, whose lock file shows that the gateway has run before.
   GatewayStorage(FileSystem& file_system, const std::string& directory, uint64_t run_id);
 
   // Returns the stored state, or an empty one if the file is missing or damaged.
   PersistentGatewayState ReadState();
-  // Adds the spool's entries to `relay`.
-  void RecoverBatches(ResultRelay& relay);
 
   // These log a failure instead of throwing: a gateway works without its disk, within its memory.
   void WriteState(const PersistentGatewayState& state);
   // Durable and cheaper than WriteState. ReadState returns the later of the two points.
   void WriteCommitPoint(const CommitPoint& point);
-  // Returns whether all of `batches` are durable.
-  bool WriteBatches(const std::vector<std::pair<uint64_t, SharedBytes>>& batches);
-  // Returns no bytes if the entry is damaged.
-  SharedBytes ReadBatch(uint64_t batch_id);
-  void ReleaseBatches(const RangeSet& batch_ids);
+  // Whether the latest WriteState has failed. A batch is of no use after a restart without its type.
+  bool is_state_stale() const { return is_state_stale_; }
 
  private:
   PersistentGatewayState ReadStateFile();
@@ -32,8 +27,6 @@ class GatewayStorage {
   const std::string state_path_, commit_path_;
   const uint64_t run_id_;
   const bool has_run_before_;
-  Spool spool_;
-  std::map<uint64_t, uint64_t> entry_ids_;  // By batch id.
   bool is_state_stale_ = false;
   bool has_commit_file_ = false;
 };

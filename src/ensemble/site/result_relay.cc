@@ -9,8 +9,9 @@ namespace {
 
 // Batches in memory and credit held by workers. Together with leases, a gateway stays under 512 MB.
 constexpr uint64_t kMemoryBudget = uint64_t{128} << 20;
-// Bounds the memory for bookkeeping of spooled batches, about 300 bytes each.
-constexpr size_t kMaxBatchCount = 500'000;
+// With this many batches in memory, the gateways of other sites get no credit, and spool theirs themselves.
+constexpr size_t kMaxForwardedBatchCount = 500'000;
+constexpr uint64_t kPageInCount = 4096;
 // Shared among the workers in addition to what they ask for, so that most batches need no request.
 constexpr uint64_t kAdvanceCreditBudget = uint64_t{48} << 20;
 constexpr uint64_t kMaxAdvanceCredit = uint64_t{4} << 20;
@@ -36,17 +37,80 @@ constexpr uint64_t kMaxDelayedSize = 16 << 10;
 }  // namespace
 
 ResultRelay::ResultRelay(const ProcessContext& context, GatewayEnvironment& environment,
-                         PersistentGatewayState state)
+                         PersistentGatewayState state, size_t indexed_batch_count)
     : site_(context.site),
       spool_size_limit_(context.job.spool_size_limit),
+      indexed_batch_count_(indexed_batch_count),
       environment_(environment),
       state_(std::move(state)),
       outbox_(kCreditReserve) {}
 
-uint64_t ResultRelay::RecoverBatch(const SharedBytes& encoded) {
-  const uint64_t batch_id = InsertBatch(encoded, {.is_spooled = true});
-  outbox_.SetEncoded(batch_id, {});
+uint64_t ResultRelay::RecoverBatch(BatchSummary summary) {
+  const uint64_t batch_id = InsertBatch({}, std::move(summary), {.is_spooled = true});
+  PageOutIfDue(batch_id);
   return batch_id;
+}
+
+void ResultRelay::PageOutIfDue(uint64_t batch_id) {
+  const auto held = held_batches_.find(batch_id);
+  if (held_batches_.size() <= indexed_batch_count_ || !held->second.is_local ||
+      batch_id < std::max(outbox_.next_batch_to_send(), next_batch_to_read_))
+    return;
+  const ResultOutbox::Entry entry = outbox_.Remove(batch_id).value();
+  // Its sender is forgotten, and so gets no later acknowledgement.
+  if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(held->second, entry.size)) {
+    acknowledgement->finished_batches.Insert(held->second.sender_batch_id);
+    acknowledgement->incomplete_batches.Insert(held->second.sender_batch_id);
+  }
+  held_batches_.erase(held);
+  paged_.batch_ids.Insert(batch_id);
+  paged_.units.Insert(entry.units);
+  paged_.type_ids.insert(entry.type_id);
+  paged_.size += entry.size;
+  outbox_.SetSendLimit(paged_.batch_ids.front());
+}
+
+void ResultRelay::PageInIfDue() {
+  if (paged_.batch_ids.empty() || paged_.is_reading) return;
+  const auto next = held_batches_.lower_bound(outbox_.next_batch_to_send());
+  if (next != held_batches_.end() && next->first + kPageInCount < paged_.batch_ids.front()) return;
+  paged_.is_reading = true;
+  environment_.ReadSpoolSummaries(RangeSet(paged_.batch_ids).TakeFirst(kPageInCount));
+}
+
+void ResultRelay::HandleSpoolSummaries(const RangeSet& batch_ids,
+                                       const std::map<uint64_t, BatchSummary>& summaries) {
+  RangeSet damaged_ids = batch_ids;
+  for (const auto& [batch_id, summary] : summaries) {
+    outbox_.Restore(batch_id, {{}, summary.size, summary.type_id, summary.units, summary.generation});
+    held_batches_.emplace(
+        batch_id, HeldBatch{.is_local = true, .is_spooled = true, .is_fragment = summary.is_fragment});
+    paged_.units.Erase(summary.units);
+    paged_.size -= summary.size;
+    damaged_ids.Erase(batch_id);
+  }
+  batches_to_release_.Insert(damaged_ids);
+  paged_.batch_ids.Erase(batch_ids);
+  paged_.is_reading = false;
+  outbox_.SetSendLimit(paged_.batch_ids.empty() ? UINT64_MAX : paged_.batch_ids.front());
+  if (!paged_.batch_ids.empty()) return;
+  // What is left belongs to damaged batches.
+  backlog_update_.removed_units.Insert(paged_.units);
+  backlog_size_ -= paged_.size;
+  is_backlog_changed_ = true;
+  paged_ = {};
+}
+
+uint64_t ResultRelay::GetFreeSize() const {
+  const double limit = static_cast<double>(spool_size_limit_) * spool_usage_.compression_ratio;
+  return static_cast<uint64_t>(
+      std::clamp(limit - static_cast<double>(outbox_.total_size() + paged_.size), 0.0, 1e17));
+}
+
+uint64_t ResultRelay::EstimateFreeSpoolSize() const {
+  return static_cast<uint64_t>(
+      std::min(static_cast<double>(GetFreeSize()),
+               static_cast<double>(spool_usage_.free_size) * spool_usage_.compression_ratio));
 }
 
 ResultRelay::Sender& ResultRelay::GetSender(const Peer& peer) {
@@ -64,7 +128,8 @@ bool ResultRelay::HandleSenderMessage(const Peer& peer, const Message& message, 
     sender.credit -= used_credit;
     worker_credit_ -= used_credit;
     const bool is_first_delayed = delayed_size_ == 0;
-    const uint64_t batch_id = InsertBatch(results->tail, {peer, sender.id, results->batch_id, now});
+    const uint64_t batch_id = InsertBatch(results->tail, BatchSummary::Of(results->tail),
+                                          {peer, sender.id, results->batch_id, now});
     if (is_first_delayed) first_delayed_batch_id_ = batch_id;
   } else if (const auto* request = std::get_if<CreditRequest>(&message)) {
     // Credit that the worker could not use is replaced by the new grant.
@@ -95,11 +160,11 @@ void ResultRelay::RemoveSender(const Peer& peer) {
   workers_to_acknowledge_.erase(peer);
 }
 
-uint64_t ResultRelay::InsertBatch(const SharedBytes& encoded, HeldBatch held) {
-  const ResultBatch batch = ParseResultBatch(encoded);
-  ResultOutbox::Entry entry = ResultOutbox::MakeEntry(encoded, batch);
-  held.is_local = batch.site == site_;
-  held.is_fragment = batch.fragment.has_value();
+uint64_t ResultRelay::InsertBatch(SharedBytes encoded, BatchSummary summary, HeldBatch held) {
+  ResultOutbox::Entry entry{std::move(encoded), summary.size, summary.type_id, std::move(summary.units),
+                            summary.generation};
+  held.is_local = summary.site == site_;
+  held.is_fragment = summary.is_fragment;
   if (held.is_local) {
     backlog_update_.added_units.Insert(entry.units);
     backlog_update_.removed_units.Erase(entry.units);
@@ -237,7 +302,7 @@ void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
   batch_ids.ForEach([&](uint64_t batch_id) {
     const auto entry = held_batches_.find(batch_id);
     if (entry == held_batches_.end()) {
-      batches_to_release_.Insert(batch_id);
+      if (!paged_.batch_ids.Contains(batch_id)) batches_to_release_.Insert(batch_id);
       return;
     }
     HeldBatch& held = entry->second;
@@ -248,6 +313,7 @@ void ResultRelay::HandleSpoolWritten(const RangeSet& batch_ids) {
     if (BatchAcknowledgement* acknowledgement = FindAcknowledgement(held, kPromptAcknowledgementSize)) {
       acknowledgement->spooled_batches.Insert(held.sender_batch_id);
     }
+    PageOutIfDue(batch_id);
   });
 }
 
@@ -273,7 +339,8 @@ void ResultRelay::ReadAhead() {
   constexpr size_t kReadAheadCount = 1024;
   if (next == entries.end() || next_batch_to_read_ > next->first + kReadAheadCount / 2) return;
   uint64_t size = 0;
-  for (size_t count = 0; next != entries.end() && size < kReadAheadSize && count < kReadAheadCount;
+  for (size_t count = 0; next != entries.end() && next->first < outbox_.send_limit() &&
+                         size < kReadAheadSize && count < kReadAheadCount;
        ++next, ++count) {
     size += next->second.size;
     if (next->first < next_batch_to_read_) continue;
@@ -291,9 +358,10 @@ uint32_t ResultRelay::ChooseGatewayCredit() const {
 
 void ResultRelay::GrantCredit() {
   // With an empty outbox a grant is always possible, so unused credit cannot block the site.
-  while (!credit_requests_.empty() &&
-         (outbox_.memory_size() + worker_credit_ < kMemoryBudget || outbox_.entries().empty()) &&
-         outbox_.total_size() < spool_size_limit_ && held_batches_.size() < kMaxBatchCount) {
+  for (size_t count = credit_requests_.size();
+       count > 0 && (outbox_.memory_size() + worker_credit_ < kMemoryBudget || outbox_.entries().empty()) &&
+       GetFreeSize() > 0;
+       --count) {
     auto [peer, size] = credit_requests_.front();
     credit_requests_.pop_front();
     const auto sender = senders_.find(peer);
@@ -304,6 +372,9 @@ void ResultRelay::GrantCredit() {
         size += std::min(kMaxAdvanceCredit, advance_budget / (senders_.size() + 64));
       sender->second.credit += size;
       worker_credit_ += size;
+    } else if (held_batches_.size() >= kMaxForwardedBatchCount) {
+      credit_requests_.emplace_back(peer, size);
+      continue;
     } else {
       size = ChooseGatewayCredit();
     }
@@ -333,6 +404,7 @@ void ResultRelay::SendBatches() {
     environment_.Send(*receiver_, is_request ? TrafficClass::kControl : TrafficClass::kBulk, message);
     return environment_.CanSendBulk(*receiver_);
   });
+  PageInIfDue();
   ReadAhead();
 }
 
@@ -353,7 +425,7 @@ void ResultRelay::Flush(bool may_delay, TimePoint now) {
 // Keeps the types that a held batch has, or that a sender will not define again.
 void ResultRelay::PruneTypes() {
   if (state_.types.size() < 2 * std::max(pruned_type_count_, kMaxDefinedTypeCount)) return;
-  std::set<uint64_t> type_ids;
+  std::set<uint64_t> type_ids = paged_.type_ids;
   for (const auto& [batch_id, entry] : outbox_.entries()) type_ids.insert(entry.type_id);
   for (const auto& [peer, sender] : senders_) type_ids.insert(sender.type_ids.begin(), sender.type_ids.end());
   std::erase_if(state_.types, [&](const auto& type) { return !type_ids.contains(type.first); });
@@ -381,11 +453,15 @@ void ResultRelay::Tick(TimePoint now) {
 std::optional<BacklogUpdate> ResultRelay::TakeBacklogUpdate() {
   if (!std::exchange(is_backlog_changed_, false)) return std::nullopt;
   backlog_update_.backlog_size = backlog_size_ - std::min(backlog_size_, delayed_size_);
+  backlog_update_.free_size = EstimateFreeSpoolSize();
   return std::exchange(backlog_update_, {});
 }
 
 BacklogUpdate ResultRelay::GetBacklogSnapshot() const {
-  BacklogUpdate snapshot{.is_snapshot = true, .backlog_size = backlog_size_};
+  BacklogUpdate snapshot{.is_snapshot = true,
+                         .added_units = paged_.units,
+                         .backlog_size = backlog_size_,
+                         .free_size = EstimateFreeSpoolSize()};
   for (const auto& [batch_id, entry] : outbox_.entries()) {
     if (held_batches_.at(batch_id).is_local) snapshot.added_units.Insert(entry.units);
   }

@@ -11,10 +11,16 @@ namespace metacomm {
 // gateways; forwards them; spools those that stay unacknowledged; and passes acknowledgements back.
 class ResultRelay {
  public:
-  ResultRelay(const ProcessContext& context, GatewayEnvironment& environment, PersistentGatewayState state);
+  // Each takes about 300 bytes.
+  static constexpr size_t kDefaultIndexedBatchCount = 100'000;
 
-  // Adds a batch that an earlier incarnation spooled, and returns its batch id.
-  uint64_t RecoverBatch(const SharedBytes& encoded);
+  // Beyond `indexed_batch_count`, it *pages out* the site's spooled batches: it keeps only their ids and
+  // units in memory, until they are next to be sent.
+  ResultRelay(const ProcessContext& context, GatewayEnvironment& environment, PersistentGatewayState state,
+              size_t indexed_batch_count = kDefaultIndexedBatchCount);
+
+  // Adds a batch that an earlier incarnation spooled, and returns its batch id. The ids are consecutive.
+  uint64_t RecoverBatch(BatchSummary summary);
 
   // Handles TypeDefinition, Results, CreditRequest and CommitCheck. Returns false for another message.
   bool HandleSenderMessage(const Peer& sender, const Message& message, TimePoint now);
@@ -31,7 +37,8 @@ class ResultRelay {
   void RecordFinishedUnits(const RangeSet& units, uint64_t generation);
 
   bool HasUnsentBatches() const {
-    return held_batches_.lower_bound(outbox_.next_batch_to_send()) != held_batches_.end();
+    return held_batches_.lower_bound(outbox_.next_batch_to_send()) != held_batches_.end() ||
+           !paged_.batch_ids.empty();
   }
 
   void HandleSpoolWritten(const RangeSet& batch_ids);
@@ -39,6 +46,9 @@ class ResultRelay {
   void HandleSpoolWriteFailed(const RangeSet& batch_ids, TimePoint now);
   // `encoded` is empty if the spool's copy is damaged; the results are then computed again.
   void HandleSpoolRead(uint64_t batch_id, SharedBytes encoded);
+  // `summaries` lacks those of `batch_ids` that are damaged, whose results are then computed again.
+  void HandleSpoolSummaries(const RangeSet& batch_ids, const std::map<uint64_t, BatchSummary>& summaries);
+  void SetSpoolUsage(const SpoolUsage& usage) { spool_usage_ = usage; }
   // Spools the batches that arrived before `time`.
   void SpoolBatchesBefore(TimePoint time);
 
@@ -70,9 +80,21 @@ class ResultRelay {
     bool is_spooled = false;
     bool is_fragment = false;
   };
+  struct PagedBatches {
+    RangeSet batch_ids, units;
+    std::set<uint64_t> type_ids;
+    uint64_t size = 0;
+    bool is_reading = false;
+  };
 
   Sender& GetSender(const Peer& peer);
-  uint64_t InsertBatch(const SharedBytes& encoded, HeldBatch held);
+  uint64_t InsertBatch(SharedBytes encoded, BatchSummary summary, HeldBatch held);
+  // `batch_id` has just been spooled.
+  void PageOutIfDue(uint64_t batch_id);
+  void PageInIfDue();
+  // Returns the further bytes of results that spool_size allows.
+  uint64_t GetFreeSize() const;
+  uint64_t EstimateFreeSpoolSize() const;
   void RemoveBatch(uint64_t batch_id, bool is_complete);
   void DiscardDuplicates(TimePoint now);
   BatchAcknowledgement* FindAcknowledgement(const HeldBatch& held, uint32_t size);
@@ -87,6 +109,7 @@ class ResultRelay {
 
   const SiteIndex site_;
   const uint64_t spool_size_limit_;
+  const size_t indexed_batch_count_;
   GatewayEnvironment& environment_;
   PersistentGatewayState state_;
   size_t pruned_type_count_ = 0;
@@ -104,6 +127,8 @@ class ResultRelay {
   std::optional<Peer> receiver_;
   ResultOutbox outbox_;
   std::map<uint64_t, HeldBatch> held_batches_;
+  PagedBatches paged_;
+  SpoolUsage spool_usage_;
   uint64_t next_batch_to_spool_ = 0;
   TimePoint next_spool_time_;
   uint64_t next_batch_to_read_ = 0;

@@ -11,8 +11,8 @@ class ResultRelayTest : public testing::Test, private GatewayEnvironment {
 
   void AddResults(RangeSet units, uint64_t generation = 0, std::optional<Fragment> fragment = {}) {
     const SharedBytes payload = SharedBytes::Copy(Bytes(units.size()));
-    relay_.RecoverBatch(batches_.emplace_back(EncodeResultBatch(
-        {.units = std::move(units), .fragment = fragment, .payload = payload, .generation = generation})));
+    relay_.RecoverBatch(BatchSummary::Of(batches_.emplace_back(EncodeResultBatch(
+        {.units = std::move(units), .fragment = fragment, .payload = payload, .generation = generation}))));
   }
 
   // Returns the first unit of each batch that the relay sends once it has a receiver.

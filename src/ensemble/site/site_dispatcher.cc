@@ -745,6 +745,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
            .warning = failures_.GetWarning(now),
            .has_unobserved_workers = has_unobserved_workers_,
            .resources = std::move(load_.resources)};
+  load_.free_spool_size = state_.GetFreeSpoolSize();
   pool_.CountWorkers(load_);
   if (state_.has_classes()) {
     load_.resources = packer_.DescribeResources();

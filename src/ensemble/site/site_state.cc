@@ -167,10 +167,23 @@ void SiteState::ApplyMirror(const LeaseMirror& mirror) {
 
 void SiteState::ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update) {
   Backlog& backlog = backlogs_[gateway_index];
-  if (update.is_snapshot) backlog.units = {};
+  RangeSet removed_units = update.is_snapshot ? std::exchange(backlog.units, {}) : RangeSet();
+  removed_units.Insert(update.removed_units);
   backlog.units.Insert(update.added_units);
   backlog.units.Erase(update.removed_units);
   backlog.size = update.backlog_size;
+  backlog.free_size = update.free_size;
+  held_units_.Insert(update.added_units);
+  UpdateHeldUnits(std::move(removed_units));
+}
+
+void SiteState::ForgetBacklog(uint16_t gateway_index) {
+  if (auto node = backlogs_.extract(gateway_index)) UpdateHeldUnits(std::move(node.mapped().units));
+}
+
+void SiteState::UpdateHeldUnits(RangeSet units) {
+  for (const auto& [index, backlog] : backlogs_) units.Erase(backlog.units);
+  held_units_.Erase(units);
 }
 
 void SiteState::Prune() {
@@ -182,14 +195,14 @@ void SiteState::Prune() {
 }
 
 RangeSet SiteState::SubtractHeld(RangeSet units) const {
-  for (const auto& [index, backlog] : backlogs_) units.Erase(backlog.units);
+  units.Erase(held_units_);
   return units;
 }
 
-RangeSet SiteState::GetHeldUnits() const {
-  RangeSet units;
-  for (const auto& [index, backlog] : backlogs_) units.Insert(backlog.units);
-  return units;
+uint64_t SiteState::GetFreeSpoolSize() const {
+  uint64_t size = 0;
+  for (const auto& [index, backlog] : backlogs_) size += backlog.free_size;
+  return size;
 }
 
 uint64_t SiteState::GetBacklogSize() const {

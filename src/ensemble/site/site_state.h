@@ -54,7 +54,7 @@ class SiteState {
   // ---- On every gateway. ----
   void ApplyMirror(const LeaseMirror& mirror);
   void ApplyBacklogUpdate(uint16_t gateway_index, const BacklogUpdate& update);
-  void ForgetBacklog(uint16_t gateway_index) { backlogs_.erase(gateway_index); }
+  void ForgetBacklog(uint16_t gateway_index);
   // Frees the inputs and attempt records of units that are no longer leased.
   void Prune();
 
@@ -64,7 +64,8 @@ class SiteState {
   RangeSet SelectUnfinished(const RangeSet& units) const {
     return SubtractHeld(units.Intersect(leases_.units()));
   }
-  RangeSet GetHeldUnits() const;
+  const RangeSet& GetHeldUnits() const { return held_units_; }
+  uint64_t GetFreeSpoolSize() const;
   uint64_t GetBacklogSize() const;
   uint64_t GetBacklogCount() const;
   // The leased units that no worker has started.
@@ -101,10 +102,12 @@ class SiteState {
  private:
   struct Backlog {
     RangeSet units;
-    uint64_t size = 0;
+    uint64_t size = 0, free_size = 0;
   };
 
   void DescribeLeases(const RangeSet& units, LeaseMirror& mirror) const;
+  // Erases those of `units` from held_units_ that no gateway has.
+  void UpdateHeldUnits(RangeSet units);
   void AddEndedWorker(const ProcessId& worker);
 
   EnsembleDescription ensemble_;
@@ -122,6 +125,8 @@ class SiteState {
   std::deque<ProcessId> ended_workers_;  // The latest ones.
   LeaseMirror pending_mirror_;
   std::map<uint16_t, Backlog> backlogs_;
+  // Their union. It has few ranges, whereas the gateways take the results of neighbouring units in turns.
+  RangeSet held_units_;
 };
 
 }  // namespace metacomm

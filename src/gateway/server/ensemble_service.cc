@@ -10,6 +10,7 @@
 #include "gateway/server/bandwidth_probe.h"
 #include "gateway/server/link_totals.h"
 #include "gateway/server/store_service.h"
+#include "gateway/server/result_spool.h"
 #include "liveness/running_clock.h"
 #include "transport/timer.h"
 #include "wire/process_record.h"
@@ -37,6 +38,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         file_system_(disk.file_system),
         checkpoints_(disk.checkpoints),
         storage_(disk.file_system, context.data_directory, context.run.id),
+        spool_(disk.file_system, context.data_directory + "/spool", context.run.id, context.job.compression),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
         streams_(scheduler, context, router,
                  {.deliver =
@@ -48,7 +50,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                   .on_results_compressed = std::bind_front(&LinkTotals::RecordCompression, &link_totals_)}),
         submit_storage_task_(std::move(disk.submit_task)) {
     if (disk.has_store) store_.emplace(scheduler, context, static_cast<GatewayEnvironment&>(*this));
-    storage_.RecoverBatches(node_.relay());
+    spool_.RecoverBatches(node_.relay());
+    node_.relay().SetSpoolUsage(spool_.MeasureUsage());
     node_.RecoverWork(file_system_);
     rank_server.SetCallbacks({
         .on_connected =
@@ -200,7 +203,16 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   }
 
   void WriteState(const PersistentGatewayState& state) override {
-    submit_storage_task_([this, state] { storage_.WriteState(state); });
+    submit_storage_task_([this, state] {
+      storage_.WriteState(state);
+      spool_.SetTypes(state.types);
+      ReportSpoolUsage();
+    });
+  }
+
+  // From a storage task.
+  void ReportSpoolUsage() {
+    scheduler_.Post([this, usage = spool_.MeasureUsage()] { node_.relay().SetSpoolUsage(usage); });
   }
 
   // Without replicas, only this point shows that the master's disk has lost results.
@@ -223,7 +235,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     submit_storage_task_([this, batches = std::move(batches)] {
       RangeSet batch_ids;
       for (const auto& [batch_id, encoded] : batches) batch_ids.Insert(batch_id);
-      scheduler_.Post([this, batch_ids, is_durable = storage_.WriteBatches(batches)] {
+      const bool is_durable = !storage_.is_state_stale() && spool_.WriteBatches(batches);
+      ReportSpoolUsage();
+      scheduler_.Post([this, batch_ids, is_durable] {
         const TimePoint now = BeginEvent();
         if (is_durable) {
           node_.relay().HandleSpoolWritten(batch_ids);
@@ -236,15 +250,24 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   void ReadSpool(uint64_t batch_id) override {
     submit_storage_task_([this, batch_id] {
-      scheduler_.Post([this, batch_id, encoded = storage_.ReadBatch(batch_id)] {
+      scheduler_.Post([this, batch_id, encoded = spool_.ReadBatch(batch_id)] {
         BeginEvent();
         node_.relay().HandleSpoolRead(batch_id, encoded);
       });
     });
   }
 
+  void ReadSpoolSummaries(const RangeSet& batch_ids) override {
+    submit_storage_task_([this, batch_ids] {
+      scheduler_.Post([this, batch_ids, summaries = spool_.ReadSummaries(batch_ids)] {
+        BeginEvent();
+        node_.relay().HandleSpoolSummaries(batch_ids, summaries);
+      });
+    });
+  }
+
   void ReleaseSpool(const RangeSet& batch_ids) override {
-    submit_storage_task_([this, batch_ids] { storage_.ReleaseBatches(batch_ids); });
+    submit_storage_task_([this, batch_ids] { spool_.ReleaseBatches(batch_ids); });
   }
 
   EventScheduler& scheduler_;
@@ -257,7 +280,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   BandwidthProbe bandwidth_probe_;
   FileSystem& file_system_;
   CheckpointServer* const checkpoints_;
-  GatewayStorage storage_;  // After construction, used only by storage tasks.
+  // After construction, only storage tasks use these two.
+  GatewayStorage storage_;
+  ResultSpool spool_;
   GatewayNode node_;
   std::optional<CommitPoint> stored_commit_point_;
   bool is_storing_commit_point_ = false;

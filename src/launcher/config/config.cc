@@ -23,6 +23,7 @@ constexpr uint32_t kMaximumWorkerCount =
     200'000;  // Per site; all sites stay below the ranks of late workers.
 constexpr uint32_t kMaximumGatewayCount = 16;
 constexpr uint32_t kMaximumSpareGatewayCount = 3;
+constexpr uint64_t kUnlimitedSpoolSize = uint64_t{1} << 52;  // The free space of each disk still applies.
 constexpr uint16_t kDefaultFirstPort = 7400;
 static_assert(kMaximumGatewayCount + kMaximumSpareGatewayCount <= kSitePortOffset - kLinkPortOffset);
 
@@ -347,7 +348,7 @@ JobDescription ParseSettings(const ConfigTable& root) {
   job.checkpoint_interval = ParseBoundedDuration(root, "checkpoint_interval", job.checkpoint_interval, 10ms);
   job.live_variables = root.GetStrings("live_variables");
   job.max_attempts = root.GetInteger("max_attempts", job.max_attempts, 1, 1'000'000);
-  job.spool_size_limit = root.GetParsed("spool_size", job.spool_size_limit, ParseSize);
+  job.spool_size_limit = root.GetParsed("spool_size", kUnlimitedSpoolSize, ParseSize);
   if (job.spool_size_limit < 1'000'000) root.RejectKey("spool_size", "must be at least 1MB");
   job.compression = root.GetBoolean("compression", job.compression);
   job.mpi_reissue = ParseMpiReissueTable(root);

@@ -20,7 +20,7 @@ master_site = "local"
 #checkpoint_interval = "2m" # how often a member's checkpoint leaves its host
 #max_attempts = 3          # failed executions after which a unit is recorded as failed
 #log_replicas = 2          # 0 or 2; default: 2 if the master's site lists enough hosts
-#spool_size = "16GiB"      # disk space of each gateway for unacknowledged results
+#spool_size = "16GiB"      # limits each gateway's disk space for unacknowledged results
 
 [[site]]
 name = "local"

@@ -119,6 +119,20 @@ TakeoverStatus ReadTakeoverStatus(const Path& output_directory, const JobDescrip
   return ConvertOrDefault<TakeoverStatus>(stored);
 }
 
+// The master's report may precede the command, or be that of an earlier launch.
+void AddRequestedDrains(const SteeringState& steering, JobStatus& status) {
+  for (size_t index = 0; index < status.sites.size(); ++index) {
+    std::string& drain = status.sites[index].drain;
+    if (!steering.IsSiteDraining(index)) {
+      drain.clear();
+    } else if (steering.IsSiteAbandoned(index)) {
+      drain = "abandoned";
+    } else if (drain != "drained") {
+      drain = HasEnded(status.state) ? "drained" : "draining";
+    }
+  }
+}
+
 void AddProcesses(const Path& output_directory, bool is_supervised, JobStatus& status) {
   // After a reboot, the recorded ids belong to other processes.
   if (!is_supervised && !FindLivePlan(output_directory)) return;
@@ -158,7 +172,9 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
   const double master_time = age ? status.updated_at + ToSeconds(*age) : GetUnixTime();
   status = DeriveJobStatus(job, std::move(status), run, is_supervised, master_time);
   status.output_directory = std::filesystem::absolute(output_directory);
-  status.excluded_hosts = ReadRequestedSteering(output_directory).excluded_hosts;
+  const SteeringState steering = ReadRequestedSteering(output_directory);
+  status.excluded_hosts = steering.excluded_hosts;
+  AddRequestedDrains(steering, status);
   if (run.message == kMissingResultsMessage) status.state = JobState::kInterrupted;
   if (status.state == JobState::kInterrupted || status.state == JobState::kCancelled ||
       status.state == JobState::kError) {

@@ -248,15 +248,20 @@ class Supervisor {
       return HasRole(agent, ProcessRole::kAllocation);
     };
     if (std::ranges::none_of(plan_.agents, has_allocation)) return;
+    SteeringState steering;
     try {
-      status.excluded_hosts = ReadRequestedSteering(output_directory_).excluded_hosts;
+      steering = ReadRequestedSteering(output_directory_);
     } catch (const std::runtime_error&) {
       return;  // Agents keep their allocations while the demand is unknown.
     }
+    status.excluded_hosts = steering.excluded_hosts;
     for (AgentLink& link : links_) {
       const AgentPlan& agent = plan_.agents[link.index];
-      if (link.has_hello && link.stream->GetQueuedSize() == 0 && has_allocation(agent))
-        link.stream->Send(AgentMessageType::kDemand, ComputeSiteDemand(status, agent.site));
+      if (!link.has_hello || link.stream->GetQueuedSize() > 0 || !has_allocation(agent)) continue;
+      SiteDemand demand = ComputeSiteDemand(status, agent.site);
+      demand.is_draining = steering.IsSiteDraining(
+          std::ranges::find(status.sites, agent.site, &SiteStatus::name) - status.sites.begin());
+      link.stream->Send(AgentMessageType::kDemand, demand);
     }
   }
 

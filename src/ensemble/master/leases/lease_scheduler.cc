@@ -10,6 +10,9 @@ namespace metacomm {
 
 namespace {
 
+// Expired leases are taken back in steps of this part of those that remain.
+constexpr uint64_t kExpiryStepCount = 16;
+
 bool IsWaiting(const SiteRecord& site) {
   return site.contact == SiteContact::kWaiting && !site.is_retired && !site.is_abandoned;
 }
@@ -386,8 +389,19 @@ void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
     site.contact = SiteContact::kUnreachable;
   if (!have_leases_expired || site.leases.units().empty()) return;
   site.session.reset();
-  reissue_count_ += site.leases.units().size();
-  RequeueUnits(std::exchange(site.leases, {}).units());
+  // The site may yet return with their results, so they run last, and from the end, which it reaches last.
+  const auto lacks_work = [](const SiteRecord& other) {
+    return other.IsActive() && other.load.idle_count > 0 && other.leases[kQueued].empty() &&
+           other.leases[kInTransit].empty();
+  };
+  if (!site.is_abandoned && !round_.unleased_units.empty() && std::ranges::none_of(sites_, lacks_work))
+    return;
+  uint64_t count = site.leases.units().size() / (site.is_abandoned ? 1 : kExpiryStepCount);
+  for (const SiteRecord& other : sites_) count += other.load.worker_count + 1;
+  const RangeSet units = RangeSet(site.leases.units()).TakeLast(count);
+  site.leases.Erase(units);
+  reissue_count_ += units.size();
+  RequeueUnits(units);
 }
 
 // Until then no site gets units in advance, or the first to connect would get them all.
