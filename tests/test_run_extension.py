@@ -61,8 +61,10 @@ def test_added_workers_restart_nothing(workspace, program):
     status = job.wait_for_status(lambda status: len(status["processes"]) == len(processes) + 3)
     assert all(entry in status["processes"] for entry in processes)
     assert "added 2 workers at site local" in jobs[-1].read_output()
-    refused_job = workspace.run_job(*program, options=["--workers", 4], expected_status=2)
-    assert "site local has fewer workers" in refused_job.read_output()
+    jobs.append(workspace.start_job(*program, options=["--workers", 4]))
+    job.wait_for_status(lambda status: len(status["processes"]) == len(processes) + 2)
+    assert all(entry in job.get_status()["processes"] for entry in processes)
+    wait_until(lambda: "removed 1 worker at site local" in jobs[-1].read_output())
     finish_jobs(workspace, jobs, paths)
 
 

@@ -52,7 +52,7 @@ int DrainSite(const DrainArguments& arguments) {
         arguments.site);
   }
   const bool has_master = status.master_site == arguments.site;
-  const bool moves_master = has_master && false;
+  const bool moves_master = has_master && job.HasReplicaSites();
   if (has_master) {
     std::puts(moves_master ? "The master moves to one of replica_sites."
                            : "The master stays there, because the job has no replica_sites. No result is "

@@ -27,6 +27,7 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kStartTimeout = 60s;
+constexpr const char* kShutdownFile = "run/shutdown";
 
 Path GetLockPath(const Path& directory, const std::string& name) {
   return directory / kRunDirectory / ("agent-" + name + kLockExtension);
@@ -163,7 +164,11 @@ class AgentDaemon {
   // SIGINT comes from `metacomm cancel` or `metacomm run`, and concerns the job. SIGTERM stops only this
   // host.
   void HandleStopRequest() {
-    if (signals_.stop_signal() == SIGTERM || supervisor_threads_.empty()) return StopAgent();
+    const bool is_shutdown = signals_.stop_signal() == SIGTERM;
+    for (const auto& [directory, thread] : supervisor_threads_) {
+      if (is_shutdown) MarkHostShutdown(directory);
+    }
+    if (is_shutdown || supervisor_threads_.empty()) return StopAgent();
     for (auto& [directory, thread] : supervisor_threads_)
       thread.signals.interruption_count += thread.IsRunning();
   }
@@ -190,7 +195,7 @@ class AgentDaemon {
     if (type == AgentMessageType::kDirective && is_reporting_) {
       ApplyDirective(Deserialize<Directive>(body));
     } else if (type == AgentMessageType::kDemand && is_reporting_) {
-      agent_->SetDemand(Deserialize<SiteDemand>(body));
+      autonomy_->HandleSupervisorDemand(Deserialize<SiteDemand>(body));
     } else if (type == AgentMessageType::kOutputPosition && is_reporting_) {
       ReleaseOutput(Deserialize<uint64_t>(body));
     } else if (type == AgentMessageType::kStart) {
@@ -207,6 +212,7 @@ class AgentDaemon {
                                         agent_->job().CountActiveSites();
       if (has_more_sites) WriteJobFiles(directory_ / kJobDirectory, request.files);
       agent_->FollowAddedSites();
+      agent_->RemoveWorkers(request.plan);
       autonomy_->HandleRequest(request);
       is_reporting_ = true;
       // The output precedes the states, which may end the job.
@@ -285,6 +291,7 @@ class AgentDaemon {
   void CheckProgress() {
     if (!agent_) return;
     UpdateOutputPause();
+    if (!agent_->is_stopping() && agent_->IsRemoved()) StopAgent();
     if (!agent_->IsStopped() || (IsAttached() && supervisor_->GetQueuedSize() > 0)) return;
     for (const ProcessOutput& output : std::exchange(held_output_, {})) WriteAll(STDERR_FILENO, output.text);
     loop_.Stop();
@@ -483,6 +490,19 @@ pid_t StartSupervisor(const Path& output_directory) {
 bool IsDaemonProcess(pid_t pid) {
   const std::string command = ReadMetacommCommand(pid);
   return command == "supervisor" || command == "agent" || IsAllocationRelease(pid);
+}
+
+void MarkHostShutdown(const Path& holder_directory) {
+  const FileDescriptor file(open(ResolvePinnedPath(holder_directory / kShutdownFile).c_str(),
+                                 O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+}
+
+bool IsHostShuttingDown(const Path& holder_directory) {
+  return access(ResolvePinnedPath(holder_directory / kShutdownFile).c_str(), F_OK) == 0;
+}
+
+void ClearHostShutdown(const Path& holder_directory) {
+  unlink(ResolvePinnedPath(holder_directory / kShutdownFile).c_str());
 }
 
 bool IsAgentRunning(const Path& directory, const std::string& name) {

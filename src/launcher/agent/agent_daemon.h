@@ -39,6 +39,12 @@ pid_t StartSupervisor(const Path& output_directory);
 // Whether the process is a supervisor, an agent or an allocation's release. Such a child outlives its parent.
 bool IsDaemonProcess(pid_t pid);
 
+// A supervisor or its agent has got SIGTERM, and stops only this host. The mark keeps a launcher that has got
+// the same signal from cancelling the job. The next supervisor clears it.
+void MarkHostShutdown(const Path& holder_directory);
+bool IsHostShuttingDown(const Path& holder_directory);
+void ClearHostShutdown(const Path& holder_directory);
+
 bool IsAgentRunning(const Path& directory, const std::string& name);
 // Sends SIGTERM to the agent if it runs on this host.
 void TerminateAgent(const Path& directory, const std::string& name);

@@ -292,7 +292,7 @@ void NodeAgent::StartQueuedProcesses() {
         (process.holder_slot && !process.holder_slot->GetRole()))
       continue;
     const bool is_restart = process.state.incarnation != 0;
-    if (directive_.stop_stage == StopStage::kRunning &&
+    if (directive_.stop_stage == StopStage::kRunning && !IsRemovedWorker(process) &&
         (!is_restart || DecideRestart(process.state, directive_) == RestartDecision::kRestart)) {
       StartProcess(process);
     } else {
@@ -508,6 +508,7 @@ void NodeAgent::ReportExitToGateways(const Process& process) {
 
 void NodeAgent::ScheduleRestart(Process& process) {
   ProcessState& state = process.state;
+  state.is_released = state.is_released || IsRemovedWorker(process);
   const RestartDecision decision = DecideRestart(state, directive_);
   process.is_waiting_for_mode = decision == RestartDecision::kWaitForMode;
   if (decision == RestartDecision::kRestart) {
@@ -588,6 +589,24 @@ void NodeAgent::FollowAddedSites() {
     if (role == ProcessRole::kGateway) kill(pid, SIGTERM);
     if (role == ProcessRole::kMaster || role == ProcessRole::kLinkEmulator) kill(pid, SIGKILL);
   }
+}
+
+bool NodeAgent::IsRemovedWorker(const Process& process) const {
+  const Rank rank = process.range->has_additional_workers ? process.range->first_index : process.state.index;
+  return process.state.role == ProcessRole::kWorker && options_.plan.removed_workers.Contains(rank);
+}
+
+void NodeAgent::RemoveWorkers(const AgentPlan& plan) {
+  options_.plan.removed_allocations = plan.removed_allocations;
+  plan.removed_allocations.ForEach([this](uint64_t index) { allocations_.RetireShare(index); });
+  if (std::exchange(options_.plan.removed_workers, plan.removed_workers) == plan.removed_workers) return;
+  for (const auto& [pid, process] : running_processes_) {
+    if (IsRemovedWorker(*process)) kill(pid, SIGTERM);
+  }
+}
+
+bool NodeAgent::IsRemoved() const {
+  return IsRemovedAgent(options_.plan) && running_processes_.empty() && !allocations_.HasRequests();
 }
 
 void NodeAgent::ReportAllStates() {

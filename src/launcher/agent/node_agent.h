@@ -52,6 +52,10 @@ class NodeAgent {
   // Reads the job description again. If it has more sites, restarts the processes that must know them;
   // workers keep their units and results through that.
   void FollowAddedSites();
+  // Lets the workers that `plan` marks as removed finish their units, and does not start them again.
+  void RemoveWorkers(const AgentPlan& plan);
+  // Whether it has nothing left to run after RemoveWorkers.
+  bool IsRemoved() const;
   // Tells the gateways of workers that died with the previous agent.
   void ReportLostWorkers(const std::vector<ProcessId>& workers);
   // Calls on_state for every process.
@@ -71,9 +75,7 @@ class NodeAgent {
   bool HasRunningUnit() const;
   std::optional<TimePoint> GetHostDeadline() const;
   bool IsConnectedToGateway() const;
-  bool has_ranks() const {
-    return HasRole(options_.plan, ProcessRole::kMaster) || HasRole(options_.plan, ProcessRole::kWorker);
-  }
+  bool has_ranks() const { return HasRole(options_.plan, ProcessRole::kMaster) || HasWorkers(options_.plan); }
   // As SiteMonitor::DescribeLossOfRun. Empty while this host has the master, or its holder hears one.
   std::optional<std::string> DescribeLossOfRun() const;
   bool is_mpi_job() const { return directive_.mode == ProcessMode::kMpi; }
@@ -98,6 +100,7 @@ class NodeAgent {
   // These two serve [mpi_reissue] (wire/rank_restart.h).
   void ReportRanks();
   void RestartRank(ProcessId dead);
+  bool IsRemovedWorker(const Process& process) const;
   void CreateHolderSlot(Process& process);
   void QueueStart(Process& process);
   void StartQueuedProcesses();

@@ -57,10 +57,12 @@ void SiteAutonomy::AdvanceTime() {
 void SiteAutonomy::HandleSurvey(const SiteSurvey& survey) {
   if (starter_) starter_->HandleSurvey(survey.agent_ids);
   if (!survey.work || !IsSupervisorSilent()) return;
+  demand_.startable_count = HasAutonomyExpired() ? 0 : survey.work->startable_count;
   // Until site_autonomy has passed, an idle allocation waits for the master.
-  agent_.SetDemand({.startable_count = HasAutonomyExpired() ? 0 : survey.work->startable_count,
-                    .is_stalled = !survey.work->has_master && !HasAutonomyExpired(),
-                    .is_draining = survey.work->is_draining});
+  demand_.is_stalled = !survey.work->has_master && !HasAutonomyExpired();
+  demand_.is_draining = survey.work->is_draining || (demand_.is_draining && !survey.work->has_master);
+  if (HasAutonomyExpired()) demand_.waiting_classes.clear();
+  agent_.SetDemand(demand_);
 }
 
 void SiteAutonomy::EndLaunch() {

@@ -14,6 +14,7 @@ class SiteAutonomy {
 
   // A later request of the same session.
   void HandleRequest(const StartRequest& request);
+  void HandleSupervisorDemand(const SiteDemand& demand) { agent_.SetDemand(demand_ = demand); }
   // Call for every message of the job's supervisor.
   void RecordSupervisorMessage() { silent_time_ = {}; }
   // Call every kSupervisorHeartbeatInterval.
@@ -35,6 +36,7 @@ class SiteAutonomy {
   const uint64_t session_;
   const bool has_record_, has_allocations_;
   std::optional<AgentStarter> starter_;
+  SiteDemand demand_;  // Its exclusions outlast the supervisor.
   Duration silent_time_{};  // It counts calls of AdvanceTime, and so no pause of this process.
   bool has_launch_ended_ = false;
 };

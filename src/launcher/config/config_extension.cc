@@ -36,14 +36,10 @@ std::string FindSiteChange(const SiteConfig& current, const SiteConfig& next,
         FindChangedKey(GetSubtable(current_table[batch_key]), GetSubtable(next_table[batch_key]), {"nodes"});
   if (!key.empty()) return "has another " + key;
   if (next.has_automatic_workers != current.has_automatic_workers) return R"(differs in workers = "auto")";
-  if (next.worker_count < current.worker_count) return "has fewer workers";
-  if (next.batch.node_count < current.batch.node_count) return "has fewer nodes";
+  if (next.batch.node_count < current.batch.node_count && next.worker_count == current.worker_count)
+    return "has fewer nodes for the same workers; lower workers too";
   if (next.batch.node_count > current.batch.node_count && next.worker_count == current.worker_count)
     return fmt::format("has more {}.nodes for the same workers; raise workers too", batch_key);
-  const std::set next_hosts(next.hosts.begin(), next.hosts.end());
-  for (const std::string& host : current.hosts) {
-    if (!next_hosts.contains(host)) return "lacks the host " + host;
-  }
   return "";
 }
 

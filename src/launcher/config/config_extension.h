@@ -5,7 +5,8 @@
 
 namespace metacomm {
 
-// Returns why `next` is not `current` with more sites, links, hosts, nodes or workers, or an empty string.
+// Returns why `next` is not `current` with more sites and links, or other hosts, nodes and workers, or an
+// empty string.
 std::string FindNonAdditiveChange(const Config& current, const Config& next);
 
 }  // namespace metacomm

@@ -21,13 +21,17 @@ TEST(ConfigExtensionTest, AcceptsMoreSitesHostsNodesAndWorkers) {
             "");
 }
 
+TEST(ConfigExtensionTest, AcceptsFewerHostsNodesAndWorkers) {
+  EXPECT_EQ(FindChange(R"({ name = "a", launcher = "ssh", hosts = ["n2"], workers = 3 })",
+                       R"({ name = "b", launcher = "slurm", workers = 2, slurm = { nodes = 1 } })"),
+            "");
+}
+
 TEST(ConfigExtensionTest, NamesAnyOtherChange) {
   EXPECT_EQ(FindChange(kHome, kBatch, "]\nmax_attempts = 9"), "max_attempts differs");
   EXPECT_EQ(FindChange(kBatch, kHome), "site a has moved or is missing; new sites go last");
-  EXPECT_EQ(FindChange(R"({ name = "a", launcher = "ssh", hosts = ["n[1-2]"], workers = 3 })", kBatch),
-            "site a has fewer workers");
-  EXPECT_EQ(FindChange(R"({ name = "a", launcher = "ssh", hosts = ["n[2-3]"], workers = 4 })", kBatch),
-            "site a lacks the host n1");
+  EXPECT_EQ(FindChange(kHome, R"({ name = "b", launcher = "slurm", workers = 4, slurm = { nodes = 1 } })"),
+            "site b has fewer nodes for the same workers; lower workers too");
   EXPECT_EQ(
       FindChange(
           kHome,

@@ -251,12 +251,26 @@ bool HasRole(const AgentPlan& agent, ProcessRole role) {
   return std::ranges::count(agent.ranges, role, &ProcessRange::role) != 0;
 }
 
-bool IsRemovedAgent(const AgentPlan& agent) {
-  return std::ranges::all_of(agent.ranges, [&](const ProcessRange& range) {
-    const RangeSet indices(range.first_index, uint64_t{range.first_index} + range.count);
-    return (range.role == ProcessRole::kWorker && indices.Subtract(agent.removed_workers).empty()) ||
-           (range.role == ProcessRole::kAllocation && indices.Subtract(agent.removed_allocations).empty());
+RangeSet ListWorkers(const AgentPlan& agent) {
+  RangeSet ranks;
+  for (const ProcessRange& range : agent.ranges) {
+    if (range.role == ProcessRole::kWorker && !range.command.empty())
+      ranks.Insert(range.first_index, uint64_t{range.first_index} + range.count);
+  }
+  return ranks.Subtract(agent.removed_workers);
+}
+
+bool HasWorkers(const AgentPlan& agent) {
+  return !ListWorkers(agent).empty() || std::ranges::any_of(agent.ranges, [&](const ProcessRange& range) {
+    return range.role == ProcessRole::kAllocation && !agent.removed_allocations.Contains(range.first_index);
   });
+}
+
+bool IsRemovedAgent(const AgentPlan& agent) {
+  return (!agent.removed_workers.empty() || !agent.removed_allocations.empty()) && !HasWorkers(agent) &&
+         std::ranges::all_of(agent.ranges, [](const ProcessRange& range) {
+           return range.role == ProcessRole::kWorker || range.role == ProcessRole::kAllocation;
+         });
 }
 
 CommandLine GetRankCommand(const SiteConfig& site, const CommandLine& program) {

@@ -66,6 +66,10 @@ struct AgentPlan {
 };
 
 bool HasRole(const AgentPlan& agent, ProcessRole role);
+// The planned workers that it starts itself, without the removed ones.
+RangeSet ListWorkers(const AgentPlan& agent);
+// Also counts those of its allocations.
+bool HasWorkers(const AgentPlan& agent);
 // Whether a smaller configuration has removed all of its processes.
 bool IsRemovedAgent(const AgentPlan& agent);
 

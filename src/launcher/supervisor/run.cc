@@ -42,6 +42,8 @@ constexpr Duration kAgentExitTimeout = 10s;
 constexpr int kMaximumSupervisorRestarts = 10;
 // An active supervisor restarts the dead agent of a replica within this time, if the host is well.
 constexpr Duration kAgentRestartTimeout = 10s;
+// A shutdown signals all processes of the host within this time.
+constexpr Duration kShutdownSignalDelay = 2s;
 
 bool IsExtension(const std::optional<LaunchPlan>& live_plan, const RunOptions& options) {
   return live_plan && live_plan->program_checksum == ComputeProgramChecksum(options.program) &&
@@ -138,7 +140,7 @@ class Launcher {
         lock_(lock),
         directory_(options.output_directory),
         signals_(
-            loop_, [this] { ++interruption_count_; },
+            loop_, [this] { HandleStopRequest(); },
             [this](pid_t pid, ExitCode exit) {
               if (pid != supervisor_child_) return;
               supervisor_child_ = 0;
@@ -183,7 +185,7 @@ class Launcher {
     }
     OpenConsole();
     if (IsExtension(live_plan, options_)) {
-      console_->PrintMessage(fmt::format("added {} to the job that is running in {}",
+      console_->PrintMessage(fmt::format("{} the job that is running in {}",
                                          ExtendRun(options_, *live_plan, reservation_, options_.prepare),
                                          directory_.string()));
     } else if (live_plan) {
@@ -223,6 +225,14 @@ class Launcher {
   }
 
  private:
+  // In a shutdown, the supervisor gets SIGTERM as well, and the job is not to be cancelled.
+  void HandleStopRequest() {
+    const std::optional<LaunchPlan> plan = ReadLaunchPlan(directory_);
+    if (signals_.stop_signal() == SIGTERM && interruption_count_ == 0 && plan && HasOtherHosts(*plan))
+      forwarding_time_ = GetMonotonicTime() + kShutdownSignalDelay;
+    ++interruption_count_;
+  }
+
   // Returns whether there was one. A reader that has closed its pipe needs no more output.
   bool ReportOutputError() {
     const int error = console_->output_error();
@@ -282,7 +292,8 @@ class Launcher {
       interruption_count_ = std::max(interruption_count_, 1);
     if (supervisor_child_ != 0 && forwarded_count_ == interruption_count_) return;
     const std::optional<LockHolder> supervisor = FindLockHolder(directory_ / kSupervisorLock);
-    if (supervisor && forwarded_count_ < interruption_count_) {
+    if (supervisor && forwarded_count_ < interruption_count_ && GetMonotonicTime() >= forwarding_time_ &&
+        !IsHostShuttingDown(directory_)) {
       if (forwarded_count_ == 0 && ReadHolderState(directory_).IsStandby()) {
         QueueCommand(directory_, {SteeringCommand::Kind::kCancel});
       } else if (!InterruptSupervisor(directory_)) {
@@ -294,11 +305,12 @@ class Launcher {
     if (supervisor || supervisor_child_ != 0) return;
 
     run_status_ = ReadRunStatus(directory_);
-    if (is_replica_ && !run_status_.exit_status &&
+    const bool is_shutdown = IsHostShuttingDown(directory_) && (interruption_count_ > 0 || !is_replica_);
+    if (is_replica_ && !run_status_.exit_status && !is_shutdown &&
         GetMonotonicTime() < supervisor_time_ + kAgentRestartTimeout)
       return;
     const bool has_exited = supervisor_exit_ && supervisor_exit_->signal == 0;
-    if (run_status_.exit_status || has_exited || is_replica_ ||
+    if (run_status_.exit_status || has_exited || is_replica_ || is_shutdown ||
         ++restart_count_ > kMaximumSupervisorRestarts ||
         !std::filesystem::exists(directory_ / kLaunchPlanFile)) {
       has_ended_ = true;
@@ -310,6 +322,12 @@ class Launcher {
   }
 
   int ReportOutcome() {
+    if (!run_status_.exit_status && IsHostShuttingDown(directory_)) {
+      console_->PrintMessage(
+          "this host has stopped after SIGTERM, and the others go on; the same command rejoins or resumes "
+          "the job");
+      return kExitInterrupted;
+    }
     if (!run_status_.exit_status) {
       std::error_code ignored;
       const bool is_full = std::filesystem::space(directory_, ignored).available < (1 << 20);
@@ -362,6 +380,7 @@ class Launcher {
   std::optional<ExitCode> supervisor_exit_;
   bool is_replica_ = false;                  // The supervisor is then a thread of the agent.
   TimePoint supervisor_time_ = start_time_;  // When it was last seen running.
+  TimePoint forwarding_time_;                // The earliest, for an interruption.
   int interruption_count_ = 0;
   int forwarded_count_ = 0;
   int restart_count_ = 0;

@@ -10,6 +10,7 @@
 #include "launcher/config/job_directory.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
+#include "launcher/plan/worker_removal.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/ssh_wrapper.h"
@@ -30,7 +31,8 @@ constexpr Duration kModeTimeout = 60s;
   throw Error(
       ErrorCode::kInvalidArgument,
       fmt::format("the job that is running in {0} cannot take this configuration: {1}. A running ensemble "
-                  "accepts only more sites and workers; for other changes, `metacomm cancel {0}` first",
+                  "accepts only more sites, and other hosts and numbers of workers; for other changes, "
+                  "`metacomm cancel {0}` first",
                   output_directory.string(), reason));
 }
 
@@ -60,13 +62,7 @@ Rank FindFreeRank(const LaunchPlan& plan) {
 std::map<std::string, uint32_t> DivideAddedWorkers(const LaunchPlan& plan, const SiteConfig& site,
                                                    uint32_t count) {
   if (site.hosts.empty()) return {{"", count}};
-  std::map<std::string, uint32_t> current_counts;
-  for (const AgentPlan& agent : plan.agents) {
-    for (const ProcessRange& range : agent.ranges) {
-      if (agent.site == site.name && range.role == ProcessRole::kWorker)
-        current_counts[agent.host] += range.count;
-    }
-  }
+  std::map<std::string, uint32_t> current_counts = CountWorkersByHost(plan.agents, site.name);
   std::multimap<uint32_t, std::string> hosts_by_count;
   for (const std::string& host : site.hosts) hosts_by_count.emplace(current_counts[host], host);
   std::map<std::string, uint32_t> added_counts;
@@ -77,6 +73,10 @@ std::map<std::string, uint32_t> DivideAddedWorkers(const LaunchPlan& plan, const
     hosts_by_count.insert(std::move(entry));
   }
   return added_counts;
+}
+
+std::string DescribeWorkers(uint32_t count, const SiteConfig& site) {
+  return fmt::format("{} {} at site {}", count, count == 1 ? "worker" : "workers", site.name);
 }
 
 void AddAgents(LaunchPlan& plan, std::vector<AgentPlan> agents) {
@@ -149,25 +149,30 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   request.fault_schedule.clear();
   plan.config_text = request.config.text;
   ++plan.extension_count;
-  std::vector<std::string> additions;
+  std::vector<std::string> additions, removals;
   const size_t previous_agent_count = plan.agents.size();
   for (size_t index = 0; index < sites.size(); ++index) {
     SiteConfig& site = sites[index];
     if (is_new_site(index)) {
       AddAgents(plan, PlanSiteAgents(request, prepared.job, index));
       additions.push_back(fmt::format("the site {}", site.name));
-    } else if (const uint32_t count = site.worker_count - current.sites[index].worker_count;
-               count > 0 && site.launcher != LauncherKind::kManual) {
+      continue;
+    }
+    if (site.is_retired || site.launcher == LauncherKind::kManual) continue;
+    const SiteConfig& current_site = current.sites[index];
+    const uint32_t removed_count = RemoveWorkers(plan.agents, site, current_site.worker_count);
+    if (removed_count > 0) removals.push_back(DescribeWorkers(removed_count, site));
+    if (const uint32_t count = site.worker_count + removed_count - current_site.worker_count; count > 0) {
       // No node gets more workers than a launch with this configuration would give it.
       const uint32_t workers_per_node =
           (site.worker_count + site.batch.node_count - 1) / site.batch.node_count;
-      site.batch.node_count = std::clamp(site.batch.node_count - current.sites[index].batch.node_count,
-                                         (count + workers_per_node - 1) / workers_per_node, count);
+      site.batch.node_count =
+          std::clamp(site.batch.node_count - std::min(site.batch.node_count, current_site.batch.node_count),
+                     (count + workers_per_node - 1) / workers_per_node, count);
       const AddedWorkers workers{plan.extension_count, FindFreeRank(plan),
                                  DivideAddedWorkers(plan, site, count)};
       AddAgents(plan, PlanAddedWorkers(request, prepared.job, index, workers));
-      additions.push_back(
-          fmt::format("{} {} at site {}", count, count == 1 ? "worker" : "workers", site.name));
+      additions.push_back(DescribeWorkers(count, site));
     }
   }
   const bool needs_origin =
@@ -192,7 +197,11 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   SubmitCommand(directory,
                 {.kind = SteeringCommand::Kind::kSetFiles, .file_digests = {{kLaunchPlanFile, digest}}});
   WriteExtendedJobFiles(directory, plan);
-  return additions.empty() ? "nothing" : fmt::to_string(fmt::join(additions, ", "));
+  const std::string addition =
+      additions.empty() ? "added nothing to" : fmt::format("added {} to", fmt::join(additions, ", "));
+  if (removals.empty()) return addition;
+  return fmt::format("removed {} from{}", fmt::join(removals, ", "),
+                     additions.empty() ? "" : ", and " + addition + ",");
 }
 
 }  // namespace metacomm

@@ -1,5 +1,5 @@
-// Adds sites and workers to a running ensemble (docs/clusters.md). The launcher stores a larger job
-// description and launch plan, and the supervisor, which watches the plan, does the rest.
+// Adds sites and workers to a running ensemble, or removes workers (docs/clusters.md). The launcher stores a
+// larger job description and launch plan, and the supervisor, which watches the plan, does the rest.
 #pragma once
 
 #include <functional>
@@ -10,9 +10,9 @@
 namespace metacomm {
 
 // `request` has the program of `plan`, which is live in request.output_directory on this host. `prepare`, if
-// set, is called once the request is known to be valid. Returns what was added, for the user. Throws
-// kInvalidArgument, having changed nothing, if the configuration differs in another way or a new site cannot
-// be reached.
+// set, is called once the request is known to be valid. Returns the change for the user, as "added ... to".
+// Throws kInvalidArgument, having changed nothing, if the configuration differs in another way or a new site
+// cannot be reached.
 std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& reservation,
                       const std::function<void(const Path& output_directory)>& prepare);
 

@@ -22,6 +22,7 @@ class StatusWriter {
   void SetStandby(bool is_standby);
   // Listed under "agents" in processes.json.
   void SetAgent(const AgentPlan& agent, pid_t pid);
+  void RemoveAgent(const AgentPlan& agent) { agents_.erase(agent.name); }
   // The owner calls it before it kills its children.
   void WaitForNotifications() { notify_thread_.WaitForTasks(); }
   // Returns the job's status about once a second, unless this is a standby.

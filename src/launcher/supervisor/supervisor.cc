@@ -36,6 +36,7 @@ constexpr size_t kMaximumHandshakeCountForRetry = 8;
 constexpr uint32_t kMaximumRejectionCount = 3;
 // An agent has one connection, which several standbys would otherwise take from each other without a pause.
 constexpr Duration kStandbyRetryDelay = 2s;
+constexpr uint32_t kMaximumRemovalAttemptCount = 12;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
@@ -87,7 +88,7 @@ class Supervisor {
         links_(plan_.agents.size()) {
     if (agent_signals == nullptr) {
       signals_.emplace(
-          loop_, [this] { monitor_.InterruptJob(); }, std::bind_front(&Supervisor::HandleChildExit, this));
+          loop_, [this] { HandleStopRequest(); }, std::bind_front(&Supervisor::HandleChildExit, this));
     }
     for (size_t index = 0; index < links_.size(); ++index) {
       const AgentPlan& agent = plan_.agents[index];
@@ -104,7 +105,7 @@ class Supervisor {
     });
     loop_.StartPeriodicTimer(1s, [this] {
       if (IsAbandoned()) monitor_.EndJob({kExitInterrupted, "the launcher has died"});
-      is_superseded_ = !monitor_.outcome() && HasBeenExtended();
+      is_superseded_ = !monitor_.outcome() && !shutdown_deadline_ && HasBeenExtended();
       if (is_superseded_) loop_.Stop();
     });
   }
@@ -116,7 +117,7 @@ class Supervisor {
     loop_.Run();
     status_writer_.WaitForNotifications();
     if (is_superseded_) return std::nullopt;
-    if (!monitor_.outcome()) return kExitInterrupted;
+    if (!monitor_.outcome() || shutdown_deadline_) return kExitInterrupted;
     if (signals_) KillChildren(role_.IsStandby() ? IsDaemonProcess : IsAllocationRelease);
     std::error_code ignored;
     std::filesystem::remove_all(output_directory_ / kCodeDirectory / std::to_string(plan_.session), ignored);
@@ -126,6 +127,28 @@ class Supervisor {
   }
 
  private:
+  // Only a shutdown sends SIGTERM to this daemon. An ensemble with other hosts then goes on as after a crash.
+  void HandleStopRequest() {
+    if (shutdown_deadline_) return;
+    if (signals_->stop_signal() != SIGTERM || monitor_.outcome() ||
+        monitor_.mode() != ProcessMode::kEnsemble || !HasOtherHosts(plan_))
+      return monitor_.InterruptJob();
+    MarkHostShutdown(output_directory_);
+    shutdown_deadline_ = GetMonotonicTime() + kStopTimeout;
+  }
+
+  void StopOwnHost(TimePoint now) {
+    bool has_agent = false;
+    for (AgentLink& link : links_) {
+      if (plan_.agents[link.index].placement == AgentPlacement::kFixedHost || link.connector_pid == 0)
+        continue;
+      has_agent = true;
+      if (link.has_hello && !std::exchange(link.is_released, true))
+        link.stream->Send(AgentMessageType::kDirective, Directive{.stop_stage = StopStage::kTerminating});
+    }
+    if (!has_agent || now > *shutdown_deadline_) loop_.Stop();
+  }
+
   // Returns whether the agent of this thread has stopped.
   bool PollAgent() {
     if (agent_signals_ == nullptr) return false;
@@ -212,6 +235,7 @@ class Supervisor {
 
   void SuperviseJob() {
     const TimePoint now = GetMonotonicTime();
+    if (shutdown_deadline_) return StopOwnHost(now);
     CheckDirectory(now);
     // The loss of a replica's directory is that of a disk, and the job goes on without it.
     if (has_lost_directory_ && !role_.IsOrigin()) return loop_.Stop();
@@ -343,7 +367,12 @@ class Supervisor {
   }
 
   void FinishAttempt(AgentLink& link, TimePoint now) {
-    if (link.is_attached) {
+    // It stops by itself once it knows of its removal. Its host may be gone for good.
+    if (IsRemovedAgent(plan_.agents[link.index])) {
+      link.is_stopped = link.is_attached || ++link.failure_count >= kMaximumRemovalAttemptCount;
+      if (link.is_stopped) status_writer_.RemoveAgent(plan_.agents[link.index]);
+      if (link.is_stopped) monitor_.RecordAgentReplacement(link.index);
+    } else if (link.is_attached) {
       link.failure_count = 0;
       link.is_stopped = directive_.stop_stage >= StopStage::kTerminating;
     } else if (!link.is_released) {
@@ -465,7 +494,7 @@ class Supervisor {
   StatusWriter status_writer_;
   Directive directive_;
   std::optional<TimePoint> termination_time_;  // The earliest.
-  std::optional<TimePoint> stop_deadline_;
+  std::optional<TimePoint> stop_deadline_, shutdown_deadline_;
   EventLoop loop_;
   std::optional<SignalHandler> signals_;  // Unless this is a thread of an agent.
   SshWrapper ssh_wrapper_;
@@ -489,6 +518,7 @@ int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
     throw Error(ErrorCode::kInvalidArgument,
                 output_directory.string() + (plan ? " has another supervisor" : " has no launch plan"));
   }
+  ClearHostShutdown(output_directory);
   // It ends with the other children, and ssh blocks it for seconds.
   if (is_origin && HasDroppedReplicas(output_directory))
     SpawnProcess(
@@ -507,6 +537,12 @@ int RunSupervisor(const Path& output_directory, AgentSignals* agent_signals) {
       return *exit_status;
     }
   }
+}
+
+bool HasOtherHosts(const LaunchPlan& plan) {
+  return !plan.is_temporary &&
+         (plan.has_manual_sites ||
+          std::ranges::count(plan.agents, AgentPlacement::kFixedHost, &AgentPlan::placement) != 0);
 }
 
 bool InterruptSupervisor(const Path& output_directory) {
