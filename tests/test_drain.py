@@ -28,7 +28,9 @@ def start_slow_job(workspace, program, away, **settings):
     sites = [{"name": "home", "workers": 2}, {"name": "away"} | away]
     slow_path = workspace.write_file("slow", "")
     job = workspace.start_job(*program, configuration=workspace.write_configuration(sites, LINKS, **settings))
-    job.wait_for_status(lambda status: get_away(status)["saved_count"] > 4 and get_away(status)["queued_count"] > 20)
+    job.wait_for_status(
+        lambda status: get_away(status)["saved_count"] > 4 and get_away(status)["queued_count"] > 20
+    )
     return job, slow_path
 
 
@@ -38,10 +40,14 @@ def test_drained_site_finishes_its_units_and_starts_none_until_undo(workspace, p
     job, slow_path = start_slow_job(workspace, program, away)
     hold_path = hold_unit(workspace, "away")
     job.wait_for_status(
-        lambda status: sum(unit["site"] == "away" and unit["age_seconds"] > 2 for unit in status["running_units"]) == 2
+        lambda status: (
+            sum(unit["site"] == "away" and unit["age_seconds"] > 2 for unit in status["running_units"]) == 2
+        )
     )
     command = workspace.start_command("metacomm", "drain", "output", "--site", "away", "--wait")
-    job.wait_for_status(lambda status: (get_away(status)["drain"], get_away(status)["queued_count"]) == ("draining", 0))
+    job.wait_for_status(
+        lambda status: (get_away(status)["drain"], get_away(status)["queued_count"]) == ("draining", 0)
+    )
     assert command.poll() is None
     started_units = list_starts(workspace, "away")
     hold_path.unlink()
@@ -78,13 +84,17 @@ def test_abandoned_site_loses_its_leases_at_once(workspace, program):
     status = job.wait_for_status(lambda status: get_away(status)["state"] == "unreachable")
     assert get_away(status)["queued_count"] > 20
     workspace.run_metacomm("drain", "output", "--site", "away", "--abandon")
-    job.wait_for_status(lambda status: (get_away(status)["drain"], get_away(status)["queued_count"]) == ("abandoned", 0))
+    job.wait_for_status(
+        lambda status: (get_away(status)["drain"], get_away(status)["queued_count"]) == ("abandoned", 0)
+    )
     finish_job(job, slow_path)
 
 
 def test_drain_names_a_mistake(workspace, program):
     workspace.run_job(program[0], 4, 1, 4, options=["--workers", 1])
-    assert "missing" in workspace.run_metacomm("drain", "output", "--site", "missing", expected_status=2).stderr
+    assert (
+        "missing" in workspace.run_metacomm("drain", "output", "--site", "missing", expected_status=2).stderr
+    )
     workspace.run_metacomm("drain", "output", "--site", "local", "--undo", "--abandon", expected_status=2)
 
 
@@ -99,7 +109,11 @@ def test_expired_leases_run_last(workspace, program):
 
 @pytest.mark.parametrize(
     ("word_count", "settings", "limit"),
-    [(4, {}, "inputs"), (4, {"site_autonomy": "10s"}, "site_autonomy"), (20_000, {"spool_size": "2MB"}, "space")],
+    [
+        (4, {}, "inputs"),
+        (4, {"site_autonomy": "10s"}, "site_autonomy"),
+        (20_000, {"spool_size": "2MB"}, "space"),
+    ],
 )
 def test_status_shows_the_reserve_and_its_limit(workspace, program, word_count, settings, limit):
     job, _ = start_slow_job(workspace, [*program[:-1], word_count], {"workers": 2}, **settings)
@@ -123,7 +137,9 @@ def test_removed_hosts_finish_their_units_and_are_left_empty(workspace, program)
     wait_until(lambda: len(list_starts(workspace, "x86")) == 7)
     started_units = list_starts(workspace, "x86")
     text = hosts.configuration.read_text()
-    hosts.configuration.write_text(text.replace(f', "{host_names[-1]}"', "").replace("workers = 7", "workers = 5"))
+    hosts.configuration.write_text(
+        text.replace(f', "{host_names[-1]}"', "").replace("workers = 7", "workers = 5")
+    )
     second_job = hosts.start_command(ORIGIN)
     wait_until(lambda: "removed 2 workers at site x86" in second_job.read_output())
     hold_path.unlink()

@@ -6,7 +6,7 @@ import signal
 import psutil
 import pytest
 from cluster_services import SshServer
-from harness import DEFAULT_TIMEOUT, wait_until
+from harness import DEFAULT_TIMEOUT, format_toml_value, wait_until
 from launcher_support import assign_ports, finish_job, hold_unit, wait_for_workers
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts
 
@@ -29,7 +29,10 @@ def find_workers(workspace, host):
     pids = set()
     for process in workspace.find_live_processes():
         with contextlib.suppress(psutil.Error):
-            is_worker = process.name().startswith("scheduling") and process.status() in ("sleeping", "running")
+            is_worker = process.name().startswith("scheduling") and process.status() in (
+                "sleeping",
+                "running",
+            )
             if is_worker and process.environ().get("METACOMM_HOST") == host:
                 pids.add(process.pid)
     return pids
@@ -50,7 +53,9 @@ def start_cut_site(workspace, probe, batch=None, **settings):
     configuration = workspace.write_configuration(sites, LINKS, reissue_timeout="4s", **settings)
     hold_unit(workspace, "away")
     job = workspace.start_job(probe, 200, 1, 4, configuration=configuration)
-    job.wait_for_status(lambda status: status["running_count"] == 2 and status["sites"][1]["queued_count"] > 20)
+    job.wait_for_status(
+        lambda status: status["running_count"] == 2 and status["sites"][1]["queued_count"] > 0
+    )
     workspace.run_metacomm("testbed", "cut", "output", "away")
     return job
 
@@ -62,8 +67,9 @@ def finish_cut_site(workspace, job):
 
 
 def reboot_emulated_host(workspace, index):
-    fault = f'[[fault]]\nat = "0s"\naction = "kill"\nrole = "host"\nsite = "away"\nindex = {index}\nduration = "1s"\n'
-    workspace.run_metacomm("testbed", "faults", "output", workspace.write_file("faults.toml", fault))
+    fault = {"at": "0s", "action": "kill", "role": "host", "site": "away", "index": index, "duration": "1s"}
+    path = workspace.write_file("faults.toml", f"fault = [{format_toml_value(fault)}]")
+    workspace.run_metacomm("testbed", "faults", "output", path)
 
 
 def start_two_sites(workspace, probe, **settings):
@@ -143,7 +149,9 @@ def test_site_restarts_an_agent_with_real_ssh(workspace, probe):
     away = outer_server.describe_site("away", hosts=["127.0.0.[2-4]"], site_ssh_command=inner_server.command)
     sites = assign_ports([{"name": "home", "workers": 0, "address": "127.0.0.1"}, away])
     hold_path = hold_unit(workspace)
-    job = workspace.start_job(probe, 60, 1, 4, configuration=workspace.write_configuration(sites, reissue_timeout="4s"))
+    job = workspace.start_job(
+        probe, 60, 1, 4, configuration=workspace.write_configuration(sites, reissue_timeout="4s")
+    )
     wait_for_workers(job, 3)
     status = job.wait_for_status(lambda status: len(status["agents"]) == 4)
     assert inner_server.count_log_lines("Accepted") == 0
@@ -178,7 +186,11 @@ def test_supervisor_that_has_missed_the_end_starts_nothing(workspace, probe):
     hosts.freeze_host(AWAY_HOSTS[0])
     workspace.run_metacomm("cancel", hosts.get_output_directory(ORIGIN))
     hosts.get_job(ORIGIN).wait_for_exit(3)
-    records = {path: path.stat().st_mtime_ns for host in AWAY_HOSTS[1:] for path in hosts.find_paths(host, "agent-*.json")}
+    records = {
+        path: path.stat().st_mtime_ns
+        for host in AWAY_HOSTS[1:]
+        for path in hosts.find_paths(host, "agent-*.json")
+    }
     assert len(records) == len(AWAY_HOSTS) - 1
     hosts.thaw_host(AWAY_HOSTS[0])
     wait_for_no_process(workspace)

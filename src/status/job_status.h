@@ -114,7 +114,12 @@ struct SiteStatus {
   std::optional<double> reserve_seconds;
   std::string reserve_limit;  // What ends that time: "inputs", "space" or "site_autonomy".
   std::string drain;          // Empty, "draining", "drained" or "abandoned".
-  METACOMM_JSON_FIELDS(SiteStatus, store_bytes, store_fetched_bytes, store_capacity_bytes, store_refused_field, worker_seconds, name, abi, state, saved_count, rate, last_contact_at, last_contact_seconds, worker_count, running_count, queued_count, backlog_count, backlog_bytes, shared_input_bytes, received_shared_input_bytes, startable_count, mean_unit_seconds, predicted_unit_seconds, links, queue_reason, slurm_reason, reserve_seconds, reserve_limit, drain)
+  METACOMM_JSON_FIELDS(SiteStatus, store_bytes, store_fetched_bytes, store_capacity_bytes,
+                       store_refused_field, worker_seconds, name, abi, state, saved_count, rate,
+                       last_contact_at, last_contact_seconds, worker_count, running_count, queued_count,
+                       backlog_count, backlog_bytes, shared_input_bytes, received_shared_input_bytes,
+                       startable_count, mean_unit_seconds, predicted_unit_seconds, links, queue_reason,
+                       slurm_reason, reserve_seconds, reserve_limit, drain)
 };
 
 // A configured link, as the connected sites at its ends report it.

@@ -36,7 +36,7 @@ class SiteAutonomy {
   const uint64_t session_;
   const bool has_record_, has_allocations_;
   std::optional<AgentStarter> starter_;
-  SiteDemand demand_;  // Its exclusions outlast the supervisor.
+  SiteDemand demand_;       // Its exclusions outlast the supervisor.
   Duration silent_time_{};  // It counts calls of AdvanceTime, and so no pause of this process.
   bool has_launch_ended_ = false;
 };

@@ -27,7 +27,9 @@ TEST(WorkerRemovalTest, EmptiesUnlistedHostsAndThenTakesFromTheFullest) {
 TEST(WorkerRemovalTest, RemovesWholeAllocationsFromTheEnd) {
   std::vector<AgentPlan> agents = {{.site = "a", .ranges = {{ProcessRole::kWorker, 1, 12}}}};
   for (uint32_t index = 0; index < 3; ++index)
-    agents[0].ranges.emplace_back(ProcessRange{ProcessRole::kAllocation, index}).allocation.share.worker_count = 4;
+    agents[0]
+        .ranges.emplace_back(ProcessRange{ProcessRole::kAllocation, index})
+        .allocation.share.worker_count = 4;
   EXPECT_EQ(RemoveWorkers(agents, {.name = "a", .worker_count = 6}, 12), 8);
   EXPECT_EQ(agents[0].removed_allocations, RangeSet(1, 3));
   EXPECT_TRUE(HasWorkers(agents[0]));
