@@ -47,7 +47,7 @@ def wait_for_no_process(workspace):
 
 
 def start_cut_site(workspace, probe, batch=None, **settings):
-    """Returns a job whose site `away` is cut off, and has a reserve that `hold-away` keeps from running out."""
+    """Returns a job whose site `away` is cut off, and whose units there wait for `hold-away`."""
     away = {"name": "away", "emulate_hosts": {"count": 2}} | ({"emulate_batch": batch} if batch else {})
     sites = [{"name": "home", "workers": 0}, away]
     configuration = workspace.write_configuration(sites, LINKS, reissue_timeout="4s", **settings)

@@ -464,12 +464,17 @@ TEST(AutonomyTest, UnitsOfASiteThatARestartedMasterHasNotHeardRunOnce) {
   EXPECT_TRUE(EndsWithin(model, ComputeLowerBound(shape) / 0.98, 8010));
 }
 
-TEST(AutonomyTest, LeasesExpireAfterSiteAutonomy) {
+TEST(AutonomyTest, LeasesExpireAfterSiteAutonomyAndRunLast) {
   JobShape shape = MakeShape({{2}, MakeRemoteSite(2)}, 1000, {1});
   shape.sites[1].cut_start = 10;
   JobModel model(shape, {.job = {.site_autonomy = 20s}});
-  model.RunUntil(100);
-  EXPECT_EQ(model.log.saved_units.ranges().size(), 1);
+  // No unit is then copied, so only the expiry ends the job.
+  model.scheduler().RecordSideEffects();
+  model.RunUntil(25);
+  const RangeSet leased_units = model.scheduler().sites()[1].leases.units();
+  ASSERT_GE(leased_units.size(), 40);
+  model.RunUntil(400);
+  EXPECT_TRUE(model.log.saved_units.Intersect(leased_units).empty());
   EXPECT_TRUE(EndsWithin(model, 495, 1050));
 }
 
