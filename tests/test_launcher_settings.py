@@ -13,7 +13,7 @@ from launcher_support import finish_job, hold_unit, reserve_ports, wait_for_work
 from simulated_hosts import HOSTS, MOCK_SSH, send_signals, stop_processes
 
 LAUNCHERS = ["local", "ssh", "slurm", "manual"]
-REMOTE_KEYS = {"directory", "metacomm_path", "ssh_command", "send_program"}
+REMOTE_KEYS = {"directory", "metacomm_path", "ssh_command", "site_ssh_command", "send_program"}
 REFUSED_KEYS = {
     "local": REMOTE_KEYS | {"hosts", "gateway_hosts", "slurm"},
     "ssh": {"slurm"},
@@ -44,6 +44,7 @@ def describe_site(workspace, launcher, executable):
         "send_program": True,
         "metacomm_path": write_wrapper("site_metacomm", "USED_METACOMM", workspace.prefix / "bin/metacomm"),
         "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
+        "site_ssh_command": [workspace.directory / "hosts/ssh"],
         "command_prefix": ["env", "USED_PREFIX=1"],
         "working_directory": workspace.write_file("working/file", "").parent,
         "directory": workspace.directory / "site_files",

@@ -52,6 +52,7 @@ class ResultRelay {
   // Spools the batches that arrived before `time`.
   void SpoolBatchesBefore(TimePoint time);
 
+  const TypeRegistry& types() const { return state_.types; }
   // Of the latest acknowledgement.
   const std::optional<CommitPoint>& commit_point() const { return state_.commit_point; }
 

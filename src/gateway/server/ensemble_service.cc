@@ -50,6 +50,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                   .on_results_compressed = std::bind_front(&LinkTotals::RecordCompression, &link_totals_)}),
         submit_storage_task_(std::move(disk.submit_task)) {
     if (disk.has_store) store_.emplace(scheduler, context, static_cast<GatewayEnvironment&>(*this));
+    spool_.SetTypes(node_.relay().types());
     spool_.RecoverBatches(node_.relay());
     node_.relay().SetSpoolUsage(spool_.MeasureUsage());
     node_.RecoverWork(file_system_);

@@ -191,8 +191,9 @@ class AgentDaemon {
   }
 
   void HandleMessage(AgentMessageType type, const SharedBytes& body) {
-    if (autonomy_) autonomy_->RecordSupervisorMessage();
-    if (type == AgentMessageType::kDirective && is_reporting_) {
+    if (type == AgentMessageType::kHeartbeat && is_reporting_) {
+      autonomy_->RecordHeartbeat();
+    } else if (type == AgentMessageType::kDirective && is_reporting_) {
       ApplyDirective(Deserialize<Directive>(body));
     } else if (type == AgentMessageType::kDemand && is_reporting_) {
       autonomy_->HandleSupervisorDemand(Deserialize<SiteDemand>(body));

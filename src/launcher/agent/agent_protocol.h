@@ -23,7 +23,8 @@ enum class AgentMessageType : uint8_t {
   // To the agent: those that the supervisor has written. The agent repeats the others on its next connection.
   kOutputPosition,
   kRefusal,    // From the agent: a std::string that says why it does not serve this launch.
-  kHeartbeat,  // To the agent, every kSupervisorHeartbeatInterval. Its body is ignored.
+  kHeartbeat,  // To the agent, every kSupervisorHeartbeatInterval, unless from a standby. Its body is
+               // ignored.
 };
 
 constexpr Duration kSupervisorHeartbeatInterval = 1s;

@@ -15,8 +15,7 @@ class SiteAutonomy {
   // A later request of the same session.
   void HandleRequest(const StartRequest& request);
   void HandleSupervisorDemand(const SiteDemand& demand) { agent_.SetDemand(demand_ = demand); }
-  // Call for every message of the job's supervisor.
-  void RecordSupervisorMessage() { silent_time_ = {}; }
+  void RecordHeartbeat() { silent_time_ = {}; }
   // Call every kSupervisorHeartbeatInterval.
   void AdvanceTime();
   // Records the end on disk, and tells the gateways, which tell every site.

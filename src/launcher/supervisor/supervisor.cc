@@ -19,6 +19,7 @@
 #include "launcher/process/output_pipe.h"
 #include "launcher/ssh/site_access.h"
 #include "launcher/ssh/ssh_wrapper.h"
+#include "launcher/supervisor/returning_site_starter.h"
 #include "launcher/supervisor/run_extension.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/supervisor/status_writer.h"
@@ -37,6 +38,7 @@ constexpr uint32_t kMaximumRejectionCount = 3;
 // An agent has one connection, which several standbys would otherwise take from each other without a pause.
 constexpr Duration kStandbyRetryDelay = 2s;
 constexpr uint32_t kMaximumRemovalAttemptCount = 12;
+constexpr size_t kMaximumHeartbeatBacklog = 1 << 20;
 constexpr Duration kHelloTimeout = 120s;
 // From the order to terminate. Agents kill their processes well before this.
 constexpr Duration kStopTimeout = 10s;
@@ -99,11 +101,15 @@ class Supervisor {
     loop_.StartPeriodicTimer(10ms, [this] { SuperviseJob(); });
     loop_.StartPeriodicTimer(kSupervisorHeartbeatInterval, [this] {
       for (AgentLink& link : links_) {
-        if (link.has_hello && link.stream->GetQueuedSize() == 0)
+        // A standby that helps one agent does not relieve the supervisor of that agent's site.
+        if (link.has_hello && !IsHelping(plan_.agents[link.index]) &&
+            link.stream->GetQueuedSize() < kMaximumHeartbeatBacklog)
           link.stream->Send(AgentMessageType::kHeartbeat, 0);
       }
     });
     loop_.StartPeriodicTimer(1s, [this] {
+      if (role_.IsOrigin() && role_.IsStandby() && !monitor_.outcome() && !shutdown_deadline_)
+        returning_sites_.StartSilentSites();
       if (IsAbandoned()) monitor_.EndJob({kExitInterrupted, "the launcher has died"});
       is_superseded_ = !monitor_.outcome() && !shutdown_deadline_ && HasBeenExtended();
       if (is_superseded_) loop_.Stop();
@@ -351,6 +357,7 @@ class Supervisor {
   }
 
   void HandleChildExit(pid_t pid, ExitCode exit) {
+    returning_sites_.HandleChildExit(pid, exit);
     const auto link = std::ranges::find(links_, pid, &AgentLink::connector_pid);
     if (link == links_.end()) return;
     link->connector_pid = 0;
@@ -498,6 +505,8 @@ class Supervisor {
   EventLoop loop_;
   std::optional<SignalHandler> signals_;  // Unless this is a thread of an agent.
   SshWrapper ssh_wrapper_;
+  ReturningSiteStarter returning_sites_{output_directory_, plan_,
+                                        std::bind_front(&Supervisor::PrintMessage, this)};
   std::map<std::string, SiteAccess> site_accesses_;
   std::deque<AgentLink> links_;
 };
