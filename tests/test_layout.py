@@ -20,6 +20,7 @@ OLD_FORMAT_READERS = {
     "result_log/state/context_history.h",
     "result_log/state/log_lineage.cc",
     "result_log/state/record_type.h",
+    "spool/spool.h",
     "table/input/logged_table.h",
     "table/input/table_job.h",
     "table/member/checkpoint_archive.cc",
