@@ -24,5 +24,7 @@ A log that several members share still gets the repetition's lines, once two uni
 hid the check from logs of executions, and would void a lock on such a file.
 A file that is opened with `O_RDWR` is copied.
 
-The repetition still appends in a linked or Python program, whose descriptor may serve later units; without the observer; in a container with its own
+A linked or Python worker that keeps the descriptor for later units restarts after the check.
+
+The repetition still appends without the observer; in a container with its own
 temporary directory; and in a job with side effects, which repeats a member before it is saved.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <utility>
 
@@ -28,7 +29,7 @@ std::optional<std::string> AppendRedirection::FindSubstitute(const std::string& 
     const FileDescriptor temporary_file(mkostemp(temporary_path.data(), O_CLOEXEC));
     if (!temporary_file) return std::nullopt;
     std::ignore = ftruncate(temporary_file.get(), static_cast<off_t>(file.size));
-    entry = substitutes_.emplace(file.path, Substitute{std::move(temporary_path)}).first;
+    entry = substitutes_.emplace(file.path, Substitute{files_.ResolvePath(temporary_path, true)}).first;
   }
   // The file may be large, so only a descriptor that can read gets the contents.
   Substitute& substitute = entry->second;
@@ -41,8 +42,17 @@ std::optional<std::string> AppendRedirection::FindSubstitute(const std::string& 
   return substitute.path;
 }
 
-void AppendRedirection::EndAttempt() {
+bool AppendRedirection::IsSubstitute(const std::string& resolved_path) const {
+  return std::ranges::any_of(substitutes_,
+                             [&](const auto& entry) { return entry.second.path == resolved_path; });
+}
+
+bool AppendRedirection::EndAttempt(const std::function<std::set<std::string>()>& list_open_files) {
+  if (substitutes_.empty()) return false;
+  const bool is_open =
+      std::ranges::any_of(list_open_files(), std::bind_front(&AppendRedirection::IsSubstitute, this));
   for (const auto& [path, substitute] : std::exchange(substitutes_, {})) unlink(substitute.path.c_str());
+  return is_open;
 }
 
 }  // namespace metacomm

@@ -1,6 +1,7 @@
-// Keeps the repetition of a saved member from appending to its files again (docs/internals/fences.md).
+// Keeps the repetition of a saved unit from appending to its files again (docs/internals/fences.md).
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,8 +23,9 @@ class AppendRedirection {
   // Takes the arguments of open(2), before FileRules::OpenFile does. Returns the temporary file to open
   // instead, or nullopt if the call cannot extend what an earlier execution has written.
   std::optional<std::string> FindSubstitute(const std::string& path, int flags);
-  // Removes the temporary files.
-  void EndAttempt();
+  bool IsSubstitute(const std::string& resolved_path) const;
+  // Removes the temporary files. Returns whether one is still open, so that later units would write to it.
+  bool EndAttempt(const std::function<std::set<std::string>()>& list_open_files);
 
  private:
   struct Substitute {

@@ -95,13 +95,14 @@ struct AttemptReport {
   std::string storage_fault;  // A lack of space or quota in the private directories.
   // Whether the first write has appended, for those of Observer::WatchOldOutputs for which that is known.
   std::map<std::string, bool> output_appends;
-  bool has_erased_file = false;  // It has removed a file of an earlier attempt, or has left it empty.
+  bool has_erased_file = false;        // It has removed a file of an earlier attempt, or has left it empty.
+  bool keeps_redirected_file = false;  // See AppendRedirection::EndAttempt.
   // If any of these is not empty, the attempt is discarded.
   std::string interruption;         // It is repeated.
   std::string conflict;             // The run ends with this message.
   std::string unobservable_reason;  // The worker starts again without the observer.
   METACOMM_FIELDS(files, private_reads, private_overwrites, has_side_effects, interruption, conflict,
-                  unobservable_reason, storage_fault, output_appends, has_erased_file)
+                  unobservable_reason, storage_fault, output_appends, has_erased_file, keeps_redirected_file)
 };
 
 // The files to which the staged files of a member are links.

@@ -71,6 +71,14 @@ uint64_t Registers::GetUnusedStackEnd() const {
 }
 uint64_t Registers::GetInstructionPointer() const { return words_[kLayout.instruction_pointer]; }
 
+void Registers::SetNumber(long number) { words_[kLayout.number] = number; }
+
+void Registers::RepeatCall() {
+  constexpr unsigned long kCallInstructionSize = 2;
+  words_[kLayout.result] = words_[kLayout.number];
+  words_[kLayout.instruction_pointer] -= kCallInstructionSize;
+}
+
 void Registers::RestoreArgument(size_t index, uint64_t value) {
   if (kLayout.arguments.at(index) != kLayout.result) words_[kLayout.arguments[index]] = value;
 }

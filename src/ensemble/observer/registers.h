@@ -39,6 +39,10 @@ class Registers {
   // At the stop for a signal after a call: the thread makes the call again. CancelRestart undoes that.
   void RestartCall(uint64_t first_argument);
   void CancelRestart();
+  // These two are only for x86-64. At a stop of the filter, the thread makes another call.
+  void SetNumber(long number);
+  // For registers of such a stop, which are written at that call's exit: the thread makes its own call.
+  void RepeatCall();
 
  private:
   static constexpr size_t kMaxWordCount = 64;

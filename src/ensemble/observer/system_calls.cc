@@ -42,13 +42,10 @@ constexpr long kRenameat2Call = SYS_renameat2, kSeccompCall = SYS_seccomp, kStat
                kCopyFileRangeCall = SYS_copy_file_range;
 #endif
 constexpr long kGetSystemCallRequest = 0x420e;
-constexpr long kSetFilterOperation = 1, kQueryActionOperation = 2, kFilterMode = 2;
-// Before Linux 5.16, a filter otherwise turns on a mitigation that slows all computation down.
-constexpr long kAllowSpeculationFlag = 4;
-constexpr uint32_t kTraceAction = 0x7ff00000, kAllowAction = 0x7fff0000;
+constexpr long kQueryActionOperation = 2, kFilterMode = 2;
 constexpr uint32_t kSetOpenFileLock = 37, kWaitForOpenFileLock = 38;
 // In struct seccomp_data. The filter compares the low half of an argument.
-constexpr uint32_t kNumberOffset = 0, kArchitectureOffset = 4;
+constexpr uint32_t kArchitectureOffset = 4;
 constexpr uint32_t kArgumentOffset = std::endian::native == std::endian::little ? 16 : 20;
 
 #ifdef SYS_fcntl64
@@ -78,6 +75,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_symlinkat, kSymbolicLink, 2, true},
     {SYS_linkat, kLink, 1, true},
     {SYS_readlinkat, kReadLink, 1, true},
+    {SYS_ftruncate, kTruncateDescriptor},
     {SYS_flock, kLockFile},
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLK}}},
     {kFcntlCall, kLockRange, 0, false, {{1, F_SETLKW}}},
@@ -102,6 +100,7 @@ constexpr FilteredCall kFilteredCalls[] = {
     {SYS_stat64, kReadStatus},
     {SYS_lstat64, kReadStatus},
     {SYS_truncate64, kTruncate},
+    {SYS_ftruncate64, kTruncateDescriptor},
     {kSignalWaitTime64Call, kWaitForSignal, 1},
     {kFcntlCall, kLockRange, 0, false, {{1, kSetLock32}}},
     {kFcntlCall, kLockRange, 0, false, {{1, kWaitForLock32}}},
@@ -148,7 +147,7 @@ std::string NormalizePath(std::string path) {
 
 // Since Linux 4.14.
 bool HasSeccompCall() {
-  static const bool has_call = syscall(kSeccompCall, kQueryActionOperation, 0, &kTraceAction) == 0;
+  static const bool has_call = syscall(kSeccompCall, kQueryActionOperation, 0, &seccomp::kTraceAction) == 0;
   return has_call;
 }
 
@@ -175,6 +174,8 @@ bool TransferMemory(pid_t thread_id, uint64_t address, void* data, size_t size, 
 }
 
 }  // namespace
+
+const long seccomp::kCall = kSeccompCall;
 
 SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase) {
   SystemCallStop stop;
@@ -222,6 +223,22 @@ bool IsFilterSupported() {
   return is_supported;
 }
 
+// A kernel that knows the flag fails to read the missing filter.
+long GetSpeculationFlag() {
+  constexpr long kFlag = 4;
+  static const bool is_known =
+      syscall(kSeccompCall, seccomp::kSetFilterOperation, kFlag, nullptr) != 0 && errno == EFAULT;
+  return is_known ? kFlag : 0;
+}
+
+bool HasSeparateTruncationFilter() {
+#ifdef __x86_64__
+  return HasSeccompCall();
+#else
+  return false;
+#endif
+}
+
 bool InstallSystemCallFilter(uint32_t architecture) {
   const auto load = [](uint32_t offset) { return sock_filter{BPF_LD | BPF_W | BPF_ABS, 0, 0, offset}; };
   const auto skip_unless = [](uint32_t value, uint8_t count) {
@@ -230,28 +247,29 @@ bool InstallSystemCallFilter(uint32_t architecture) {
   const auto finish = [](uint32_t action) { return sock_filter{BPF_RET, 0, 0, action}; };
   std::vector<sock_filter> filter = {load(kArchitectureOffset),
                                      {BPF_JMP | BPF_JEQ, 1, 0, architecture},
-                                     finish(kTraceAction),
-                                     load(kNumberOffset)};
+                                     finish(seccomp::kTraceAction),
+                                     load(seccomp::kNumberOffset)};
   for (const FilteredCall& call : kFilteredCalls) {
+    if (call.operation == kTruncateDescriptor && HasSeparateTruncationFilter()) continue;
     const auto number = static_cast<uint32_t>(call.number);
     if (const auto& condition = call.condition) {
-      filter.insert(filter.end(),
-                    {skip_unless(number, 4), load(kArgumentOffset + 8 * condition->first),
-                     skip_unless(condition->second, 1), finish(kTraceAction), load(kNumberOffset)});
+      filter.insert(filter.end(), {skip_unless(number, 4), load(kArgumentOffset + 8 * condition->first),
+                                   skip_unless(condition->second, 1), finish(seccomp::kTraceAction),
+                                   load(seccomp::kNumberOffset)});
     } else if (call.operation == kWrite) {
       filter.insert(filter.end(), {skip_unless(number, 4),
                                    load(kArgumentOffset + 8 * 2),
                                    {BPF_JMP | BPF_JGT, 0, 1, PIPE_BUF},
-                                   finish(kTraceAction),
-                                   load(kNumberOffset)});
+                                   finish(seccomp::kTraceAction),
+                                   load(seccomp::kNumberOffset)});
     } else {
-      filter.insert(filter.end(), {skip_unless(number, 1), finish(kTraceAction)});
+      filter.insert(filter.end(), {skip_unless(number, 1), finish(seccomp::kTraceAction)});
     }
   }
-  filter.push_back(finish(kAllowAction));
+  filter.push_back(finish(seccomp::kAllowAction));
   const sock_fprog program{static_cast<uint16_t>(filter.size()), filter.data()};
   return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-         (syscall(kSeccompCall, kSetFilterOperation, kAllowSpeculationFlag, &program) == 0 ||
+         (syscall(kSeccompCall, seccomp::kSetFilterOperation, GetSpeculationFlag(), &program) == 0 ||
           prctl(PR_SET_SECCOMP, kFilterMode, &program, 0, 0) == 0);
 }
 
@@ -284,12 +302,6 @@ DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor) {
     default:
       return DescriptorUse::kNone;
   }
-}
-
-bool IsTruncation(const SystemCallStop& stop, int descriptor) {
-  const auto number = static_cast<long>(stop.number_or_result);
-  return (number == SYS_ftruncate || number == kFtruncateCall) &&
-         static_cast<int>(stop.arguments[0]) == descriptor;
 }
 
 std::optional<FailedWrite> FindFailedWrite(const SystemCallStop& entry, const SystemCallStop& exit) {

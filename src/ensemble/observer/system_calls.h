@@ -39,6 +39,7 @@ enum class Operation : uint8_t {
   kSymbolicLink,  // The target is argument 0.
   kLink,
   kReadLink,  // It has a path too, but only CodeView and SeenFiles need it.
+  kTruncateDescriptor,
   kLockFile,
   kLockRange,
   kFork,
@@ -73,6 +74,19 @@ const FilteredCall* FindFilteredCall(const SystemCallStop& stop);
 // Whether a kReadStatus call follows a link at the end of its path.
 bool FollowsLink(const SystemCallStop& stop);
 
+// From the kernel's headers, of which a portable build has those of Linux 3.10.
+namespace seccomp {
+extern const long kCall;
+constexpr long kSetFilterOperation = 1, kAllThreadsFlag = 1;
+constexpr uint32_t kTraceAction = 0x7ff00000, kAllowAction = 0x7fff0000;
+constexpr uint32_t kNumberOffset = 0;  // In struct seccomp_data.
+}  // namespace seccomp
+
+// For seccomp(2). Before Linux 5.16, a filter without it turns on a mitigation that slows all computation
+// down. It is 0 before Linux 4.17.
+long GetSpeculationFlag();
+// Whether InstallSystemCallFilter leaves kTruncateDescriptor to a TruncationFilter.
+bool HasSeparateTruncationFilter();
 // Otherwise tracees must stop at every call.
 bool IsFilterSupported();
 // For the calling thread and its future descendants, which must all be traced from now on: without a tracer,
@@ -83,7 +97,6 @@ bool InstallSystemCallFilter(uint32_t architecture);
 // How a system call uses a descriptor.
 enum class DescriptorUse : uint8_t { kNone, kRead, kWrite, kMap, kDuplicate, kClose };
 DescriptorUse FindDescriptorUse(const SystemCallStop& stop, int descriptor);
-bool IsTruncation(const SystemCallStop& stop, int descriptor);
 
 // A call that could not write all of its bytes, as for lack of space.
 struct FailedWrite {

@@ -37,6 +37,7 @@
 #include "ensemble/observer/seen_files.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer_process.h"
+#include "ensemble/observer/truncation_filter.h"
 #include "wire/process_record.h"
 
 namespace metacomm {
@@ -50,8 +51,6 @@ constexpr intptr_t kTraceOptions = kDescendantTraceOptions | PTRACE_O_TRACESECCO
 constexpr int kFilterStatus = kSeccompEvent << 16 | W_STOPCODE(SIGTRAP);
 // The stops with which one attempt's descriptors are followed: about 20 ms.
 constexpr int kMaxStepCount = 2000;
-// The calls, of two stops each, during which its descriptors with O_APPEND are followed.
-constexpr int kMaxAppendStepCount = 500;
 constexpr size_t kMaxUnreportedFileCount = 200'000;
 // A signal may be delivered after its sender has exited.
 constexpr size_t kMaxRememberedExitCount = 256;
@@ -79,9 +78,7 @@ struct Tracee {
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
   std::map<int, FollowedDescriptor> descriptors;
-  // The filter does not stop at ftruncate(2), so descriptors that append to a shared file are followed too.
-  std::optional<std::string> appended_path;  // Of the running call.
-  std::map<int, std::string> append_descriptors;
+  TruncationFilter truncation_filter;
   // These three are for PrivateFiles. The paths are those of the running call.
   std::optional<std::string> created_path, old_output_path;
   std::map<int, std::string> old_output_descriptors;  // Until their first write.
@@ -131,11 +128,7 @@ class Tracer {
     rules_.SetInputCallback([this](const ObservedFile& file) {
       if (UsesCodeView()) code_view_.AddInput(file, IsRankThread(rules_.thread_id()));
     });
-    rules_.SetOpenFileCallback([this] {
-      std::set<std::string> paths;
-      for (const auto& [id, tracee] : tracees_) paths.merge(ListOpenOrMappedFiles(id));
-      return paths;
-    });
+    rules_.SetOpenFileCallback([this] { return ListOpenFiles(); });
   }
 
   // Returns the reason if that fails.
@@ -181,6 +174,12 @@ class Tracer {
   }
 
  private:
+  std::set<std::string> ListOpenFiles() const {
+    std::set<std::string> paths;
+    for (const auto& [id, tracee] : tracees_) paths.merge(ListOpenOrMappedFiles(id));
+    return paths;
+  }
+
   void HandleFenceTick() {
     if (fence_.is_outranked()) {
       RestartRank();
@@ -196,10 +195,6 @@ class Tracer {
   // Whether the thread may perform the system call at which it is stopped.
   bool IsAdmittedByFence(pid_t thread_id, const Tracee& tracee, const SystemCallStop& stop) {
     if (stop.phase == Phase::kEntry) {
-      for (const auto& [descriptor, path] : tracee.append_descriptors) {
-        if (TruncatesFile(thread_id, stop, descriptor, path) && !fence_.AdmitDescriptorWrite(path))
-          return false;
-      }
       return std::ranges::all_of(tracee.descriptors, [&](const auto& entry) {
         const DescriptorUse use = FindDescriptorUse(stop, entry.first);
         return (use != DescriptorUse::kWrite && (use != DescriptorUse::kMap || !MapsForWriting(stop))) ||
@@ -207,6 +202,10 @@ class Tracer {
       });
     }
     const FilteredCall* call = stop.phase == Phase::kFilter ? FindFilteredCall(stop) : nullptr;
+    if (call != nullptr && call->operation == Operation::kTruncateDescriptor) {
+      const std::optional<std::string> path = FindAppendedPath(thread_id, stop.arguments[0]);
+      return !path || fence_.AdmitDescriptorWrite(*path);
+    }
     return call == nullptr || fence_.AdmitPathCall(thread_id, stop, *call, [&](size_t index) {
       const std::string path = ReadPathArgument(thread_id, stop, *call, index);
       return UsesCodeView() ? code_view_.GetOriginalPath(path) : FindHostPath(thread_id, path);
@@ -273,8 +272,8 @@ class Tracer {
     return tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
            tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
            tracee.signal_information_address || tracee.signal_buffer_address || tracee.created_path ||
-           tracee.old_output_path || !tracee.old_output_descriptors.empty() || tracee.appended_path ||
-           !tracee.append_descriptors.empty() || commit_gate_.NeedsSteps(thread_id);
+           tracee.old_output_path || !tracee.old_output_descriptors.empty() ||
+           tracee.truncation_filter.is_installing() || commit_gate_.NeedsSteps(thread_id);
   }
 
   void ContinueTracee(pid_t thread_id, const Tracee& tracee, intptr_t signal_number) const {
@@ -375,17 +374,16 @@ class Tracer {
     UpdateRunningUnit();
     for (auto& [thread_id, tracee] : tracees_) {
       LoseDescriptors(tracee);
-      tracee.append_descriptors.clear();
       tracee.checked_call.reset();
     }
     AttemptReport report = rules_.TakeReport();
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
-    append_redirection_.EndAttempt();
+    report.keeps_redirected_file = append_redirection_.EndAttempt([this] { return ListOpenFiles(); });
     commit_gate_.EndAttempt();
     seen_files_.EndAttempt();
-    step_count_ = append_step_count_ = 0;
+    step_count_ = 0;
     checks_writes_ = false;
     code_view_.FinishReport(report);
     // Without a filter, the rank stops again before it has ended the attempt itself.
@@ -410,12 +408,23 @@ class Tracer {
       ExchangeChunk();
       return ContinueTracee(thread_id, tracee, 0);
     }
+    if (signal_number == kSystemCallSignal && tracee.truncation_filter.is_installing()) {
+      tracee.is_in_call = false;
+      if (!tracee.truncation_filter.EndInstallation())
+        StopObserving(thread_id, "cannot take another system call filter");
+      return ContinueTracee(thread_id, tracee, 0);
+    }
     UpdateRunningUnit();
     rules_.SetThread(thread_id);
     SystemCallStop stop;
     if (event == kSeccompEvent || signal_number == kSystemCallSignal) {
       stop = event == kSeccompEvent ? ReadSystemCallStop(thread_id, Phase::kFilter)
                                     : ReadStep(thread_id, tracee);
+      if (event == kSeccompEvent && !tracee.truncation_filter.is_installed() &&
+          NeedsTruncationFilter(thread_id, stop)) {
+        tracee.truncation_filter.BeginInstallation(thread_id, !IsRankThread(thread_id));
+        return ContinueTracee(thread_id, tracee, 0);
+      }
       if (stop.architecture == page_.architecture && !IsAdmittedByFence(thread_id, tracee, stop))
         return static_cast<void>(tracee.parked_status = status);
     }
@@ -464,8 +473,11 @@ class Tracer {
   // The parent may send SIGKILL to its child before the child's first stop is reported.
   void AddChild(pid_t parent_id, const Tracee& parent) {
     if (const pid_t child_id = ReadChildId(parent_id);
-        child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0)
-      tracees_[child_id].max_processor_seconds = parent.max_processor_seconds;
+        child_id != 0 && std::ranges::count(exited_ids_, child_id) == 0) {
+      Tracee& child = tracees_[child_id];
+      child.max_processor_seconds = parent.max_processor_seconds;
+      child.truncation_filter.InheritFrom(parent.truncation_filter);
+    }
   }
 
   // No open(2) of the thread is in progress now.
@@ -522,6 +534,10 @@ class Tracer {
           RecordSeenPath(thread_id, stop, call, ReadPathArgument(thread_id, stop, call, 0));
         if (UsesCodeView() && !IsRankThread(thread_id))
           HandleViewedPathCall(thread_id, tracee, stop, call, ReadPathArgument(thread_id, stop, call, 0));
+        return;
+      case Operation::kTruncateDescriptor:
+        if (const std::optional<std::string> path = FindAppendedPath(thread_id, arguments[0]))
+          rules_.WriteDescriptor(*path, false);
         return;
       case Operation::kLockFile:
         return rules_.LockFile(ReadDescriptorPath(thread_id, arguments[0]),
@@ -605,13 +621,15 @@ class Tracer {
 
   void RedirectAppend(pid_t thread_id, Tracee& tracee, const FilteredCall& call, const std::string& path,
                       int flags) {
-    if (!page_.fence.is_enabled || !page_.fence.execution.redirects_appends || IsRankThread(thread_id) ||
+    if (!page_.fence.is_enabled || !page_.fence.execution.redirects_appends ||
         !PathRedirection::IsSupported())
       return;
     // A container may have another temporary directory.
     if (const std::optional<std::string> substitute = append_redirection_.FindSubstitute(path, flags);
-        substitute && FindHostPath(thread_id, *substitute) == *substitute)
+        substitute && FindHostPath(thread_id, *substitute) == *substitute) {
       tracee.redirection.Begin(thread_id, call.argument_index, *substitute);
+      page_.has_report = true;
+    }
   }
 
   // SQLite takes WAL_WRITE_LOCK in DATABASE-shm to write, and also to rebuild that file. Only in the first
@@ -672,7 +690,6 @@ class Tracer {
         if ((flags & O_CREAT) != 0) follow_creation();
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
-        if ((flags & O_APPEND) != 0) tracee.appended_path = FindFollowedAppendPath(path);
         return;
       case Operation::kTruncate:
         // truncate(2) may keep a part of the contents.
@@ -721,9 +738,6 @@ class Tracer {
       std::erase_if(tracee.old_output_descriptors, [&](const auto& entry) {
         return !FollowOldOutput(thread_id, stop, entry.first, entry.second);
       });
-      std::erase_if(tracee.append_descriptors, [&](const auto& entry) {
-        return !FollowAppendDescriptor(thread_id, stop, entry.first, entry.second);
-      });
     } else {
       tracee.interrupted_call.HandleCallExit(thread_id);
       tracee.redirection.End(thread_id);
@@ -756,8 +770,6 @@ class Tracer {
         tracee.descriptors[result] = {std::move(*path)};
       if (std::optional<std::string> path = std::exchange(tracee.old_output_path, {}); path && result >= 0)
         tracee.old_output_descriptors[result] = std::move(*path);
-      if (std::optional<std::string> path = std::exchange(tracee.appended_path, {}); path && result >= 0)
-        tracee.append_descriptors[result] = std::move(*path);
       if (const std::optional<std::string> path = std::exchange(tracee.created_path, {}))
         private_files_.RecordError(*path, -result);
     }
@@ -766,27 +778,33 @@ class Tracer {
       LoseDescriptors(tracee);
   }
 
-  // Returns the resolved `path`, or nullopt if a truncation cannot damage another execution's file.
-  std::optional<std::string> FindFollowedAppendPath(const std::string& path) const {
-    if (!page_.is_in_attempt || !page_.fence.is_enabled) return std::nullopt;
+  // Whether the call opens a file for appending that another execution may use.
+  bool NeedsTruncationFilter(pid_t thread_id, const SystemCallStop& stop) {
+    const FilteredCall* call = stop.architecture == page_.architecture ? FindFilteredCall(stop) : nullptr;
+    if (!HasSeparateTruncationFilter() || call == nullptr || call->operation > Operation::kOpenWithStructure)
+      return false;
+    uint64_t flags = stop.arguments[call->argument_index + 1];
+    if (call->operation == Operation::kOpenWithStructure &&
+        !ReadTraceeMemory(thread_id, flags, &flags, sizeof flags))
+      return false;
+    if ((flags & O_APPEND) == 0) return false;
+    const std::string path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, *call, 0));
+    return !path.empty() && rules_.FindOutputPath(path, true);
+  }
+
+  // Returns nullopt unless `descriptor` appends to such a file. Any other was fenced when it was opened.
+  std::optional<std::string> FindAppendedPath(pid_t thread_id, uint64_t descriptor) {
+    const ProcessFile status(thread_id, fmt::format("fdinfo/{}", static_cast<int>(descriptor)));
+    if (!page_.is_in_attempt || !page_.fence.is_enabled || (status.GetNumber("flags", 8) & O_APPEND) == 0)
+      return std::nullopt;
+    const std::string path = ReadDescriptorPath(thread_id, descriptor);
+    if (!path.starts_with('/') || append_redirection_.IsSubstitute(path) ||
+        files_.ReadState(path).type != FileState::Type::kRegular)
+      return std::nullopt;
     return rules_.FindOutputPath(path, true);
   }
 
-  // The descriptor may have been replaced, or its open(2) redirected.
-  bool TruncatesFile(pid_t thread_id, const SystemCallStop& stop, int descriptor, const std::string& path) {
-    return IsTruncation(stop, descriptor) && ReadDescriptorPath(thread_id, descriptor) == path;
-  }
-
-  // This and the next two return false if the descriptor needs no more steps.
-  bool FollowAppendDescriptor(pid_t thread_id, const SystemCallStop& stop, int descriptor,
-                              const std::string& path) {
-    if (!TruncatesFile(thread_id, stop, descriptor, path))
-      return FindDescriptorUse(stop, descriptor) != DescriptorUse::kClose &&
-             ++append_step_count_ <= kMaxAppendStepCount;
-    rules_.WriteDescriptor(path, false);
-    return false;
-  }
-
+  // This and the next return false if the descriptor needs no more steps.
   bool FollowOldOutput(pid_t thread_id, const SystemCallStop& stop, int descriptor, const std::string& path) {
     const DescriptorUse use = FindDescriptorUse(stop, descriptor);
     if (use == DescriptorUse::kWrite && stop.number_or_result == SYS_write)
@@ -834,7 +852,6 @@ class Tracer {
   // The kernel opens the interpreter of a script by itself.
   void HandleExec(pid_t thread_id, Tracee& tracee) {
     LoseDescriptors(tracee);
-    tracee.append_descriptors.clear();
     tracee.mounts.reset();
     tracee.redirection = {};
     const std::string path = ReadProcessLink(thread_id, "exe");
@@ -973,7 +990,7 @@ class Tracer {
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
-  int step_count_ = 0, append_step_count_ = 0;
+  int step_count_ = 0;
   std::string interruption_, unobservable_reason_;
 };
 

@@ -412,8 +412,7 @@ class WorkerProcess : private WorkerEnvironment {
     node_.SetBusy(true);
     node_.BeginCheck(task, GetMonotonicTime());
     FenceExecution execution = node_.DescribeExecution();
-    // A process that outlasts the unit may keep the descriptor for later ones.
-    execution.redirects_appends = ensemble_.isolates_units && !task.is_exclusive;
+    execution.redirects_appends = !task.is_exclusive;
     Observer::GetInstance().BeginFence(execution);
     ScheduleCheckTick();
     FlushFromComputeThread();
@@ -430,6 +429,8 @@ class WorkerProcess : private WorkerEnvironment {
     observation_.KeepAttemptFiles();
     std::vector<ObservedFile> files = observation_.ListCheckedFiles();
     const bool has_erased_file = observation_.report() != nullptr && observation_.report()->has_erased_file;
+    const bool needs_restart =
+        observation_.report() != nullptr && observation_.report()->keeps_redirected_file;
     std::optional<ValueSample> sample;
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess)
       sample = SampleValues(*(outcome.result_type ? outcome.result_type : ensemble_.result_type), result,
@@ -450,6 +451,7 @@ class WorkerProcess : private WorkerEnvironment {
     if (!sample && has_erased_file) loop_.RunInline([&] { admission_.ReportErasedFile(); });
     if (!sample) return node_.BeginDrain();
     loop_.RunInline([&] { admission_.AnswerTask(task.id, std::move(sample), std::move(files)); });
+    if (needs_restart) node_.BeginDrain();
   }
 
   // After a unit that sleeps or computes, each page of code on this path misses the TLB and the caches. The

@@ -3,7 +3,6 @@
 # A site is cut off, and begins one member's file after another site has saved it.
 # Expected: the job ends, and every saved member has its complete file.
 # CONTROL=1 does not cut the link.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/stale_execution.sh"
 
 printf '#include <unistd.h>\nint main(void) { return ftruncate(1, 0); }\n' > clear.c
