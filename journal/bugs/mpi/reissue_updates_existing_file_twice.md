@@ -14,11 +14,12 @@ The first process is not traced, and the replay has no copy of the file to compa
 
 ## Fix
 
-Open. Refusing every file that the repeated task reads and changes would refuse shared databases and netCDF files too. A fix needs
-the first process to be traced.
+The check also covers a file without a copy, if its change time lies between the launch and the restart, and the repeated task reads it
+and then replaces it. The job then ends with the file's name.
 
-To avoid it: leave the initial file unchanged, and write each step's state under a new name.
+An update in place stays unchecked. Shared databases and netCDF files are read and written like that, and even a traced first process
+would not tell whether its write can be repeated.
 
 ## Cost
 
-None.
+After every replay, one task runs traced.

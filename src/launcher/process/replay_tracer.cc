@@ -134,6 +134,12 @@ FileOverlay::Options MakeOverlayOptions() {
   return options;
 }
 
+// Since the Unix epoch. It is 0 after a manual start.
+Duration ReadLaunchTime() {
+  return std::chrono::microseconds(
+      ParseNumber<uint64_t>(GetEnvironmentVariable("METACOMM_LAUNCH")).value_or(0));
+}
+
 class ReplayTracer {
  public:
   bool has_replay_ended() const { return update_check_.has_value(); }
@@ -204,7 +210,6 @@ class ReplayTracer {
     } else {
       thread.interrupted_call.HandleCallEntry(stop);
       if (overlay_) BeginCall(thread_id, thread, stop);
-      if (update_check_ && update_check_->has_ended()) EndTracing();
     }
     if (!end_ || end_->thread_id != thread_id) ContinueThread(thread_id);
   }
@@ -274,9 +279,12 @@ class ReplayTracer {
       std::error_code ignored;
       const bool is_created =
           (access == Access::kUpdate || access == Access::kAppend) && !std::filesystem::exists(path, ignored);
-      if (is_created || access == Access::kReplace || access == Access::kSetEntry ||
-          (access == Access::kRenameSource && operation == Operation::kRename))
+      if (access == Access::kReplace || (access == Access::kSetEntry && operation == Operation::kRename)) {
+        update_check_->RecordUse(path, Use::kReplace);
+      } else if (is_created || access == Access::kSetEntry ||
+                 (access == Access::kRenameSource && operation == Operation::kRename)) {
         update_check_->RecordUse(path, Use::kWrite);
+      }
     }
   }
 
@@ -328,8 +336,7 @@ class ReplayTracer {
         files.fixed_paths.insert(path);
       }
     }
-    update_check_.emplace(overlay_->ApplyChanges(scope, files));
-    if (update_check_->has_ended()) EndTracing();
+    update_check_.emplace(overlay_->ApplyChanges(scope, files), ReadLaunchTime(), start_time_);
     ContinueThread(rank_thread_id);
   }
 
@@ -342,6 +349,7 @@ class ReplayTracer {
       std::make_unique<FileOverlay>(MakeOverlayOptions());  // Until the end.
   std::optional<RepeatedUpdateCheck> update_check_;         // While it is set, no call is altered.
   std::set<Path> appended_paths_;                           // Opened for that during the check.
+  const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   std::map<pid_t, Thread> threads_;
   std::optional<End> end_;  // It waits for the altered calls that have begun.
 };
