@@ -118,6 +118,16 @@ def test_case(script, public_directory, changed_scripts):
     assert mark != "open", f"the case passes, so remove its line '# Expected failure': {line}"
 
 
+@pytest.mark.parametrize(
+    "script",
+    [path for path in SCRIPTS if "# Also passes with STATELESS_WORKERS=1." in path.read_text()],
+    ids=lambda path: path.stem,
+)
+def test_case_with_omitted_tasks(script, public_directory):
+    verdict, line = run_case(script, public_directory, STATELESS_WORKERS="1")
+    assert verdict == "PASS", line
+
+
 def test_readme_lists_exactly_the_open_cases():
     readme = (BUGS_DIRECTORY.parents[2] / "README.md").read_text()
     listed_scripts = {BUGS_DIRECTORY / name for name in re.findall(r"\(tests/cases/bugs/(.*?)\)", readme)}

@@ -3,6 +3,7 @@
 # killed once, in task 5 of 10.
 # Expected: exit status 0 and the total 55, or a refusal.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

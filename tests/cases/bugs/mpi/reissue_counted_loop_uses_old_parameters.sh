@@ -4,6 +4,7 @@
 # persistent message, as docs/mpi-reissue.md requires. The worker is killed once, in task 8 of generation 1.
 # Expected: 40 correct answers, or a nonzero exit status.
 # CONTROL=1 kills no worker. USES_BROADCAST=1 sends the parameters with MPI_Ibcast.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

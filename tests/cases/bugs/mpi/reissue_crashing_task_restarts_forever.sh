@@ -3,6 +3,7 @@
 # and then computes and sends the value. Task 5 crashes every process. The table has the default result_messages.
 # Expected: a nonzero exit status after 3 crashes.
 # CONTROL=1 omits the call of MPI_Iprobe.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -3,6 +3,7 @@
 # is killed. Release 0.3.0 documents that standard sends are buffered without a limit under [mpi_reissue].
 # Expected: the job ends with exit status 0.
 # CONTROL=1 sends 50 tasks.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

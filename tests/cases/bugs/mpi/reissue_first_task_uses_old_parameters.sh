@@ -4,6 +4,7 @@
 # the first task of generation 2. All settings but the tags are defaults.
 # Expected: 15 correct answers, or a nonzero exit status.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -4,6 +4,7 @@
 # injected.
 # Expected: exit status 0 and the total 385, as with MPI_Wait, or without [mpi_reissue].
 # CONTROL=1 waits with MPI_Wait.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

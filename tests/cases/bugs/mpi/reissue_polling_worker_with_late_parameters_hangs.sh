@@ -3,6 +3,7 @@
 # after the generation's first task, and waits for each message with MPI_Iprobe and a sleep. It is killed once, in task 8.
 # Expected: exit status 0 and the total 1845.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -3,6 +3,7 @@
 # in its second task. It sends nothing but answers.
 # Expected: exit status 0 and the total 55.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -4,6 +4,7 @@
 # part that rank 0 has already received; set result_messages", which is set.
 # Expected: exit status 0 and the total 45 with varying_values, and a refusal that names that key without it.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -4,6 +4,7 @@
 # killed once.
 # Expected: one answer for each of the 6 tasks, or a nonzero exit status.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

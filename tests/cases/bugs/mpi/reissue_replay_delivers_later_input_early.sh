@@ -4,6 +4,7 @@
 # latest parameters. The worker is killed once, in the first task of generation 3.
 # Expected: exit status 0 and the total 5500, as without the kill.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -4,6 +4,7 @@
 # the minimal one of docs/mpi-reissue.md.
 # Expected: the total 465, or a nonzero exit status.
 # CONTROL=1 kills no worker.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

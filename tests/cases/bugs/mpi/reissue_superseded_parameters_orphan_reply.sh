@@ -4,6 +4,7 @@
 # without the task before it, so it takes that reply for a task, and rank 0 gets answers for the wrong tasks.
 # Expected: exit status 0, and no wrong answer.
 # CONTROL=1 leaves out persistent_tags.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 

@@ -3,6 +3,7 @@
 # parameters at its start, and waits for it when it has a task. The worker is killed once, in generation 2.
 # Expected: exit status 0 and the total 90.
 # CONTROL=1 makes the task the second request; the worker is still killed.
+# Also passes with STATELESS_WORKERS=1.
 source "$(dirname "$0")/../../lib/common.sh"
 source "$library_directory/reissue.sh"
 
