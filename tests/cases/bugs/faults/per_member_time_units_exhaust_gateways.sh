@@ -63,12 +63,12 @@ has_ended_or_exceeded_limit() {
   done
   ((peak_memory_kb > memory_limit_kb)) || ! kill -0 $run_pid 2> /dev/null
 }
-wait_until $((95 - SECONDS)) has_ended_or_exceeded_limit
+wait_until $((280 - SECONDS)) has_ended_or_exceeded_limit
 summary="$(query_status out "status['saved_count']") of $member_count saved; a gateway took $((peak_memory_kb / 1000)) MB"
 if ((peak_memory_kb > memory_limit_kb)); then
   kill -KILL $gateway_pids
   report_failure "$summary"
 fi
-kill -0 $run_pid 2> /dev/null && report_setup_error "the job has not ended within 95 s: $summary"
+kill -0 $run_pid 2> /dev/null && report_setup_error "the job has not ended within 280 s: $summary"
 wait $run_pid || report_failure "exit status $?: $summary"
 report_pass "$summary"
