@@ -41,8 +41,8 @@ packages are not scanned.
 
 - Between sites, a variable that only unscanned code reads is compared by one unit.
 - A host without the values or the key falls back on that comparison, which a job with side effects may be unable to make.
-- A Python `Pool` gets no recorded value. Its later calls may name any variable, so a restored value could be the wrong one. Only a
-  change in one that its first function names is refused.
+- A Python `Pool` gets no recorded value. Its later calls may name any variable, so a restored value could be the wrong one. A
+  change in one that a function names is refused.
 
 ## Cost
 

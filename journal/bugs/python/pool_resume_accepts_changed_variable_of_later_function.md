@@ -17,8 +17,7 @@ The master scans only the first function for names, and restores no value for a 
 The master scans every function that earlier masters have logged. A site's record takes the current values of all other variables at
 each launch, so it is right for a function that this launch adds (`pool_resume_mixes_variable_of_added_function.sh`).
 
-A function that the present master has logged is not scanned, so two workers of one launch that differ in its variable are compared
-only by a unit.
+Two workers of one site that were admitted before a function was added, and differ in its variable, are compared only by a unit.
 
 ## Cost
 

@@ -43,11 +43,7 @@ class CallMaster {
     };
     ensemble.scan_code = [this](VariableScan& scan) {
       ScanFunction(function_, first_call_.code_digests, scan);
-      store_.ForEachEarlierDefinition([&](const LoggedDefinition& logged) {
-        const CallDefinition definition =
-            PoolInput{logged.changed_definition}.GetDefinition(first_call_.definition);
-        ScanFunction(definition.function, logged.code_digests, scan);
-      });
+      ScanLoggedDefinitions(false, scan);
     };
     ensemble.shared_input_type =
         Type::MakeRecord({{"definition", MakeBlobType()}, {"values", ParseType(first_call_.shared_type)}});
@@ -72,6 +68,17 @@ class CallMaster {
     throw Error(ErrorCode::kInvalidArgument,
                 GetCallDirectory(context_.output_directory) + "/" + first_call_.function_record.file_name +
                     " is missing or damaged; repeat the script that began the run");
+  }
+
+  void ScanDefinition(const LoggedDefinition& logged, VariableScan& scan) const {
+    const CallDefinition definition =
+        PoolInput{logged.changed_definition}.GetDefinition(first_call_.definition);
+    ScanFunction(definition.function, logged.code_digests, scan);
+  }
+
+  void ScanLoggedDefinitions(bool includes_own, VariableScan& scan) {
+    store_.ForEachDefinition(includes_own,
+                             [&](const LoggedDefinition& logged) { ScanDefinition(logged, scan); });
   }
 
   void DefineTable(EnsembleDefinition& ensemble) {
@@ -116,8 +123,12 @@ class CallMaster {
     };
     ensemble.runs_python_calls = true;
     ensemble.make_unit_source = [this](UnitSourceMaster master) {
+      auto check_definition = [this, check_new_code = master.check_new_code](const LoggedDefinition& logged) {
+        check_new_code([&](VariableScan& scan) { ScanDefinition(logged, scan); },
+                       std::bind_front(&CallMaster::ScanLoggedDefinitions, this, true));
+      };
       return std::make_unique<CallServer>(std::move(master), store_, ComputeCallDigest(first_call_),
-                                          idle_timeout_);
+                                          idle_timeout_, std::move(check_definition));
     };
   }
 

@@ -19,8 +19,11 @@ constexpr Duration kScriptTimeout = 5s;
 }  // namespace
 
 CallServer::CallServer(UnitSourceMaster master, CallStore& store, uint64_t first_call_digest,
-                       Duration idle_timeout)
-    : master_(std::move(master)), store_(store), idle_timeout_(idle_timeout) {
+                       Duration idle_timeout, std::function<void(const LoggedDefinition&)> check_definition)
+    : master_(std::move(master)),
+      store_(store),
+      idle_timeout_(idle_timeout),
+      check_definition_(std::move(check_definition)) {
   store.Start(master_.log.state());
   // The script runs at the origin, or in this process.
   const HolderIndex holder = ProcessRecord::Attach().GetHolderIndex().value_or(kOriginHolder);
@@ -95,6 +98,7 @@ void CallServer::AppendRecord(CallRecord record) {
   // The copy keeps no other record of the request in memory.
   store_.AddRecord(position, addition.inputs.size(),
                    {addition.first_unit, addition.end_unit, Deserialize<CallRecord>(addition.inputs)});
+  if (record.definition) check_definition_(*record.definition);
 }
 
 void CallServer::HandleCommit() {

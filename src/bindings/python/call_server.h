@@ -10,7 +10,8 @@ namespace metacomm::python {
 class CallServer : public UnitSource {
  public:
   // Unless `idle_timeout` is 0, the job ends once it has had nothing to compute for that long.
-  CallServer(UnitSourceMaster master, CallStore& store, uint64_t first_call_digest, Duration idle_timeout);
+  CallServer(UnitSourceMaster master, CallStore& store, uint64_t first_call_digest, Duration idle_timeout,
+             std::function<void(const LoggedDefinition&)> check_definition);
 
   void HandleCommit() override;
   bool IsClosed() const override { return is_closed_; }
@@ -26,6 +27,7 @@ class CallServer : public UnitSource {
   UnitSourceMaster master_;
   CallStore& store_;
   const Duration idle_timeout_;
+  const std::function<void(const LoggedDefinition&)> check_definition_;  // It throws to refuse the run.
   std::optional<Listener> listener_;
   std::unique_ptr<Connection> connection_;
   std::map<uint64_t, uint64_t> definition_positions_;  // By key.

@@ -17,12 +17,13 @@ constexpr uint64_t kCallOverheadSize = 128;
 
 void CallStore::Start(const LogState& state) {
   file_unit_count_ = state.job.value().round_ends.front();
-  start_position_ = unindexed_position_ = state.addition_position;
+  start_position_ = last_position_ = unindexed_position_ = state.addition_position;
   commit_position_ = state.addition_position + 1;
 }
 
 void CallStore::AddRecord(uint64_t position, uint64_t size, LoggedCalls calls) {
   const uint64_t first_unit = calls.first_unit;
+  last_position_ = position;
   CacheRecord(position, size, std::move(calls));
   const std::lock_guard lock(mutex_);
   positions_.emplace_back(first_unit, position);
@@ -33,12 +34,12 @@ void CallStore::SetCommitPosition(uint64_t position) {
   commit_position_ = std::max(commit_position_, position);
 }
 
-void CallStore::ForEachEarlierDefinition(const std::function<void(const LoggedDefinition&)>& visit) const {
-  PositionReader reader(LogDirectory(GetPosixFileSystem(), context_.data_directory));
-  for (uint64_t position = start_position_; position != 0;) {
-    const CallRecord record = ParseLoggedCalls(reader.ReadRecord(position, RecordType::kAddition)).record;
-    if (record.definition) visit(*record.definition);
-    position = record.previous_position;
+void CallStore::ForEachDefinition(bool includes_own,
+                                  const std::function<void(const LoggedDefinition&)>& visit) {
+  for (uint64_t position = includes_own ? last_position_ : start_position_; position != 0;) {
+    const CachedPointer cached = LoadRecord(position);
+    if (cached->calls.record.definition) visit(*cached->calls.record.definition);
+    position = cached->calls.record.previous_position;
   }
 }
 

@@ -22,8 +22,9 @@ class CallStore {
   void Start(const LogState& state);
   void AddRecord(uint64_t position, uint64_t size, LoggedCalls calls);
   void SetCommitPosition(uint64_t position);
-  // Calls `visit` with each definition that earlier masters have logged. It reads all of their records.
-  void ForEachEarlierDefinition(const std::function<void(const LoggedDefinition&)>& visit) const;
+  // Calls `visit` with each logged definition, or with those of earlier masters. It reads all of their
+  // records.
+  void ForEachDefinition(bool includes_own, const std::function<void(const LoggedDefinition&)>& visit);
 
   // ---- On the callback thread. ----
   void MakeInput(uint64_t unit_id, Bytes& output);
@@ -45,6 +46,7 @@ class CallStore {
   const StoredCall& first_call_;
   uint64_t file_unit_count_ = 0;  // Version 0.2.0 stored the calls of these units in files.
   uint64_t start_position_ = 0;   // Of the last record of the earlier masters, or 0.
+  uint64_t last_position_ = 0;    // Of the last record, or 0.
 
   std::mutex mutex_;
   std::deque<std::pair<uint64_t, uint64_t>> positions_;  // The first unit and the position of each record.

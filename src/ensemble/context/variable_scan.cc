@@ -72,4 +72,22 @@ void VariableScan::ScanProcess() {
   }
 }
 
+std::set<std::string> NamedVariables::SelectNames(std::set<std::string> names) {
+  std::set<std::string> new_names = names;
+  std::erase_if(new_names, [&](const std::string& name) { return is_named_.contains(name); });
+  VariableScan scan(new_names);
+  if (!new_names.empty() && scan_code_) scan_code_(scan);
+  for (const std::string& name : new_names) is_named_[name] = scan.found_names().contains(name);
+  std::erase_if(names, [&](const std::string& name) { return !is_named_.at(name); });
+  return names;
+}
+
+void NamedVariables::AddCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code) {
+  scan_code_ = std::move(scan_all_code);
+  std::set<std::string> names;
+  for (const auto& [name, is_named] : is_named_) names.insert(name);
+  for (const std::string& name : NamedVariables(scan_new_code).SelectNames(std::move(names)))
+    is_named_[name] = true;
+}
+
 }  // namespace metacomm

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <map>
 #include <set>
 #include <string>
 
@@ -30,6 +32,23 @@ class VariableScan {
 
   std::set<std::string, std::less<>> unfound_names_;
   std::set<std::string> found_names_;
+};
+
+// Passes the user's own code to the scan.
+using CodeScanner = std::function<void(VariableScan&)>;
+
+// Remembers which variables some code names, so that the code is scanned once for each.
+class NamedVariables {
+ public:
+  explicit NamedVariables(CodeScanner scan_code = {}) : scan_code_(std::move(scan_code)) {}
+
+  std::set<std::string> SelectNames(std::set<std::string> names);
+  // `scan_all_code` replaces the scanner, and includes the new code.
+  void AddCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code);
+
+ private:
+  CodeScanner scan_code_;
+  std::map<std::string, bool> is_named_;
 };
 
 }  // namespace metacomm

@@ -300,6 +300,12 @@ std::optional<AdmissionVerdict> ExperimentGuard::CheckEnvironment(SiteIndex site
                           .environment_id = decision.environment_id};
 }
 
+void ExperimentGuard::CheckNewCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code) {
+  const EnvironmentChecker::Decision decision =
+      environments_.CheckNewCode(scan_new_code, std::move(scan_all_code));
+  if (decision.kind == EnvironmentChecker::Decision::Kind::kRefuse) RefuseRun(decision.message);
+}
+
 // Results that are on their way may have used the same files.
 void ExperimentGuard::RefuseRunningUnits(const std::string& message) {
   const LogState& state = log_.state();

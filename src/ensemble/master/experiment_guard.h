@@ -46,6 +46,8 @@ class ExperimentGuard {
   // Returns false unless `message` is an admission request or a ContextResult.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
   void HandleCommit(uint64_t sequence);
+  // Refuses the run if code that a UnitSource has added names a variable that differs between sites.
+  void CheckNewCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code);
   // These log the files that a batch's units, or the master's callbacks, have used, unless one has changed.
   BatchDecision CheckBatchFiles(const ResultBatch& batch);
   void CheckMasterFiles(const std::vector<ObservedFile>& files);

@@ -109,9 +109,9 @@ class MasterProcess : private MasterResources, private MasterCore {
     status_.store = &*store_;
     if (ensemble_.accept_store) ensemble_.accept_store(*store_);
     if (ensemble_.make_unit_source) {
-      source_ =
-          ensemble_.make_unit_source({loop, context_, *log_, *node_,
-                                      [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); }, *store_});
+      source_ = ensemble_.make_unit_source(
+          {loop, context_, *log_, *node_, [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); },
+           *store_, std::bind_front(&ExperimentGuard::CheckNewCode, &*guard_)});
       status_.amend_status = [this](JobStatus& status) { source_->AmendStatus(status); };
       guard_->contexts().checker().SetStages(source_->GetCheckedStages());
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/system/event_loop.h"
+#include "ensemble/context/variable_scan.h"
 #include "ensemble/master/master_node.h"
 #include "store/master_store.h"
 
@@ -17,6 +18,8 @@ struct UnitSourceMaster {
   // Lets the units below a count run. Also call it after a change to `node`, or of IsClosed.
   std::function<void(uint64_t unit_count)> open_units;
   MasterStore& store;
+  // See ExperimentGuard::CheckNewCode.
+  std::function<void(const CodeScanner& scan_new_code, CodeScanner scan_all_code)> check_new_code;
 };
 
 // Adds units to a running job from outside of the master, and stores their inputs in the log. They depend on

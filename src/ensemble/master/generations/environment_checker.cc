@@ -51,15 +51,7 @@ EnvironmentChecker::Names EnvironmentChecker::ListDifferences(const VariableDige
 
 EnvironmentChecker::Names EnvironmentChecker::SelectNamedVariables(Names names) {
   std::erase_if(names, IsSearchOrLocaleVariable);
-  Names new_names = names;
-  std::erase_if(new_names, [&](const std::string& name) { return is_named_.contains(name); });
-  if (!new_names.empty()) {
-    VariableScan scan(new_names);
-    scan_code_(scan);
-    for (const std::string& name : new_names) is_named_[name] = scan.found_names().contains(name);
-  }
-  std::erase_if(names, [&](const std::string& name) { return !is_named_.at(name); });
-  return names;
+  return named_variables_.SelectNames(std::move(names));
 }
 
 bool EnvironmentChecker::IsInUse(const EnvironmentRecord& record) const {
@@ -112,6 +104,8 @@ EnvironmentChecker::Decision EnvironmentChecker::CompareSites(const std::string&
   if (std::isinf(job_.result_tolerance)) return {};
   for (const auto& [other_name, other] : state_.environments) {
     if (other_name == site_name || !IsInUse(other)) continue;
+    // That site's first worker of this launch will replace its values.
+    if (!restores_values_ && other.launch_epoch != state_.launch_epoch) continue;
     Names names = ListDifferences(other.digests, digests);
     // A path selects files, which are compared by their contents.
     std::erase_if(names, [&, &other = other](const std::string& name) {
@@ -119,7 +113,10 @@ EnvironmentChecker::Decision EnvironmentChecker::CompareSites(const std::string&
         return !variables->contains(name) || variables->at(name).ends_with('/');
       });
     });
-    names = SelectNamedVariables(std::move(names));
+    std::erase_if(names, IsSearchOrLocaleVariable);
+    Names added_names = added_variables_.SelectNames(names);
+    names = named_variables_.SelectNames(std::move(names));
+    names.merge(added_names);
     if (names.empty()) continue;
     if (AcceptsChanges(other)) return {Decision::Kind::kBeginRevision};
     return {
@@ -154,7 +151,7 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
                       FormatDeclaration(named_variables, job_.live_variables))};
     }
   }
-  if (!restores_values_) return {};
+  if (!restores_values_) return CompareSites(site_name, worker.digests);
   if (Decision decision = CompareSites(site_name, record != nullptr ? record->digests : worker.digests);
       decision.kind != Decision::Kind::kAdmit)
     return decision;
@@ -163,6 +160,17 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
           names.empty() ? "the site's recorded environment no longer applies"
                         : fmt::format("the site has recorded other values of {}", FormatVariableNames(names)),
           id};
+}
+
+EnvironmentChecker::Decision EnvironmentChecker::CheckNewCode(const CodeScanner& scan_new_code,
+                                                              CodeScanner scan_all_code) {
+  added_variables_.AddCode(scan_new_code, std::move(scan_all_code));
+  for (const auto& [site_name, record] : state_.environments) {
+    if (record.launch_epoch != state_.launch_epoch || !IsInUse(record)) continue;
+    if (Decision decision = CompareSites(site_name, record.digests); decision.kind != Decision::Kind::kAdmit)
+      return decision;
+  }
+  return {};
 }
 
 std::optional<EnvironmentRecord> EnvironmentChecker::AdmitWorker(SiteIndex site,

@@ -25,14 +25,17 @@ class EnvironmentChecker {
     uint64_t environment_id = 0;
   };
 
-  // `scan_code` passes the user's own code to the scan. `state` may change between calls. Without
-  // `restores_values`, workers keep their current values, and only a site's named variables must not change.
-  EnvironmentChecker(const JobDescription& job, const LogState& state,
-                     std::function<void(VariableScan&)> scan_code, bool restores_values = true)
-      : job_(job), state_(state), scan_code_(std::move(scan_code)), restores_values_(restores_values) {}
+  // `state` may change between calls. Without
+  // `restores_values`, workers keep their current values, and only the named variables must agree.
+  EnvironmentChecker(const JobDescription& job, const LogState& state, CodeScanner scan_code,
+                     bool restores_values = true)
+      : job_(job), state_(state), named_variables_(std::move(scan_code)), restores_values_(restores_values) {}
 
   // `request` must have a launch_environment.
   Decision CheckWorker(SiteIndex site, const AdmissionRequest& request);
+  // For code that joins the running job, whose variables must agree only between sites. The arguments are
+  // those of NamedVariables::AddCode. Returns kAdmit or kRefuse.
+  Decision CheckNewCode(const CodeScanner& scan_new_code, CodeScanner scan_all_code);
   // Call when a worker has been admitted after kAdmit. Returns the record to append, if any.
   std::optional<EnvironmentRecord> AdmitWorker(SiteIndex site, const AdmissionRequest& request,
                                                uint64_t epoch);
@@ -54,9 +57,8 @@ class EnvironmentChecker {
 
   const JobDescription& job_;
   const LogState& state_;
-  const std::function<void(VariableScan&)> scan_code_;
+  NamedVariables named_variables_, added_variables_;  // Of the code at the start, and of CheckNewCode.
   const bool restores_values_;
-  std::map<std::string, bool> is_named_;  // For the variables that have been scanned for.
   std::string warning_;
 };
 

@@ -6,7 +6,7 @@
 source "$(dirname "$0")/../../lib/python.sh"
 
 mkdir series
-write_local_site 1 $'order = "id"\nlive_variables = ["LICENSE_SERVER"]'
+printf '%s\n' 'order = "id"' 'live_variables = ["LICENSE_SERVER"]' '[[site]]' 'name = "home"' 'workers = 1' > sites.toml
 cat > script.py <<PYTHON
 import os, time
 import metacomm
@@ -20,7 +20,7 @@ def simulate_member(rain):
     os.write(os.open(f"series/{rain}.log", os.O_WRONLY | os.O_APPEND | os.O_CREAT), b"done\n")
     return float(rain)
 if __name__ == "__main__":
-    metacomm.map(simulate_member, range(1, 13), config="sites.toml", output="out", progress=False)
+    metacomm.map(simulate_member, {"rain": list(range(1, 13))}, config="sites.toml", output="out", progress=False)
 PYTHON
 LICENSE_SERVER=first script_timeout=120 run_script &
 wait_until 90 has_status out "status['saved_count'] == 10" || report_setup_error "10 units were not saved"
