@@ -2,8 +2,10 @@
 
 import fcntl
 
+import netCDF4
 import numpy
 import pytest
+from simulated_hosts import HOSTS, MOCK_SSH
 
 CELL_COUNT = 100_000
 FIELD_SIZE = 4 * CELL_COUNT
@@ -58,8 +60,11 @@ class Study:
         paths = self.workspace.directory.glob(f"**/*-????????????????/[0-9]*/{pattern}-{'?' * 32}-*")
         return sorted(path for path in paths if path.suffix != ".copy")
 
-    def check_depths(self):
-        numpy.testing.assert_array_equal(self.job.export_dataset("--fields", "depth")["depth"], self.grids)
+    def check_depths(self, is_complete=True):
+        depths = self.job.export_dataset("--fields", "depth")["depth"]
+        numpy.testing.assert_array_equal(
+            depths, self.grids if is_complete else self.grids[depths[depths.dims[0]]]
+        )
 
 
 @pytest.fixture
@@ -100,8 +105,137 @@ def test_full_store_ends_the_run_and_a_larger_one_continues(study):
 
 def test_retry_deletes_the_fields_of_the_discarded_result(study, workspace):
     study.run_job()
+    discarded_paths = study.list_originals("3-*")
     workspace.run_metacomm("retry", "output", "--units", "3")
     study.run_job()
-    assert study.list_originals("3-0-*") == []
+    assert [path.exists() for path in discarded_paths] == [False, False]
     assert len(study.list_originals("3-*")) == 2
     assert len(study.list_originals()) == 16
+    study.check_depths()
+
+
+@pytest.fixture
+def ssh_site(workspace):
+    """The keys of a site whose store only its mock ssh reaches."""
+    ssh_command = [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)]
+    directory = workspace.directory / "site_files"
+    return {
+        "launcher": "ssh",
+        "hosts": HOSTS[:2],
+        "workers": 2,
+        "ssh_command": ssh_command,
+        "directory": directory,
+    }
+
+
+def list_fetched(job):
+    return sorted(
+        path.name.partition("-")[0] for path in (job.output_directory / "stores/fetched").glob("*/*")
+    )
+
+
+def test_readers_fetch_only_what_they_are_asked_for(study, workspace, ssh_site):
+    job = study.run_job(away=ssh_site)
+    completed = workspace.run_metacomm("export", "output")
+    assert "depth" not in completed.stdout and ",21" in completed.stdout
+    assert "Left out the fields in the sites' stores: depth, flow" in completed.stderr
+    assert list_fetched(job) == []
+    dataset = job.export_dataset("--fields", "depth,peak", "--where", "peak>40")
+    numpy.testing.assert_array_equal(dataset["depth"], study.grids[6:])
+    assert list_fetched(job) == ["6", "7"]
+    workspace.run_metacomm("extract", "output", "--output", "files")
+    assert (workspace.directory / "files/3/flow.txt").read_text() == "hydrograph 3\n"
+    workspace.run_metacomm("summarize", "output", "--field", "depth", "--output", "summary.nc")
+    with netCDF4.Dataset(workspace.directory / "summary.nc") as summary:
+        numpy.testing.assert_array_equal(summary["depth_maximum"][:], study.grids.max(axis=0))
+    assert "identical" in workspace.run_metacomm("rerun", "output", "1").stderr
+
+
+def test_fetch_resumes_after_its_connection_is_lost(study, workspace, ssh_site):
+    job = study.run_job(away=ssh_site)
+    ssh = ssh_site["ssh_command"][0]
+    real_ssh = workspace.write_file("hosts/real_ssh", ssh.read_text(), 0o755)
+    # Each of the two hosts sends less than two grids.
+    ssh.write_text(f'#!/bin/bash\nexec {real_ssh} "$@" > >(stdbuf -o0 head -c 600000; kill -- -$$)\n')
+    arguments = ["export", "output", "--fields", "depth", "--output", "depth.nc"]
+    completed = workspace.run_metacomm(*arguments, expected_status=1)
+    assert "site away is out of reach" in completed.stderr
+    assert not (workspace.directory / "depth.nc").exists()
+    assert any(workspace.run_metacomm(*arguments, expected_status=None).returncode == 0 for _ in range(6))
+    study.check_depths()
+    assert len(list_fetched(job)) == 8
+
+
+def test_damaged_and_missing_fields_are_refused_and_computed_again(study, workspace, ssh_site):
+    study.run_job(away=ssh_site)
+    assert "No unit is retried" in workspace.run_metacomm("retry", "output", "--lost-fields").stdout
+    with study.list_originals("2-*-1")[0].open("r+b") as blob:
+        blob.seek(300_000)
+        blob.write(b"damage")
+    study.list_originals("5-*-0")[0].unlink()
+    completed = workspace.run_metacomm("export", "output", "--fields", "depth", expected_status=1)
+    assert "field depth of unit 2: it is missing or damaged at site away" in completed.stderr
+    assert "retry --lost-fields" in completed.stderr
+    assert workspace.run_metacomm("retry", "output", "--lost-fields").stdout.startswith("2 saved")
+    study.run_job(away=ssh_site)
+    study.check_depths()
+    assert len(study.list_originals()) == 16
+
+
+def test_fields_are_read_during_the_job_and_cleaned_after_it(study, workspace, ssh_site):
+    store_directory = workspace.directory / "scratch"
+    job = study.start_job(away=ssh_site | {"store_directory": store_directory}, gate_row=4)
+    job.wait_for_saved_count(1)
+    study.check_depths(is_complete=False)
+    assert "is running" in workspace.run_metacomm("clean", "output", expected_status=2).stderr
+    study.open_gate()
+    job.wait_for_exit()
+    assert all(path.is_relative_to(store_directory) for path in study.list_originals())
+    assert "Removed 3.2" in workspace.run_metacomm("clean", "output").stdout
+    assert list(store_directory.iterdir()) == []
+    assert [row["peak"] for row in job.export_rows()][-1] in ("49", "49.0")
+
+
+def test_fields_survive_kills_on_emulated_hosts(study, workspace):
+    hosts = {"emulate_hosts": {"count": 2, "cores": 2}}
+    job = study.start_job(row_count=40, away=hosts, home={"workers": 1}, gate_row=20, reissue_timeout="6s")
+    job.wait_for_saved_count(5)
+    job.kill_process("gateway", site="away")
+    job.kill_process("worker", site="away")
+    job.kill_process("master")
+    study.open_gate()
+    job.wait_for_exit()
+    study.check_depths()
+    workspace.run_metacomm("clean", "output")
+    assert study.list_originals() == []
+
+
+def test_site_whose_stored_field_differs_is_refused(study, workspace):
+    """The scalar and the file agree, so only the stored grid shows the difference."""
+    member = '#!/bin/sh\n./member.sh "$1"\ncp GRIDS/$((($1 + 1) % 16)).bin depth.bin\n'
+    other = workspace.write_file(
+        "other.sh",
+        member.replace("GRIDS", f"{workspace.directory}/grids").replace(
+            "./member", f"{workspace.directory}/member"
+        ),
+        0o755,
+    )
+    job = study.start_job(
+        row_count=16, home={"workers": 1}, away={"workers": 2, "program": [other]}, gate_row=8
+    )
+    job.wait_for_saved_count(1)
+    study.open_gate()
+    job.wait_for_exit(2)
+    assert "site away" in job.read_output() and "it changes depth by" in job.read_output()
+
+
+def test_invalid_store_settings_are_refused(workspace):
+    workspace.write_file("rows.csv", "row\n1\n")
+    for declaration, message in [
+        ("peak=peak.txt,shape=scalar,store=site", "a scalar is always saved at the master"),
+        ("flow=flow.txt,store=there", "expected master, site or temporary"),
+    ]:
+        job = workspace.run_job(
+            "true", options=["--table", "rows.csv", "--output-column", declaration], expected_status=2
+        )
+        assert message in job.read_output()

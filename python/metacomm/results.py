@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from ._columns import read_table_index
 from ._fields import TIME_UNITS
+from ._library import PREFIX
 from ._reader import Reader
 from ._values import decode_column, parse_schema
 from .errors import Error, UnitsFailedError, warn_of_results
@@ -342,7 +343,10 @@ class Results(Mapping[str, Field]):
         self.saved_count = len(self._saved_units)
         self.failed_count = len(self._failed_units)
         self.table = Table(self._reader, self._description["columns"], self.unit_count)
-        self._fields = {field["name"]: Field(self, field) for field in self._description["fields"]}
+        metacomm_path = str(PREFIX / "bin" / "metacomm")
+        stored_fields = self._reader.send_request("describe_stored_fields", metacomm_path=metacomm_path)[0]
+        fields = self._description["fields"] + stored_fields
+        self._fields = {field["name"]: Field(self, field) for field in fields}
         self.is_complete: bool = self._description["is_complete"]
         warn_of_results(self._description["result_warnings"])
 

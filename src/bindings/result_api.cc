@@ -5,12 +5,15 @@
 #include "mpi/datatype/datatype.h"
 #include "result_log/reader/log_location.h"
 #include "result_log/reader/result_reader.h"
+#include "store/run_blob_reader.h"
+#include "store/stored_field.h"
 
 using namespace metacomm;
 
 struct mc_results {
  public:
-  explicit mc_results(const char* output_directory) : reader_(FindResultDirectory(output_directory)) {}
+  explicit mc_results(const char* output_directory)
+      : directory_(FindResultDirectory(output_directory)), reader_(directory_) {}
 
   mc_unit_counts GetUnitCounts() const {
     const LogState& state = reader_.state();
@@ -22,9 +25,11 @@ struct mc_results {
     if (reader_.state().failed_units.Contains(unit_id)) {
       return SetLastError(MC_ERR_UNIT_FAILED, reader_.ReadFailure(unit_id).message);
     }
-    const StoredResult result = reader_.ReadResult(unit_id);
+    StoredResult result = reader_.ReadResult(unit_id);
     try {
-      const PackedValue field = LocateField(GetType(result.type_id), result.bytes, path);
+      TypePtr result_type = GetType(result.type_id);
+      if (HasStoredFields(*result_type)) RestoreFields(path, result_type, result.bytes);
+      const PackedValue field = LocateField(result_type, result.bytes, path);
       Arena arena;
       unpackers.GetUnpacker(field.type).Unpack(field.bytes, value, 1, arena);
       arena_ = std::move(arena);
@@ -51,13 +56,25 @@ struct mc_results {
     return *destination.unpackers;
   }
 
+  // Fetches the stored fields that `path` covers.
+  void RestoreFields(std::string_view path, TypePtr& type, SharedBytes& bytes) {
+    const auto is_selected = [&](const std::string& name) {
+      return path.empty() || path.substr(0, path.find_first_of(".[")) == name;
+    };
+    if (!blobs_) blobs_.emplace(directory_, "metacomm");
+    bytes = RestoreResult(*type, bytes, *blobs_, is_selected);
+    type = RestoreType(type, is_selected);
+  }
+
   const TypePtr& GetType(uint64_t type_id) {
     TypePtr& type = types_[type_id];
     if (!type) type = ParseType(reader_.state().types.at(type_id));
     return type;
   }
 
+  const std::string directory_;
   ResultReader reader_;
+  std::optional<RunBlobReader> blobs_;
   std::map<uint64_t, TypePtr> types_;
   std::map<std::pair<MPI_Datatype, size_t>, Destination> destinations_;
   Arena arena_;

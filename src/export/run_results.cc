@@ -89,24 +89,10 @@ RunResults::RunResults(const std::string& output_directory, std::shared_ptr<cons
         ErrorCode::kInvalidArgument,
         output_directory + " has a study, which this command reads only with --stage and its table.bin");
   }
-  TypePtr job_type = stage_ ? MakeResultType(stage_->job.definition) : ParseType(job.result_type);
-  if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
-    job_type = ParseType(state().types.at(reader_->ReadResult(state().saved_units.front()).type_id));
-  const bool is_table_run = stage_ || AreTableJobAttributes(job.attributes);
-  for (const auto& [type_id, description] : state().types) {
-    const TypePtr type = ParseType(description);
-    // A later revision of a program may declare other units.
-    if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
-      layouts_.emplace(type_id, type);
-  }
-  if (stage_) RemoveOtherStagesLayouts();
-  is_self_describing_ = is_table_run || job.attributes == python::kJobAttributes;
-  if (is_self_describing_) UniteLayouts();
-  if (!is_self_describing_ || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
-  job_layout_ = is_self_describing_ ? &layouts_.begin()->second : &layouts_.at(job_type->id());
+  DefineLayouts({}, nullptr);
   if (stage_) {
     table_job_ = stage_->job;
-  } else if (is_table_run) {
+  } else if (AreTableJobAttributes(job.attributes)) {
     if (std::optional<StoredTable> table = LoadLoggedTable(output_directory, job.attributes))
       table_job_ = std::move(table->job);
     if (!table_job_) {
@@ -124,11 +110,81 @@ RunResults::RunResults(const std::string& output_directory, std::shared_ptr<cons
   }
 }
 
+RunResults::RunResults(const RunResults& other)
+    : output_directory_(other.output_directory_),
+      stage_(other.stage_),
+      reader_(std::make_unique<ResultReader>(other.logged_reader_)),
+      table_job_(other.table_job_),
+      site_names_(other.site_names_) {
+  DefineLayouts({}, nullptr);
+}
+
+void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs) {
+  const JobRecord& job = *state().job;
+  stored_fields_ = std::make_shared<StoredFieldSelection>(state(), std::move(stored_names), std::move(blobs));
+  if (!stored_fields_->storing_types().empty())
+    reader_->SetTransform(std::bind_front(&StoredFieldSelection::RestoreResult, stored_fields_));
+  layouts_.clear();
+  has_united_layouts_ = false;
+  TypePtr job_type = stage_ ? MakeResultType(stage_->job.definition) : ParseType(job.result_type);
+  if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
+    job_type = ParseType(state().types.at(logged_reader_.ReadResult(state().saved_units.front()).type_id));
+  job_type = stored_fields_->RestoreType(job_type);
+  const bool is_table_run = stage_ || AreTableJobAttributes(job.attributes);
+  for (const auto& [type_id, description] : state().types) {
+    const TypePtr type = stored_fields_->RestoreType(ParseType(description));
+    // A later revision of a program may declare other units.
+    if (is_table_run || HaveSameStructure(type, job_type) || HaveSameSignature(*type, *job_type))
+      layouts_.emplace(type_id, type);
+  }
+  if (stage_) RemoveOtherStagesLayouts();
+  is_self_describing_ = is_table_run || job.attributes == python::kJobAttributes;
+  if (is_self_describing_) UniteLayouts();
+  if (!is_self_describing_ || layouts_.empty()) layouts_.emplace(job_type->id(), job_type);
+  job_layout_ = is_self_describing_ ? &layouts_.begin()->second : &layouts_.at(job_type->id());
+}
+
+std::map<std::string, StorePolicy> RunResults::ListStoredFields() const {
+  std::map<std::string, StorePolicy> policies;
+  for (const auto& [type_id, type] : stored_fields_->storing_types()) {
+    for (const Field& field : type->fields()) {
+      const StorePolicy policy = GetStorePolicy(field);
+      if (policy != StorePolicy::kMaster && layouts_.contains(type_id) &&
+          !field.name.starts_with(kKeptFilePrefix))
+        policies[field.name] = policy;
+    }
+  }
+  return policies;
+}
+
+void RunResults::IncludeStoredFields(const std::vector<std::string>& paths,
+                                     const std::string& metacomm_path) {
+  const std::map<std::string, StorePolicy> policies = ListStoredFields();
+  std::set<std::string> names = stored_fields_->names();
+  for (const std::string& path : paths) {
+    if (const std::string name = path.substr(0, path.find_first_of(".[")); policies.contains(name))
+      names.insert(name);
+  }
+  if (names == stored_fields_->names()) return;
+  const std::shared_ptr<RunBlobReader> blobs = stored_fields_->blobs();
+  DefineLayouts(std::move(names),
+                blobs ? blobs : std::make_shared<RunBlobReader>(output_directory_, metacomm_path));
+}
+
+void RunResults::IncludeSiteFields() {
+  std::vector<std::string> names;
+  for (const auto& [name, policy] : ListStoredFields()) {
+    if (policy == StorePolicy::kSite) names.push_back(name);
+  }
+  IncludeStoredFields(names);
+}
+
 void RunResults::RemoveOtherStagesLayouts() {
   const TypePtr declared_type = MakeResultType(stage_->job.definition);
   std::erase_if(layouts_, [&](const auto& entry) {
+    const TypePtr logged_type = ParseType(state().types.at(entry.first));
     return std::ranges::any_of(declared_type->fields(), [&](const Field& field) {
-      return std::ranges::count(entry.second.type()->fields(), field.name, &Field::name) == 0;
+      return std::ranges::count(logged_type->fields(), field.name, &Field::name) == 0;
     });
   });
   // Another stage may have fields of the same names. Only the results tell them apart.
@@ -153,7 +209,7 @@ UnitStatus RunResults::GetUnitStatus(uint64_t unit_id) const {
 std::vector<uint64_t> RunResults::RemoveUnusedLayouts(const RangeSet& saved_units) {
   std::set<uint64_t> type_ids;
   std::vector<uint64_t> ordered_ids;
-  reader_->ScanResults(saved_units, [&](uint64_t, const StoredResult& result) {
+  logged_reader_.ScanResults(saved_units, [&](uint64_t, const StoredResult& result) {
     if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
       ordered_ids.push_back(result.type_id);
   });
@@ -175,7 +231,7 @@ void RunResults::RestrictLayouts(const RangeSet& units) {
       is_self_describing_ && layouts_.size() > 1 && saved_units.size() < state().saved_units.size();
   if (saved_units.empty() || (!may_have_unused_layouts && std::ranges::all_of(layouts_, has_job_annotations)))
     return;
-  job_layout_ = &GetLayout(reader_->ReadResult(saved_units.front()).type_id);
+  job_layout_ = &GetLayout(logged_reader_.ReadResult(saved_units.front()).type_id);
   RemoveUnusedLayouts(saved_units);
 }
 

@@ -5,6 +5,7 @@
 
 #include "bindings/python/stored_call.h"
 #include "export/result_layout.h"
+#include "export/stored_field_selection.h"
 #include "result_log/reader/result_reader.h"
 #include "table/input/table_job.h"
 
@@ -41,8 +42,13 @@ class RunResults {
   RunResults(const std::string& output_directory, std::shared_ptr<const StageView> stage,
              UnitScope scope = UnitScope::kBelowLimit);
 
+  // The same snapshot, with unrestricted layouts and no stored field.
+  RunResults(const RunResults& other);
+
   const std::string& output_directory() const { return output_directory_; }
   ResultReader& reader() { return *reader_; }
+  // Its results have references in place of stored fields.
+  ResultReader& logged_reader() { return logged_reader_; }
   const LogState& state() const { return reader_->state(); }
   uint64_t unit_count() const { return state().job->unit_count; }
   const std::shared_ptr<const StageView>& stage() const { return stage_; }
@@ -60,6 +66,26 @@ class RunResults {
   const TableJob& RequireTableJob(std::string_view command) const;
   // Throws kInvalidArgument if writing to `output_path` would replace the run's table.
   void CheckOutputPath(const std::string& output_path) const;
+
+  // The results and the layouts lack the fields with `store=` until they are included.
+  std::map<std::string, StorePolicy> ListStoredFields() const;
+  // Includes the stored fields in which `paths` lie, and ignores the other paths. If it adds any, it undoes
+  // RestrictLayouts, and references to layouts and indices of variables become invalid.
+  void IncludeStoredFields(const std::vector<std::string>& paths,
+                           const std::string& metacomm_path = "/proc/self/exe");
+  void ExcludeStoredFields() {
+    if (!stored_fields_->names().empty()) DefineLayouts({}, stored_fields_->blobs());
+  }
+  // Includes those with store=site.
+  void IncludeSiteFields();
+  // Copies the included fields of `units` from their sites, which is much faster than reading them one by
+  // one.
+  void FetchStoredFields(const RangeSet& units) { stored_fields_->FetchFields(logged_reader_, units); }
+  // Gives the references, and reads no blob.
+  void VisitStoredFields(const RangeSet& units,
+                         const std::function<void(uint64_t unit_id, const StoredField&)>& visit) {
+    stored_fields_->VisitFields(logged_reader_, units, visit);
+  }
 
   // The layout of the master's result type or, in a table or Python run, of one of the results. Every other
   // layout has variables of the same names and shapes; in such a run, their scalar types and annotations may
@@ -81,6 +107,8 @@ class RunResults {
   std::string GetSiteName(SiteIndex site) const;
 
  private:
+  // Sets the included stored fields, and makes the layouts.
+  void DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs);
   void RemoveOtherStagesLayouts();
   void UniteLayouts();
   // Returns the ids of the remaining layouts, in the order of their first results.
@@ -89,6 +117,8 @@ class RunResults {
   std::string output_directory_;
   std::shared_ptr<const StageView> stage_;
   std::unique_ptr<ResultReader> reader_;
+  ResultReader logged_reader_ = *reader_;
+  std::shared_ptr<const StoredFieldSelection> stored_fields_;
   std::optional<TableJob> table_job_;
   std::map<uint64_t, ResultLayout> layouts_;
   const ResultLayout* job_layout_ = nullptr;

@@ -36,6 +36,8 @@ void SavedFiles::VisitFiles(uint64_t unit_id, const TypePtr& type, ByteView resu
   std::vector<std::string_view> cells;
   SplitPackedRow(members_.GetPackedRow(unit_id), cells);
   for (const auto& [field_name, path_template] : path_templates_) {
+    // It is stored, and was not asked for.
+    if (std::ranges::count(type->fields(), field_name, &Field::name) == 0) continue;
     const PackedValue field = LocateField(type, result, field_name);
     if (field.type->kind() != Type::Kind::kRecord) {
       visit(NormalizeScratchPath(path_template.Render(unit_id, cells), field_name),

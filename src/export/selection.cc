@@ -19,6 +19,8 @@ namespace {
 // Calls visit_value for each saved unit among `units`, with NaN where the result has no element at `path`.
 void ScanField(RunResults& results, const RangeSet& units, const std::string& path,
                const std::function<void(uint64_t unit_id, const FieldNumber& number)>& visit_value) {
+  results.IncludeStoredFields({path});
+  results.FetchStoredFields(units);
   const bool is_record = results.job_layout().type()->kind() == Type::Kind::kRecord;
   const std::string type_path = !is_record && path.starts_with("value") ? path.substr(5) : path;
   std::optional<std::string> lookup_error;
@@ -176,6 +178,10 @@ std::vector<size_t> SelectVariables(const RunResults& results, const std::vector
     std::erase_if(unmatched_names, selects);
   }
   if (!unmatched_names.empty()) {
+    const std::map<std::string, StorePolicy> stored_fields = results.ListStoredFields();
+    for (const auto& [name, policy] : stored_fields) {
+      if (std::ranges::count(available_names, name) == 0) available_names.push_back(name);
+    }
     RefuseOption(fmt::format("--fields: the results have no field '{}'; they have {}",
                              unmatched_names.front(), fmt::join(available_names, ", ")));
   }

@@ -69,6 +69,7 @@ class BlockPipeline {
 }  // namespace
 
 void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block) {
+  results.FetchStoredFields(units);
   BlockPipeline pipeline(convert_block);
   // Failures are read first, because the reader cannot be used during its own scan.
   std::deque<UnitOutcome> failures;

@@ -18,6 +18,8 @@ RangeSet CollectUnits(const mc_array& unit_ids) {
 python::Reply AnswerRequest(RunReader& reader, const nlohmann::json& request, const RangeSet& units) {
   const std::string operation = request.at("operation");
   if (operation == "describe_run") return {reader.DescribeRun()};
+  if (operation == "describe_stored_fields")
+    return {reader.DescribeStoredFields(request.at("metacomm_path"))};
   if (operation == "describe_dataset") return {reader.DescribeDataset()};
   if (operation == "read_failures") return {reader.ReadFailures()};
   if (operation == "read_column") return reader.ReadColumn(request.at("column"));

@@ -51,6 +51,33 @@ RunReader::RunReader(const std::string& output_directory, const std::string& sta
   results_.RestrictLayouts(results_.state().saved_units);
 }
 
+RunReader::RunReader(const RunResults& results, const std::string& stored_name,
+                     const std::string& metacomm_path, size_t number)
+    : results_(results),
+      stored_name_(stored_name),
+      metacomm_path_(metacomm_path),
+      first_index_(number << kVariableIndexBitCount) {
+  results_.IncludeStoredFields({stored_name}, metacomm_path);
+  results_.RestrictLayouts(results_.state().saved_units);
+}
+
+RunReader& RunReader::SelectReader(size_t& index) {
+  const size_t number = index >> kVariableIndexBitCount;
+  index -= number << kVariableIndexBitCount;
+  return number == 0 ? *this : *stored_readers_.at(number - 1);
+}
+
+RunReader::Json RunReader::DescribeStoredFields(const std::string& metacomm_path) {
+  Json fields = Json::array();
+  for (const auto& [name, policy] : results_.ListStoredFields()) {
+    RunReader& reader = *stored_readers_.emplace_back(
+        new RunReader(results_, name, metacomm_path, stored_readers_.size() + 1));
+    for (const size_t index : SelectVariables(reader.results_, {name}))
+      fields.push_back(reader.DescribeField(index));
+  }
+  return fields;
+}
+
 void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =
       units.Subtract(results_.state().saved_units).Subtract(results_.ListUnitsWithoutResult());
@@ -71,10 +98,10 @@ RunReader::Json RunReader::GroupUnits(size_t variable_index,
   Json groups = Json::object();
   if (units.size() < 2) return groups;
   if (units_by_type_.empty()) {
-    results_.reader().ScanResults(results_.state().saved_units,
-                                  [&](uint64_t unit_id, const StoredResult& result) {
-                                    units_by_type_[result.type_id].Insert(unit_id);
-                                  });
+    results_.logged_reader().ScanResults(results_.state().saved_units,
+                                         [&](uint64_t unit_id, const StoredResult& result) {
+                                           units_by_type_[result.type_id].Insert(unit_id);
+                                         });
   }
   for (const auto& [type_id, type_units] : units_by_type_) units[keys[type_id]].Insert(type_units);
   for (const auto& [key, key_units] : units) {
@@ -97,7 +124,7 @@ RunReader::Json RunReader::DescribeField(size_t variable_index) {
   const bool is_file = source.c_type == CType::kByte && source.is_ragged && source.shape.empty();
   const std::string dtype = GetDtypeName(variable.type);
   return {{"name", source.name},
-          {"index", variables_.size() - 1},
+          {"index", first_index_ + variables_.size() - 1},
           {"kind", source.is_text      ? "text"
                    : is_file           ? "bytes"
                    : dtype == "object" ? "decimal"
@@ -189,6 +216,7 @@ RunReader::Reply RunReader::ReadColumn(size_t column_index) {
 }
 
 RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
+  if (RunReader& reader = SelectReader(index); &reader != this) return reader.ReadParts(index, units);
   const ReadableVariable& variable = variables_.at(index);
   const NetcdfVariable& description = variable.description;
   Reply reply{Json::array()};
@@ -214,6 +242,8 @@ RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
 }
 
 void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows) {
+  if (RunReader& reader = SelectReader(index); &reader != this)
+    return reader.ReadNumbers(index, units, row_size, rows);
   const ReadableVariable& variable = variables_.at(index);
   CheckOutcomes(units);
   ProcessUnitBlocks(results_, units, [&](const UnitBlock& block) {
@@ -231,6 +261,10 @@ void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_si
 }
 
 RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {
+  for (const std::unique_ptr<RunReader>& reader : stored_readers_) {
+    if ((request.at("field").get<std::string>() + '.').starts_with(reader->stored_name_ + '.'))
+      return reader->Summarize(request, units);
+  }
   const SummaryOptions options{
       {.statistics = ParseStatistics(request.at("statistics")),
        .thresholds = request.at("thresholds"),
@@ -247,10 +281,12 @@ RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units
   // The layouts of other units must not shape the summary, and results_ must keep them.
   std::optional<RunResults> selection;
   if (results_.layouts().size() > 1 && selected_units.size() < saved_units.size()) {
-    selection.emplace(results_.output_directory(), results_.stage()).RestrictLayouts(selected_units);
+    selection.emplace(results_).IncludeStoredFields({stored_name_}, metacomm_path_);
+    selection->RestrictLayouts(selected_units);
     selection->RestoreShapes();
   }
   RunResults& results = selection ? *selection : results_;
+  results.FetchStoredFields(selected_units);
   const FieldSummary summary = SummarizeField(
       results, ClassifySummaryUnits(results_, request.at("has_unit_ids") ? units : RangeSet(0, INT64_MAX)),
       FindNumericVariable(results, request.at("field")), options);

@@ -17,6 +17,8 @@ class RunReader {
 
   // The counts, the table's column names, and the fields. A field's `index` names it in further requests.
   Json DescribeRun();
+  // The fields in the sites' stores, which the first read of a unit fetches with `metacomm_path`.
+  Json DescribeStoredFields(const std::string& metacomm_path);
   // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
   Json DescribeDataset();
   Json ReadFailures();
@@ -37,6 +39,13 @@ class RunReader {
     bool is_masked = false;    // Its integers become floats.
   };
 
+  // The index of a stored field's variable has the number of its reader, from 1, above these bits.
+  static constexpr size_t kVariableIndexBitCount = 20;
+
+  RunReader(const RunResults& results, const std::string& stored_name, const std::string& metacomm_path,
+            size_t number);
+  // Returns the reader that has the variable, and makes `index` relative to it.
+  RunReader& SelectReader(size_t& index);
   // Returns the saved units by a property of the variable, or nothing if all result types agree on it.
   Json GroupUnits(size_t variable_index, const std::function<std::string(const ResultVariable&)>& get_key);
   Json DescribeField(size_t variable_index);
@@ -48,6 +57,10 @@ class RunReader {
   std::map<uint64_t, RangeSet> units_by_type_;  // It is filled on demand.
   std::vector<ReadableVariable> variables_;
   std::vector<nc_type> column_types_;
+  // Each stored field has a reader of its own, so that reading one field fetches no other.
+  std::vector<std::unique_ptr<RunReader>> stored_readers_;
+  const std::string stored_name_, metacomm_path_;
+  const size_t first_index_ = 0;
 };
 
 }  // namespace metacomm

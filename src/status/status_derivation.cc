@@ -109,10 +109,10 @@ void AddLinkWarnings(JobStatus& status) {
       continue;
     const double share = site.rate * site.mean_unit_seconds / static_cast<double>(site.worker_count);
     if (share >= kMinLinkShare || site.startable_count == 0) continue;
-    status.warnings.push_back(
-        fmt::format("the link of site {} carries only {:.0f}% of the results that its workers can compute; "
-                    "save fewer outputs, or declare their precision",
-                    site.name, 100 * share));
+    status.warnings.push_back(fmt::format(
+        "the link of site {} carries only {:.0f}% of the results that its workers can compute; "
+        "keep large outputs at the site with store=, save fewer outputs, or declare their precision",
+        site.name, 100 * share));
   }
 }
 

@@ -32,6 +32,8 @@ bool IsCode(const InputFile& file) {
 bool HasFiniteValues(const std::vector<OutputDeclaration>& declarations, const UnitOutcome& outcome) {
   for (const OutputDeclaration& declaration : declarations) {
     if (declaration.kind == OutputKind::kFile) continue;
+    // Only a repetition shows the values of a temporary field.
+    if (declaration.store == StorePolicy::kTemporary) return false;
     auto [type, bytes] = LocateField(outcome.layout->type(), outcome.result, declaration.name);
     if (type->kind() == Type::Kind::kVariableArray) bytes = bytes.subspan(kArrayLengthSize);
     while (type->element()) type = type->element();
@@ -123,6 +125,7 @@ std::optional<std::string> RunCheckCommand(const MemberDefinition& definition, c
 CheckOutcome CheckSavedResults(const MemberDefinition& definition, const std::string& output_directory,
                                bool stops_early, const ResultChecks& checks) {
   RunResults results(output_directory, UnitScope::kAll);
+  results.IncludeSiteFields();
   const std::vector<OutputDeclaration> declarations = ParseOutputDeclarations(definition.outputs);
   const SavedFiles files(results.RequireTableJob("--check"), {});
   CheckOutcome check{.checked_units = results.state().saved_units, .position = results.state().end_position};

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <filesystem>
 #include <fstream>
 #include <iostream>
+#include <ranges>
 
 #include "cli/results/output_options.h"
 #include "cli/results/unit_filter_options.h"
@@ -30,12 +32,15 @@ int RunExport(ExportOptions options) {
                                                  : "GeoTIFF export needs --output FILE");
   RunResults results(options.output_directory, LoadStageView(options.output_directory, options.stage_name));
   results.CheckOutputPath(options.file.path);
-  ExportContents contents{SelectUnits(results, options.filter),
-                          SelectVariables(results, options.field_names)};
+  ExportContents contents{SelectUnits(results, options.filter)};
+  results.ExcludeStoredFields();
+  results.IncludeStoredFields(options.field_names);
+  contents.variable_indices = SelectVariables(results, options.field_names);
   const StageView* stage = results.stage().get();
   if (stage != nullptr && options.filter.status == "saved") contents.units.Erase(stage->provisional_units);
   const Completeness completeness = AssessSelection(results, options.filter);
   results.RestrictLayouts(contents.units);
+  results.FetchStoredFields(contents.units);
   // The columns of CSV, and the padding of NetCDF, do not depend on the selection.
   if (format != OutputFormat::kCsv && results.HasFlattenedVariables()) results.RestoreShapes();
   if (uses_standard_output) {
@@ -61,6 +66,11 @@ int RunExport(ExportOptions options) {
   }
   fmt::print(stderr, "Exported {} of {} units ({}){}.\n", contents.units.size(), results.unit_count(), counts,
              pending_count > 0 ? fmt::format("; {} have no outcome yet", pending_count) : "");
+  if (const auto stored_fields = results.ListStoredFields();
+      options.field_names.empty() && !stored_fields.empty()) {
+    fmt::print(stderr, "Left out the fields in the sites' stores: {}. Name them in --fields to fetch them.\n",
+               fmt::join(std::views::keys(stored_fields), ", "));
+  }
   PrintWarnings(completeness.ListResultWarnings());
   if (format == OutputFormat::kGeotiff && !contents.units.Intersect(completeness.failed_units).empty())
     PrintWarnings({"failed units have no band"});

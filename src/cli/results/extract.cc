@@ -50,6 +50,14 @@ int ExtractFiles(const ExtractOptions& options) {
   if (files.empty())
     throw Error(ErrorCode::kInvalidArgument, "the run saved no files; `metacomm export` gives its numbers");
   const RangeSet units = SelectUnits(results, options.filter);
+  std::vector<std::string> field_names = options.field_names;
+  for (const OutputDeclaration& output : ParseOutputDeclarations(results.table_job()->definition.outputs)) {
+    if (options.field_names.empty() && output.kind == OutputKind::kFile && output.store == StorePolicy::kSite)
+      field_names.push_back(output.name);
+  }
+  results.ExcludeStoredFields();
+  results.IncludeStoredFields(field_names);
+  results.FetchStoredFields(units);
   const fs::path directory = options.target_directory;
   fs::create_directories(directory);
   RemoveEarlierExtraction(directory);

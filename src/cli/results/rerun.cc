@@ -24,10 +24,14 @@ struct RerunOptions {
 };
 
 void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& type, ByteView result) {
+  results.IncludeSiteFields();
   const StoredResult saved = results.reader().ReadResult(unit_id);
   const TypePtr& saved_type = results.GetLayout(saved.type_id).type();
+  const std::map<std::string, StorePolicy> stored_fields = results.ListStoredFields();
   std::string differences;
   for (const Field& field : type->fields()) {
+    const auto stored_field = stored_fields.find(field.name.substr(0, field.name.find('.')));
+    if (stored_field != stored_fields.end() && stored_field->second == StorePolicy::kTemporary) continue;
     const bool is_saved = std::ranges::count(saved_type->fields(), field.name, &Field::name) > 0;
     const PackedValue saved_field =
         is_saved ? LocateField(saved_type, saved.bytes, field.name) : PackedValue{field.type};

@@ -47,7 +47,9 @@ int RunSummarize(SummarizeOptions options) {
                                                                 : "no saved unit passes the filters");
   }
   const Completeness completeness = AssessSelection(results, options.filter);
+  results.IncludeStoredFields(options.field_names);
   results.RestrictLayouts(units);
+  results.FetchStoredFields(units);
   results.RestoreShapes();
   std::vector<size_t> variable_indices;
   variable_indices.reserve(options.field_names.size());

@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/steering/lost_fields.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
 #include "launcher/supervisor/control.h"
@@ -18,6 +19,7 @@ namespace {
 struct RetryArguments {
   std::string directory, stage_name;
   std::optional<std::string> unit_list, site_name;
+  bool selects_lost_fields = false;
   RetryRequest request;
 };
 
@@ -116,6 +118,14 @@ int RunRetry(RetryArguments arguments) {
     if (arguments.site_name) units = units.Intersect(ListSiteResults(results, *arguments.site_name));
     request.unit_ranges = units.ranges().ToMap();
   }
+  if (arguments.selects_lost_fields) {
+    RangeSet units = state.saved_units;
+    if (request.unit_ranges) {
+      units = {};
+      for (const auto& [begin, end] : *request.unit_ranges) units.Insert(begin, end);
+    }
+    request.unit_ranges = ListUnitsWithLostFields(results, units).ranges().ToMap();
+  }
   if (request.revision > state.generations.GetRevision()) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--revision {}: the job's latest revision is {}",
                                                          *request.revision, state.generations.GetRevision()));
@@ -145,6 +155,8 @@ CommandAction DefineRetry(CLI::App& command) {
   command.add_option("--revision", arguments->request.revision, "The units of this revision, saved ones too")
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
+  command.add_flag("--lost-fields", arguments->selects_lost_fields,
+                   "The units whose fields with store=site are missing or damaged");
   command.add_flag("--yes", arguments->request.may_discard_rounds,
                    "Discard the units that were planned from those units, without asking");
   return [arguments] { return RunRetry(*arguments); };

@@ -41,7 +41,7 @@ CommandLine MakeConnectorCommand(const LaunchRequest& request, const SiteConfig&
                                  const std::string& host, const AgentPlan& agent) {
   CommandLine arguments = {"agent", "--name", agent.name, "--directory"};
   if (agent.is_remote) {
-    arguments.push_back(GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, GetRemoteId(request)));
+    arguments.push_back(GetAgentDirectory(site, GetRemoteId(request)));
   } else {
     AppendWords(arguments, {request.output_directory, "--output-of-run", std::to_string(request.run.id)});
   }
@@ -291,6 +291,10 @@ ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uin
   const uint32_t remainder = site.worker_count % part_count;
   return {ProcessRole::kWorker, site.first_rank + part_index * quotient + std::min(part_index, remainder),
           quotient + (part_index < remainder), command};
+}
+
+Path GetAgentDirectory(const SiteConfig& site, uint64_t remote_id) {
+  return GetSiteDirectory(site) / fmt::format("{}-{:016x}", site.name, remote_id);
 }
 
 Path GetSiteDirectory(const SiteConfig& site) {

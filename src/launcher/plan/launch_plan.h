@@ -93,6 +93,8 @@ ProcessRange DivideWorkers(const SiteDescription& site, uint32_t part_count, uin
 // The directory, on the hosts of `site`, that has one subdirectory for each run. It may be relative to the
 // home.
 Path GetSiteDirectory(const SiteConfig& site);
+// Of a remote agent. `remote_id` is the run's id, XOR the directory_salt of the job.
+Path GetAgentDirectory(const SiteConfig& site, uint64_t remote_id);
 
 std::vector<AgentPlan> PlanAgents(const LaunchRequest& request, const JobDescription& job);
 std::vector<AgentPlan> PlanSiteAgents(const LaunchRequest& request, const JobDescription& job,

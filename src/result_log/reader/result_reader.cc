@@ -178,7 +178,8 @@ ResultReader::ResultReader(FileSystem& file_system, const std::string& log_direc
 
 ResultReader::ResultReader(const ResultReader& other)
     : implementation_(std::make_unique<Implementation>(other.implementation_->view())),
-      renumbering_(other.renumbering_) {}
+      renumbering_(other.renumbering_),
+      transform_(other.transform_) {}
 
 ResultReader::~ResultReader() = default;
 
@@ -237,6 +238,14 @@ UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
 }
 
 void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
+  if (!transform_) return ScanLoggedResults(units, visit_result);
+  ScanLoggedResults(units, [&](uint64_t unit_id, StoredResult result) {
+    result.bytes = transform_(unit_id, result);
+    visit_result(unit_id, result);
+  });
+}
+
+void ResultReader::ScanLoggedResults(const RangeSet& units, const ResultVisitor& visit_result) {
   if (!renumbering_) return implementation_->ScanResults(units, visit_result);
   // Units whose order is that of the log are read in one scan.
   RangeSet logged_units;

@@ -46,6 +46,10 @@ class ResultReader {
   static constexpr uint64_t kNoUnitId = UINT64_MAX;
   void RenumberUnits(std::vector<uint64_t> unit_ids, const RangeSet& withdrawn_units);
 
+  // From now on, results have the bytes that `transform` returns. Copies share it, on their threads.
+  using ResultTransform = std::function<SharedBytes(uint64_t unit_id, const StoredResult& result)>;
+  void SetTransform(ResultTransform transform) { transform_ = std::move(transform); }
+
   // The job record, the types, and the saved and failed units.
   const LogState& state() const;
   const LogDirectory& directory() const;
@@ -64,8 +68,11 @@ class ResultReader {
     LogState state;
   };
 
+  void ScanLoggedResults(const RangeSet& units, const ResultVisitor& visit_result);
+
   std::unique_ptr<Implementation> implementation_;
   std::shared_ptr<const Renumbering> renumbering_;  // Optional.
+  ResultTransform transform_;                       // Optional.
 };
 
 }  // namespace metacomm

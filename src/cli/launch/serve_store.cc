@@ -1,0 +1,22 @@
+#include "cli/command.h"
+#include "launcher/stores/store_session.h"
+
+namespace metacomm {
+namespace {
+
+CommandAction DefineServeStore(CLI::App& command) {
+  const auto path = std::make_shared<std::string>();
+  command.group("");
+  command.add_option("store_directory", *path)->required();
+  return [path] {
+    ServeStore(*path);
+    return 0;
+  };
+}
+
+const CommandRegistration kServeStore(kServeStoreCommand,
+                                      "Answer a reader's queries about a store on this host",
+                                      DefineServeStore);
+
+}  // namespace
+}  // namespace metacomm

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "result_log/reader/result_reader.h"
+#include "store/run_blob_reader.h"
+#include "store/stored_field.h"
+
+namespace metacomm {
+
+// The stored fields that a reader has asked for. Its results have those as they were computed, and lack the
+// others. The const methods are thread-safe.
+class StoredFieldSelection {
+ public:
+  // `blobs` may be null if `names` is empty.
+  StoredFieldSelection(const LogState& state, std::set<std::string> names,
+                       std::shared_ptr<RunBlobReader> blobs);
+
+  const std::set<std::string>& names() const { return names_; }
+  const std::shared_ptr<RunBlobReader>& blobs() const { return blobs_; }
+  // The logged types that have stored fields, by id.
+  const std::map<uint64_t, TypePtr>& storing_types() const { return storing_types_; }
+
+  TypePtr RestoreType(const TypePtr& type) const;
+  // These throw kNotFound or kSystem with the field, the unit and the remedy.
+  SharedBytes RestoreResult(uint64_t unit_id, const StoredResult& result) const;
+  void FetchFields(ResultReader& logged_reader, const RangeSet& units) const;
+
+  // Calls `visit` for each stored field of `units`, selected or not.
+  void VisitFields(ResultReader& logged_reader, const RangeSet& units,
+                   const std::function<void(uint64_t unit_id, const StoredField&)>& visit) const;
+
+ private:
+  const std::set<std::string> names_;
+  const std::shared_ptr<RunBlobReader> blobs_;
+  std::map<uint64_t, TypePtr> storing_types_;
+};
+
+}  // namespace metacomm

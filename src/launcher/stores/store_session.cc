@@ -1,0 +1,136 @@
+#include "launcher/stores/store_session.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/system/blocking_write.h"
+#include "launcher/process/output_pipe.h"
+#include "launcher/ssh/site_access.h"
+
+namespace metacomm {
+namespace {
+
+// The output of a login script precedes it. After it, each query and answer follows its size in 4 bytes.
+constexpr std::string_view kStoreGreeting = "metacomm store 1\n";
+constexpr uint32_t kMaxRecordSize = 4 * kBlobChunkSize;
+// Longer than a slow disk takes to verify the largest blob.
+constexpr time_t kAnswerTimeoutSeconds = 600;
+
+// Returns false at the end of the stream, or after an error.
+bool ReadExactly(int descriptor, std::span<uint8_t> buffer) {
+  while (!buffer.empty()) {
+    const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+    if (size == 0 || (size < 0 && errno != EINTR)) return false;
+    buffer = buffer.subspan(std::max<ssize_t>(size, 0));
+  }
+  return true;
+}
+
+template <typename T>
+std::optional<T> ReadSizedRecord(int descriptor) {
+  Bytes bytes(sizeof(uint32_t));
+  if (!ReadExactly(descriptor, bytes) || LoadBigEndian<uint32_t>(bytes.data()) > kMaxRecordSize)
+    return std::nullopt;
+  bytes.resize(LoadBigEndian<uint32_t>(bytes.data()));
+  return ReadExactly(descriptor, bytes) ? std::optional(Deserialize<T>(std::move(bytes))) : std::nullopt;
+}
+
+template <typename T>
+Bytes FormatSizedRecord(const T& value) {
+  ByteWriter writer;
+  writer.WriteFixed(uint32_t{0});
+  WriteValue(writer, value);
+  StoreBigEndian(writer.bytes().data(), static_cast<uint32_t>(writer.bytes().size() - sizeof(uint32_t)));
+  return writer.TakeBytes();
+}
+
+}  // namespace
+
+bool VerifyBlob(const BlobDirectory& directory, const BlobId& id) {
+  for (uint64_t index = 0; index < id.CountChunks(); ++index) {
+    if (!directory.ReadChunk(id, index)) return false;
+  }
+  return true;
+}
+
+uint64_t RemoveStore(const BlobDirectory& directory) {
+  uint64_t size = 0;
+  for (const BlobFile& file : directory.ListBlobs()) size += file.id.size;
+  std::filesystem::remove_all(directory.path());
+  return size;
+}
+
+StoreSession::StoreSession(const CommandLine& command) {
+  SocketPair sockets;
+  socket_ = std::move(sockets.parent_end);
+  const timeval timeout{.tv_sec = kAnswerTimeoutSeconds};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+  pid_ = SpawnProcess({.command = wrapper_.WrapCommand(command),
+                       .input = sockets.child_end.get(),
+                       .output = sockets.child_end.get(),
+                       .error = errors_.get()});
+}
+
+ExitCode StoreSession::StopCommand() {
+  if (pid_ == 0) return {};
+  socket_ = {};
+  int status = 0;
+  if (!WaitUntil(1s, [&] { return waitpid(pid_, &status, WNOHANG) != 0; })) {
+    kill(-pid_, SIGKILL);
+    waitpid(pid_, &status, 0);
+  }
+  pid_ = 0;
+  return DecodeWaitStatus(status);
+}
+
+void StoreSession::ThrowDisconnection() {
+  const ExitCode exit = StopCommand();
+  const std::string output = ReadMemoryFile(errors_), rejection = FindAuthenticationFailure(output);
+  is_rejected_ = !rejection.empty() || (!has_greeting_ && IsSilentSshFailure(exit.status, output));
+  throw Error(ErrorCode::kSystem, !rejection.empty() ? rejection
+                                  : output.empty()   ? "no answer"
+                                                     : GetLastLine(output));
+}
+
+// After an error, ReceiveAnswer gives the cause.
+void StoreSession::SendQuery(const StoreQuery& query) {
+  WriteBlocking(socket_.get(), FormatSizedRecord(query),
+                [](int descriptor, const uint8_t* data, size_t size) {
+                  return send(descriptor, data, size, MSG_NOSIGNAL);
+                });
+}
+
+StoreAnswer StoreSession::ReceiveAnswer() {
+  for (std::string text; !has_greeting_; has_greeting_ = text.ends_with(kStoreGreeting)) {
+    uint8_t byte = 0;
+    if (!ReadExactly(socket_.get(), {&byte, 1})) ThrowDisconnection();
+    text += static_cast<char>(byte);
+  }
+  std::optional<StoreAnswer> answer = ReadSizedRecord<StoreAnswer>(socket_.get());
+  if (!answer) ThrowDisconnection();
+  if (!answer->contents.empty()) answer->contents = decoder_.Decode(answer->contents);
+  return *answer;
+}
+
+void ServeStore(const std::string& path) {
+  const BlobDirectory directory(GetPosixFileSystem(), path);
+  FileEncoder encoder;
+  WriteAll(STDOUT_FILENO, kStoreGreeting);
+  while (const std::optional<StoreQuery> query = ReadSizedRecord<StoreQuery>(STDIN_FILENO)) {
+    StoreAnswer answer;
+    if (query->kind == StoreQuery::kVerifyBlob) {
+      answer.is_found = VerifyBlob(directory, query->id);
+    } else if (query->kind == StoreQuery::kRemoveStore) {
+      answer.size = RemoveStore(directory);
+    } else if (const std::optional<BlobChunk> chunk = directory.ReadChunk(query->id, query->index)) {
+      // A chunk is predicted from the same chunk of the previous members.
+      answer = {true, 0, chunk->checksum,
+                encoder.Encode(chunk->contents, CompressionLevel::kFastPrediction, query->id.field_index,
+                               query->index * kMaxFilePartSize)};
+    }
+    if (!WriteAll(STDOUT_FILENO, AsText(FormatSizedRecord(answer)))) return;
+  }
+}
+
+}  // namespace metacomm
