@@ -90,6 +90,31 @@ def test_group_gets_one_argument_for_each_row(workspace):
     ]
 
 
+def test_stage_updates_a_file_in_place_and_runs_a_built_program(workspace):
+    workspace.write_file("model.ini.tpl", "{a.whole:6}|{a.third:6}\n")
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", '''echo cold > state; mkdir bin; echo stale > bin/result.txt
+            printf '#!/bin/sh\\necho warm >> state; cat model.ini' > bin/model; echo 12 0.333333333''']
+        output_file = ["state=state,store=temporary", "bin=bin,store=site"]
+        output_column = ["whole=-,column=1,shape=scalar", "third=-,column=2,shape=scalar"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", "./model; test -e result.txt || echo new > result.txt"]
+        input = ["{a.state}", "{a.bin}:."]
+        template = ["model.ini.tpl"]
+        output_file = ["state=state", "result=result.txt"]
+        """
+    write_study(workspace, text, "x\n1\n")
+    job = run_study(workspace, expected_status=1)
+    assert "{a.third}: '0.333333333' does not fit" in list_cells(job, "b", "error")[0]
+    write_study(workspace, text + "round_to_field = true", "x\n1\n")
+    [row] = run_study(workspace, "--accept-changes").export_rows("--stage", "b")
+    assert (row["stdout"], row["state"], row["result"]) == ("  12.0|.33333\n", "cold\nwarm\n", "new\n")
+
+
 def write_conversion_study(workspace, contents, declaration, producer_abi, reader_abi):
     workspace.write_file("values.bin", contents)
     write_study(

@@ -49,6 +49,7 @@ class StageParser {
       request_ = MakeTableRequest(arguments_);
       stage_.checkpoint = MakeCheckpointOptions(arguments_);
     });
+    stage_.rounds_to_field = request_.format.rounds_to_field;
     ReadCommand();
     CollectTexts();
     FindFieldReferences();
@@ -193,7 +194,8 @@ class StageParser {
                                              QuoteText(text)));
       }
       if (!input.target.empty())
-        keys_.AttributeErrors("input", [&] { return NormalizeScratchPath(input.target, "the target"); });
+        keys_.AttributeErrors("input",
+                              [&] { return NormalizeScratchPath(input.target + "/*", "the target"); });
       reference.targets.push_back(input.target);
       request_.other_paths.push_back(input.target);
       texts_.push_back({"input", input.target});
@@ -416,7 +418,8 @@ uint64_t ComputeStageChecksum(const StageDefinition& stage, const std::set<std::
   ByteWriter writer;
   const auto write = [&](const auto&... values) { (WriteValue(writer, values), ...); };
   write(definition.command, definition.outputs, definition.discards_standard_output, definition.output_abis,
-        definition.member_inputs, definition.check_command, definition.requires_finite_values);
+        definition.member_inputs, definition.check_command, definition.requires_finite_values,
+        stage.rounds_to_field);
   for (const uint32_t column : stage.used_columns) write(column, definition.column_names[column]);
   for (const StageReference& reference : stage.references) {
     if (!reference.targets.empty()) write(reference.name, reference.targets);

@@ -16,8 +16,9 @@ using Json = nlohmann::ordered_json;
 
 // Passes the members of a stage that are stored beside its job and its rows.
 void VisitStage(auto& stage, const auto& visit) {
-  visit(stage.name, stage.checkpoint, stage.group_column, stage.fields, stage.references, stage.conditions,
-        stage.selection, stage.join_columns, stage.used_columns, stage.checksum);
+  visit(stage.name, stage.checkpoint, stage.rounds_to_field, stage.group_column, stage.fields,
+        stage.references, stage.conditions, stage.selection, stage.join_columns, stage.used_columns,
+        stage.checksum);
 }
 
 Bytes SerializeStage(const StageDefinition& stage) {

@@ -99,6 +99,7 @@ struct StageDefinition {
   // `job.definition.column_names` are its columns, followed by the names of `references`.
   TableJob job;
   CheckpointOptions checkpoint;
+  bool rounds_to_field = false;
   MemberTable rows;  // The stage's table. Copies of a MemberTable share their cells.
   std::optional<uint32_t> group_column;
   std::vector<StageField> fields;

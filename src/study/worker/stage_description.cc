@@ -15,7 +15,8 @@ std::string FormatSharedInputPrefix(const std::string& stage_name) {
 }  // namespace
 
 StageDescription DescribeStageForWorkers(const StudyDefinition& study, const StageDefinition& stage) {
-  StageDescription description{stage.name, SerializeForWorkers(stage.job.definition), stage.checkpoint};
+  StageDescription description{stage.name, SerializeForWorkers(stage.job.definition), stage.checkpoint,
+                               stage.rounds_to_field};
   for (const StageReference& reference : stage.references) {
     StageDescription::Reference& described = description.references.emplace_back(reference);
     if (!reference.field) continue;

@@ -17,8 +17,9 @@ struct StageDescription {
   std::string name;
   SharedBytes member_definition;  // From SerializeForWorkers.
   CheckpointOptions checkpoint;
+  bool rounds_to_field = false;
   std::vector<Reference> references;
-  METACOMM_FIELDS(name, member_definition, checkpoint, references)
+  METACOMM_FIELDS(name, member_definition, checkpoint, rounds_to_field, references)
 };
 
 StageDescription DescribeStageForWorkers(const StudyDefinition& study, const StageDefinition& stage);

@@ -53,7 +53,10 @@ StageInputBuilder::~StageInputBuilder() = default;
 UpstreamValue StageInputBuilder::ReadFieldValue(FieldId id, uint64_t upstream_unit,
                                                 const UpstreamResult& result) const {
   const StageField& field = study_.GetField(id);
-  if (field.is_scalar) return {FormatScalarArgument(LocateField(result.type, result.bytes, field.name))};
+  if (field.is_scalar) {
+    const PackedValue value = LocateField(result.type, result.bytes, field.name);
+    return {.text = FormatScalarArgument(value), .is_real = value.type->format().is_float()};
+  }
   std::string path(OutputDeclaration::kStandardOutputFile);
   if (field.name != kStandardOutputField) {
     std::vector<std::string_view> cells;

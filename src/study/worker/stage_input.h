@@ -19,7 +19,8 @@ struct UpstreamValue {
   std::string text;  // A cell, the digits of a scalar, or the path of an output.
   // Of a file: a record with only that field of the upstream result, which has its bytes or their reference.
   SharedBytes type_description, packed_record;
-  METACOMM_FIELDS(text, type_description, packed_record)
+  bool is_real = false;  // A scalar of a floating-point type.
+  METACOMM_FIELDS(text, type_description, packed_record, is_real)
 };
 
 struct StageInput {

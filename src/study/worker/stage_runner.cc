@@ -6,6 +6,7 @@
 
 #include "store/stored_field.h"
 #include "study/worker/array_file_conversion.h"
+#include "table/input/number_text.h"
 #include "table/output/file_set.h"
 #include "table/output/typed_array.h"
 
@@ -42,6 +43,11 @@ ScalarFormat GetElementFormat(const Field& field) {
           static_cast<ByteOrder>(text.at(2) - 'A')};
 }
 
+std::string GetOutputName(const std::string& path) {
+  return path == OutputDeclaration::kStandardOutputFile ? std::string(kStandardOutputField)
+                                                        : fs::path(path).filename().string();
+}
+
 }  // namespace
 
 StageRunner::StageRunner(StageDescription description, MemberRunner& runner)
@@ -60,9 +66,7 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
   const FieldValue stored = ReadField(*type, value.packed_record, type->fields().at(0).name, blobs);
   const Field& field = stored.type->fields().at(0);
   const fs::path path = value.text;
-  UpstreamFiles upstream{value.text == OutputDeclaration::kStandardOutputFile
-                             ? std::string(kStandardOutputField)
-                             : path.filename().string()};
+  UpstreamFiles upstream{GetOutputName(value.text)};
   if (field.type->kind() != Type::Kind::kRecord) {
     upstream.files = {{"", stored.bytes.Slice(stored.bytes.view().subspan(kArrayLengthSize))}};
   } else if (const auto files = UnpackFileSet(stored.bytes); !reference.is_file_list) {
@@ -96,47 +100,78 @@ StageRunner::UpstreamFiles StageRunner::ReadUpstreamFiles(const StageDescription
   return upstream;
 }
 
-LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& blobs) const {
+std::string StageRunner::FitScalarToFields(const UpstreamValue& value, size_t column_index) const {
+  std::string text = value.text;
+  for (const TextTemplate& text_template : templates_) {
+    for (const FixedField& field : text_template.ListFixedFields()) {
+      if (field.column_index != column_index) continue;
+      // Fortran would place the missing decimal point by its format.
+      if (value.is_real && !field.is_real && !field.is_integer && ClassifyCell(text) == CellKind::kInteger)
+        text += ".0";
+      if (description_.rounds_to_field && !field.FormatCell(text))
+        text = field.RoundCell(text).value_or(text);
+    }
+  }
+  return text;
+}
+
+void StageRunner::AddUpstreamFiles(const LinkedMemberInput& member, const std::vector<UpstreamCopies>& copies,
+                                   BlobReader& blobs, ScratchDirectory& scratch) const {
+  std::set<std::string> own_targets = scratch.own_files();
+  for (const MemberInput::File& file : member.files) own_targets.insert(file.target);
+  for (const auto& [reference, value, targets] : copies) {
+    for (const auto& [path, contents] : ReadUpstreamFiles(*reference, *value, blobs).files) {
+      for (const fs::path target : targets) {
+        const std::string file_target =
+            NormalizeScratchPath((path.empty() ? target : target / path).native(), "input");
+        if (!own_targets.insert(file_target).second)
+          throw Error(ErrorCode::kInvalidArgument, "two input files have the target " + file_target);
+        // Results have no permissions, and a stage may build the program of the next one. A single file may
+        // be an output too, which the model updates in place.
+        if (path.empty()) {
+          scratch.AddContents(file_target, contents, /*is_executable=*/true);
+        } else {
+          scratch.AddDirectoryEntry(file_target, contents, /*is_executable=*/true);
+        }
+      }
+    }
+  }
+}
+
+LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& blobs,
+                                           std::vector<UpstreamCopies>& copies) const {
   LinkedMemberInput member = DeserializeMemberInput(input.member_input);
   member.row_index = input.unit_index;
   std::vector<std::string_view> cells;
   SplitPackedRow(AsText(member.packed_row), cells);
   cells.resize(columns_.names().size());
-  std::set<std::string> targets;
-  for (const MemberInput::File& file : member.files) targets.insert(file.target);
-  for (const InputFile& file : runner_.definition().templates) targets.insert(file.target);
-  const auto add_files = [&](const UpstreamFiles& upstream, const fs::path& target) {
-    for (const auto& [path, contents] : upstream.files) {
-      member.files.push_back({path.empty() ? target : (target / path).lexically_normal(), false, contents});
-      if (!member.time_ranks.empty()) member.time_ranks.push_back(0);
-      if (!targets.insert(member.files.back().target).second)
-        throw Error(ErrorCode::kInvalidArgument,
-                    "two input files have the target " + member.files.back().target);
-    }
-  };
-
   std::vector<std::vector<std::string>> words(input.values.size());
   for (size_t index = 0; index < input.values.size(); ++index) {
-    const StageReference& reference = description_.references.at(index).reference;
+    const StageDescription::Reference& described = description_.references.at(index);
+    const StageReference& reference = described.reference;
+    const size_t column = cells.size() - description_.references.size() + index;
     for (const UpstreamValue& value : input.values[index]) {
-      std::string& word = words[index].emplace_back(value.text);
-      if (value.type_description.empty()) continue;
-      const UpstreamFiles upstream = ReadUpstreamFiles(description_.references[index], value, blobs);
-      for (const std::string& text : reference.targets) {
-        const std::string target = TextTemplate(text, TextTemplate::Syntax::kBraces, "input", columns_)
-                                       .Render(input.unit_index, cells);
-        add_files(upstream, text.empty() ? upstream.name : NormalizeScratchPath(target, "input"));
+      if (value.type_description.empty()) {
+        words[index].push_back(FitScalarToFields(value, column));
+        continue;
       }
-      if (!reference.is_argument) continue;
+      const bool may_be_glob = value.text.find_first_of("*?[") != std::string::npos;
+      const std::string file_name =
+          may_be_glob ? ReadUpstreamFiles(described, value, blobs).name : GetOutputName(value.text);
+      std::vector<std::string>& targets = copies.emplace_back(UpstreamCopies{&described, &value}).targets;
+      for (const std::string& text : reference.targets) {
+        targets.push_back(text.empty() ? file_name
+                                       : TextTemplate(text, TextTemplate::Syntax::kBraces, "input", columns_)
+                                             .Render(input.unit_index, cells));
+      }
       // A question mark would be a wildcard in a shell script.
       const std::string directory_name =
           reference.is_optional ? reference.name.substr(0, reference.name.size() - 1) + ".optional"
                                 : reference.name;
-      word = fmt::format("{}/{}/{}{}{}", kUpstreamDirectory, directory_name, words[index].size() - 1,
-                         upstream.name.empty() ? "" : "/", upstream.name);
-      add_files(upstream, word);
+      words[index].push_back(fmt::format("{}/{}/{}{}{}", kUpstreamDirectory, directory_name,
+                                         words[index].size(), file_name.empty() ? "" : "/", file_name));
+      if (reference.is_argument) targets.push_back(words[index].back());
     }
-    const size_t column = cells.size() - description_.references.size() + index;
     if (reference.is_per_row) {
       member.argument_lists[column] = words[index];
     } else {
@@ -157,9 +192,23 @@ LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& 
 
 ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& input, BlobReader& blobs,
                                         Bytes& output) {
-  LinkedMemberInput member;
+  ExecutionOutcome outcome;
   try {
-    member = ExpandInput(input, blobs);
+    std::vector<UpstreamCopies> copies;
+    LinkedMemberInput member = ExpandInput(input, blobs, copies);
+    // The runner would take these errors for faults of its host.
+    std::exception_ptr input_error;
+    member.add_upstream_files = [&](ScratchDirectory& scratch) {
+      try {
+        AddUpstreamFiles(member, copies, blobs, scratch);
+      } catch (const Error& error) {
+        if (error.code() == ErrorCode::kConversion || dynamic_cast<const BlobUnavailable*>(&error) != nullptr)
+          input_error = std::current_exception();
+        throw;
+      }
+    };
+    outcome = runner_.RunMember(unit_id, member, output);
+    if (input_error) std::rethrow_exception(input_error);
   } catch (const Error& error) {
     if (error.code() == ErrorCode::kConversion) return {ExecutionOutcome::Kind::kRefusal, error.what()};
     if (dynamic_cast<const BlobUnavailable*>(&error) != nullptr) throw;
@@ -167,7 +216,6 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
       return {ExecutionOutcome::Kind::kHostFault, error.what()};
     return {ExecutionOutcome::Kind::kFailure, error.what()};
   }
-  ExecutionOutcome outcome = runner_.RunMember(unit_id, member, output);
   if (outcome.result_type) outcome.result_type = AnnotateKeptFiles(outcome.result_type);
   if (outcome.observation) {
     for (ObservedFile& file : outcome.observation->files) file.path = QualifyStagedName(name(), file.path);

@@ -28,10 +28,26 @@ class StageRunner {
         files;  // By path below the name; a single file has none.
   };
 
+  // Where the copies of an upstream field go.
+  struct UpstreamCopies {
+    const StageDescription::Reference* reference = nullptr;
+    const UpstreamValue* value = nullptr;
+    std::vector<std::string> targets;
+  };
+
+  // These throw kInvalidArgument, kConversion and BlobUnavailable.
   UpstreamFiles ReadUpstreamFiles(const StageDescription::Reference& reference, const UpstreamValue& value,
                                   BlobReader& blobs) const;
-  // Throws kInvalidArgument, and kConversion.
-  LinkedMemberInput ExpandInput(const StageInput& input, BlobReader& blobs) const;
+  // Returns the member's input, whose files are `copies`. They refer to `input`.
+  LinkedMemberInput ExpandInput(const StageInput& input, BlobReader& blobs,
+                                std::vector<UpstreamCopies>& copies) const;
+  // It has only one field in memory at a time.
+  void AddUpstreamFiles(const LinkedMemberInput& member, const std::vector<UpstreamCopies>& copies,
+                        BlobReader& blobs, ScratchDirectory& scratch) const;
+
+  // Returns the digits of a scalar for the column's fields of fixed width, as a table run has those of a
+  // cell.
+  std::string FitScalarToFields(const UpstreamValue& value, size_t column_index) const;
 
   const StageDescription description_;
   MemberRunner& runner_;

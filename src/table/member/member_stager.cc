@@ -154,6 +154,7 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
     scratch.AddContents(file.target, AsBytes(file_templates_[index].Render(unit_id, cells)),
                         file.is_executable);
   }
+  if (input.add_upstream_files) input.add_upstream_files(scratch);
   std::set<std::string> targets;
   if (!input.links.empty() || !definition_.shared_links.empty() || !files.links.empty()) {
     for (const MemberInput::File& file : input.files) targets.insert(file.target);

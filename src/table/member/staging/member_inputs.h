@@ -1,6 +1,8 @@
 // The input of one unit: a row and, with --input, the member's own files from the master's host.
 #pragma once
 
+#include <functional>
+
 #include "ensemble/protocol/member_input.h"
 #include "table/input/text_template.h"
 #include "table/member/staging/named_files.h"
@@ -12,6 +14,8 @@ MemberInputOption ParseMemberInputOption(const std::string& text);
 // Returns `source` if it lies below the working directory, and otherwise its name.
 std::filesystem::path GetDefaultTarget(const std::filesystem::path& source);
 
+class ScratchDirectory;
+
 // These members follow the serialized MemberInput, up to the last one that is not empty.
 struct LinkedMemberInput : MemberInput {
   InputLinks links;
@@ -22,6 +26,7 @@ struct LinkedMemberInput : MemberInput {
   std::optional<uint64_t> row_index;  // What the member gets as its unit id.
   // By column. An argument that is only its placeholder becomes these arguments.
   std::map<size_t, std::vector<std::string>> argument_lists;
+  std::function<void(ScratchDirectory& scratch)> add_upstream_files;  // Optional.
 };
 
 // Whether or not the member has files. The result of the second refers to `packed`.
