@@ -18,7 +18,7 @@ struct HolderStatus {
   uint32_t index = 0;  // 0 is the output directory, and replica R is R + 1.
   std::string host;
   HolderRole role = HolderRole::kUnreachable;
-  std::string site;
+  std::string site;  // Empty without replica_sites.
   METACOMM_JSON_FIELDS(HolderStatus, index, host, role, site)
 };
 
@@ -29,8 +29,9 @@ struct TakeoverStatus {
   bool is_copy_current = false;  // The log of this directory has what the master saved some seconds ago.
   bool has_serving_master = false;
   double updated_at = 0;
+  std::string ineligibility;  // Why the holder of this directory cannot run the master.
   METACOMM_JSON_FIELDS(TakeoverStatus, is_available, reason, holders, is_copy_current, has_serving_master,
-                       updated_at)
+                       updated_at, ineligibility)
 };
 
 }  // namespace metacomm

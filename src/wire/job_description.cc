@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteDescription, name, cores_per
                                                 first_rank, worker_count, transport, abi, address, gateways,
                                                 spare_gateway_count, starts_at_launch, gateway_hosts,
                                                 unobserved, store_directory, store_size)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteReplica, holder_index, site, host, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteReplica, holder_index, site, host, address, metacomm_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkDescription, dialing_site, listening_site, dial_addresses)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MpiReissueRules, task_tags, result_tags, stop_tags,
                                                 persistent_tags, has_persistent_broadcasts,

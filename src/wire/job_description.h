@@ -82,6 +82,7 @@ struct RemoteReplica {
   uint32_t holder_index = 0;  // Above those of the origin's site.
   std::string site, host;
   SocketAddress address;
+  std::string metacomm_path;  // At its site, which may have got a portable build.
 };
 
 // The [mpi_reissue] table (docs/mpi-reissue.md). A tag of -1 stands for every tag.

@@ -57,6 +57,10 @@ bool InputFileGuard::IsIgnored(const ObservedFile& file) const {
          ignored_paths_.Match(file.GetFilePath());
 }
 
+bool InputFileGuard::IsCommonMasterFile(const ObservedFile& file) const {
+  return file.kind == ObservedFile::Kind::kData && site_files_.MustBeEqual(file);
+}
+
 std::string InputFileGuard::DescribeIgnoredPathsRemedy(const std::vector<std::string>& paths) const {
   return fmt::format("; if no result depends on that, put `{}` at the top of the configuration",
                      ignored_paths_.FormatExtendedLine("ignored_paths", paths));
@@ -119,6 +123,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
       if (differences.size() == kMaxListedDifferenceCount) return;
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (IsIgnored(file)) continue;
+      if (HasMasterLeftOrigin() && !(record.site.empty() && IsCommonMasterFile(file))) continue;
       if (inputs.HasAppeared(record, file)) {
         differences.insert(DescribeChangedFile({file.kind, file.path, 1}, context_.host,
                                                Observer::GetInstance().working_directory()) +
@@ -131,7 +136,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
         monitor_.RecordRemoval(record.site, file.path);
       }
       // Whichever host has had the file, the master's program might go on with its defaults.
-      if (record.site.empty() && file.kind == ObservedFile::Kind::kData &&
+      if (record.site.empty() && record.is_origin_site && file.kind == ObservedFile::Kind::kData &&
           inputs.IsRemoved({.host = context_.host, .is_origin_site = true}, file))
         differences.insert(
             fmt::format("{}, which a master has read, is missing on host {}", file.path, context_.host));
@@ -217,8 +222,12 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
 
 InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
   std::erase_if(files, std::bind_front(&InputFileGuard::IsIgnored, this));
-  return AddRecord({.host = context_.host, .is_origin_site = true, .files = std::move(files)},
-                   {.working_directory = Observer::GetInstance().working_directory()});
+  if (HasMasterLeftOrigin())
+    std::erase_if(files,
+                  [this](const ObservedFile& file) { return file.is_input() && !IsCommonMasterFile(file); });
+  return AddRecord(
+      {.host = context_.host, .is_origin_site = !HasMasterLeftOrigin(), .files = std::move(files)},
+      {.working_directory = Observer::GetInstance().working_directory()});
 }
 
 InputFileGuard::Comparison InputFileGuard::AddBatchFiles(const ResultBatch& batch,

@@ -50,6 +50,9 @@ class InputFileGuard {
   std::optional<std::string> CompareStagedFile(const LoggedObservation& record,
                                                const ObservedFile& file) const;
   LoggedObservation MakeRecord(const ResultBatch& batch) const;
+  // Such a master has its own build, and must have the origin's version only of its common files.
+  bool HasMasterLeftOrigin() const { return context_.job.master_site != context_.job.origin_site; }
+  bool IsCommonMasterFile(const ObservedFile& file) const;
   bool IsIgnored(const ObservedFile& file) const;
   std::string DescribeIgnoredPathsRemedy(const std::vector<std::string>& paths) const;
   SiteFileComparator::Comparison CompareSites(const LoggedObservation& record);

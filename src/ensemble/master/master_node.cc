@@ -253,6 +253,10 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
     if (!record.new_units.empty()) {
       uncommitted_saved_count_ -= record.new_units.size();
       scheduler_.HandleOutcomes(record.new_units, record.batch.site);
+      if (const ResultBatch& batch = record.batch; !batch.cost.duration_codes.empty()) {
+        slow_hosts_.RecordDuration(batch.site, scheduler_.classes().GetClass(batch.units.front()), batch.host,
+                                   batch.cost.GetResultCost(0).duration);
+      }
       environment_.HandleSaved(record.batch, record.new_units, record.positions);
     }
     acknowledged_point_ = point;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ensemble/master/leases/lease_scheduler.h"
+#include "ensemble/master/slow_host_detector.h"
 #include "result_log/replication/result_log.h"
 
 namespace metacomm {
@@ -82,6 +83,7 @@ class MasterNode : private LeaseScheduler::Environment {
   uint64_t GetFailedCount() const {
     return CountNeeded(log_.state().failed_units, uncommitted_failed_count_);
   }
+  const SlowHostDetector& slow_hosts() const { return slow_hosts_; }
   uint64_t duplicate_count() const { return duplicate_count_; }
 
  private:
@@ -141,6 +143,7 @@ class MasterNode : private LeaseScheduler::Environment {
   CommitPoint acknowledged_point_;
   uint64_t uncommitted_saved_count_ = 0, uncommitted_failed_count_ = 0;
   uint64_t duplicate_count_ = 0;
+  SlowHostDetector slow_hosts_;
   LeaseScheduler scheduler_;
 };
 

@@ -294,6 +294,8 @@ std::string MasterStatus::Format(JobState job_state, const std::string& message,
     status.reissue_count += counters.second;
   }
   status.rejected_workers = rejected_workers;
+  if (node != nullptr)
+    std::ranges::move(node->slow_hosts().ListWarnings(context_.job), std::back_inserter(status.warnings));
   std::ranges::copy(observation_warnings, std::back_inserter(status.warnings));
   if (is_disk_full)
     status.disk_warning = "the file system of the output directory is full, or its quota is used up";

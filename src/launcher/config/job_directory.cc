@@ -131,6 +131,7 @@ PreparedJob DescribeJob(const Config& config, uint64_t job_id, PortReservation& 
   for (RemoteReplica& replica : job.remote_replicas) {
     const SiteConfig& site = config.sites[job.GetSiteIndex(replica.site)];
     const std::vector<std::string> hosts = ListRemoteReplicaHosts(config, site);
+    replica.metacomm_path = site.metacomm_path;
     replica.address = AssignAddress(site, hosts, std::ranges::find(hosts, replica.host) - hosts.begin(),
                                     kReplicaPortOffset, reservation);
   }

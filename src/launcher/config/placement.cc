@@ -132,6 +132,9 @@ Config LoadStoredConfig(const Path& job_directory) {
   KeepStoredIndices(job, config);
   if (config.sites[config.master_site].launcher != LauncherKind::kLocal) config.replica_hosts = replica_hosts;
   config.replica_count = job.replicas.size();
+  config.settings.remote_replicas = job.remote_replicas;
+  for (const RemoteReplica& replica : job.remote_replicas)
+    config.sites[job.GetSiteIndex(replica.site)].metacomm_path = replica.metacomm_path;
   if (!job.metacomm_path.empty()) config.sites[config.master_site].metacomm_path = job.metacomm_path;
   return config;
 }

@@ -44,7 +44,6 @@ void ParseReplicaSites(const ConfigTable& root, Config& config) {
       root.RejectKey("site_takeover_timeout", "needs replica_sites");
     return;
   }
-  if (std::getenv("METACOMM_REPLICA_SITES") == nullptr) root.RejectKey(kKey, "is not supported yet");
   const std::vector<std::string> names = root.GetStrings(kKey);
   if (names.empty() || names.size() >= kVoterCount)
     root.RejectKey(kKey, fmt::format("expected the names of one or two sites, found {}", names.size()));

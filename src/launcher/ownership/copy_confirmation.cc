@@ -18,13 +18,14 @@ constexpr Duration kConfirmationTimeout = 15s;
 HolderAnswer AskOtherHolders(const Path& holder_directory, HolderIndex index, const HolderQuery& query) {
   const Config config = LoadStoredConfig(holder_directory / kJobDirectory);
   const SiteConfig& site = config.sites[config.master_site];
-  if (site.launcher == LauncherKind::kManual || site.launcher == LauncherKind::kLocal) return {};
+  if (site.launcher == LauncherKind::kManual || site.launcher == LauncherKind::kLocal)
+    return QueryReplicaSites(config, query, kConfirmationTimeout);
   std::vector<std::string> hosts = config.replica_hosts;
   if (index != kOriginHolder) {
     if (index <= hosts.size()) hosts.erase(hosts.begin() + index - 1);
     hosts.push_back(ReadJobDescription(holder_directory / kJobDirectory).master_host);
   }
-  return QueryHolderHosts(site, hosts, query, kConfirmationTimeout, 1);
+  return QueryAllHolders(config, hosts, query, kConfirmationTimeout, 1);
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ std::optional<Path> AskReplicasForOriginal(const Path& output_directory, const C
   const Duration timeout = IsRelocated(output_directory) ? kHolderQueryTimeout : 12s;
   std::optional<JobDescription> other_job;
   const HolderAnswer answer =
-      QueryHolderHosts(site, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout);
+      QueryAllHolders(stored, stored.replica_hosts, {.job_id = stored.settings.job_id}, timeout);
   config.settings.is_origin_unchecked = answer.runs.empty() && !answer.error.empty();
   for (const HeldRun& run : answer.runs) {
     if (run.stored.run.id != run_file->run.id) continue;
@@ -138,7 +138,8 @@ void SeparateCopy(const Path& output_directory) {
 void CheckCopyMayShareJob(const Path& output_directory, const Path& original, const Config& stored) {
   const bool has_remote_site = std::ranges::any_of(
       stored.sites, [](const SiteConfig& site) { return site.launcher != LauncherKind::kLocal; });
-  if (stored.replica_hosts.empty() && !(has_remote_site && ConfirmLockHolder(original / kSupervisorLock)))
+  if (stored.replica_hosts.empty() && !stored.settings.HasReplicaSites() &&
+      !(has_remote_site && ConfirmLockHolder(original / kSupervisorLock)))
     return;
   throw Error(ErrorCode::kInvalidArgument,
               fmt::format("{0} is a copy of {1}, and would change its results or stop its job. Use --config "
@@ -232,8 +233,9 @@ void ContinueJob(const Path& output_directory, const Path& job_directory, bool a
   const bool has_manual_site = HasLauncher(config, LauncherKind::kManual);
   std::optional<Path> original = FindOriginalDirectory(output_directory);
   if (!original && !adopts_run) {
-    original = stored.replica_hosts.empty() ? AskGatewaysForOriginal(output_directory, stored, config)
-                                            : AskReplicasForOriginal(output_directory, stored, config);
+    original = stored.replica_hosts.empty() && !stored.settings.HasReplicaSites()
+                   ? AskGatewaysForOriginal(output_directory, stored, config)
+                   : AskReplicasForOriginal(output_directory, stored, config);
   }
   if (original && !adopts_run) {
     if (has_other_job_directory || has_manual_site) {

@@ -2,10 +2,12 @@
 
 #include <set>
 
+#include "ensemble/master/requested_steering.h"
 #include "launcher/config/job_files.h"
 #include "launcher/ownership/job_continuity.h"
 #include "launcher/takeover/file_mirror.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/holder_query.h"
 #include "liveness/liveness_timing.h"
 #include "wire/directory_layout.h"
 
@@ -66,6 +68,26 @@ ProbeResult ProbeHolders(const ProcessContext& context) {
   return result;
 }
 
+// The gateways of this site may be down, so only ssh reaches the others.
+std::optional<LaunchPlan> JoinRunOfReplicaSites(const Path& output_directory, const JobDescription& job) {
+  std::vector<HeldRun> runs = QueryLiveReplicaSites(output_directory).runs;
+  const auto latest = std::ranges::max_element(runs, {}, [](const HeldRun& run) { return run.stored.epoch; });
+  std::optional<LaunchPlan> plan = latest != runs.end() ? ParseLaunchPlan(latest->live_plan) : std::nullopt;
+  // Holders that were cut off may have missed the end of their launch, or a later one.
+  const LaunchPlan own_plan = ReadLaunchPlan(output_directory).value_or(LaunchPlan());
+  if (!plan || plan->session < own_plan.session || GetLogDirectory(output_directory).IsKnownLatest() ||
+      ParseJobDescription(latest->job_files.at(kJobFile)).GetOriginLocation() != job.GetOriginLocation() ||
+      IsRelocated(output_directory))
+    return std::nullopt;
+  // Their supervisor may have restarted the agent of this directory meanwhile.
+  if (FindLockHolder(output_directory / kSupervisorLock)) return plan;
+  WriteLaunchPlan(output_directory, *plan);
+  WriteHolderState(output_directory,
+                   {.session = plan->session, .master_index = latest->master_index, .has_seen_master = true});
+  std::filesystem::remove(output_directory / kRunStatusFile);
+  return plan;
+}
+
 }  // namespace
 
 std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
@@ -79,6 +101,9 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
                                .host = GetHostName(),
                                .run = run_file->run};
   if (!HasTakeoverPorts(context.job)) return std::nullopt;
+  if (context.job.HasReplicaSites()) {
+    if (std::optional<LaunchPlan> plan = JoinRunOfReplicaSites(output_directory, context.job)) return plan;
+  }
   const ProbeResult result = ProbeHolders(context);
   const auto master =
       std::ranges::find_if(result.reports, [](const auto& entry) { return entry.second.IsMaster(); });
@@ -86,7 +111,9 @@ std::optional<LaunchPlan> JoinLiveRun(const Path& output_directory) {
       !context.job.ListOriginLocations().contains(master->second.origin_location))
     return std::nullopt;
   WriteLaunchPlan(output_directory, *result.plan);
-  WriteHolderState(output_directory, {.session = result.plan->session, .master_index = master->first});
+  WriteHolderState(output_directory, {.session = result.plan->session,
+                                      .master_index = master->first,
+                                      .has_seen_master = context.job.HasReplicaSites()});
   std::filesystem::remove(output_directory / kRunStatusFile);
   return result.plan;
 }

@@ -20,13 +20,18 @@ constexpr int kMaximumAttemptCount = 3;
 
 std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query, bool adopts_run) {
   const SiteConfig& site = config.sites[config.master_site];
-  HolderAnswer answer = QueryHolderHosts(site, config.replica_hosts, query);
-  for (int count = 1; answer.host_count == 0 && !config.replica_hosts.empty() && count < kMaximumAttemptCount;
-       ++count) {
+  const bool has_replicas = !config.replica_hosts.empty() || config.settings.HasReplicaSites();
+  HolderAnswer answer = QueryAllHolders(config, config.replica_hosts, query);
+  for (int count = 1; answer.host_count == 0 && has_replicas && count < kMaximumAttemptCount; ++count) {
     std::this_thread::sleep_for(GetRejectionDelay(count));
-    answer = QueryHolderHosts(site, config.replica_hosts, query);
+    answer = QueryAllHolders(config, config.replica_hosts, query);
   }
-  if (answer.host_count == 0 && !config.replica_hosts.empty()) {
+  // The origin's whole site may have lost its disks.
+  if (config.settings.HasReplicaSites() && answer.runs.empty() && answer.silent_site_count > 0) {
+    throw Error(ErrorCode::kInvalidArgument,
+                "cannot ask the replica_sites whether they have saved results: " + answer.error);
+  }
+  if (answer.host_count == 0 && has_replicas) {
     throw Error(ErrorCode::kInvalidArgument,
                 fmt::format("{}cannot ask the replicas of site {} whether they have saved results: {}",
                             answer.is_rejected ? "ssh authentication failed, so metacomm " : "", site.name,
@@ -58,7 +63,9 @@ bool RestoreRun(const Path& output_directory, const Path& job_directory, const R
   Config config = request.config;
   if (!job_directory.empty()) KeepStoredIndices(ReadJobDescription(job_directory), config);
   const SiteConfig& site = config.sites[config.master_site];
-  if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual) return false;
+  if ((site.launcher == LauncherKind::kLocal && !config.settings.HasReplicaSites()) ||
+      site.launcher == LauncherKind::kManual)
+    return false;
   // Gateways are on the first hosts and replicas on the last, so added hosts rarely displace both.
   if (request.adopts_run || !config.replica_hosts.empty())
     std::ranges::copy(site.gateway_hosts, std::back_inserter(config.replica_hosts));

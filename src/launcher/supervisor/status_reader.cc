@@ -10,6 +10,7 @@
 #include "launcher/supervisor/supervisor.h"
 #include "launcher/takeover/holder_directory.h"
 #include "result_log/reader/result_reader.h"
+#include "result_log/replication/given_up_log.h"
 #include "status/status_derivation.h"
 #include "wire/directory_layout.h"
 
@@ -133,6 +134,19 @@ void AddRequestedDrains(const SteeringState& steering, JobStatus& status) {
   }
 }
 
+void AddGivenUpWarnings(const Path& output_directory, JobStatus& status) {
+  std::error_code is_missing;
+  for (const Path& copy :
+       std::filesystem::directory_iterator(output_directory / kGivenUpDirectory, is_missing)) {
+    const std::optional<std::string> list = ReadFileIfExists(copy / kGivenUpUnitsFile);
+    if (!list) continue;
+    status.result_warnings.push_back(
+        fmt::format("`metacomm takeover` has given up the results of {} units, which are computed again; {} "
+                    "lists them, and `metacomm export {}` has them",
+                    std::ranges::count(*list, '\n'), (copy / kGivenUpUnitsFile).string(), copy.string()));
+  }
+}
+
 void AddProcesses(const Path& output_directory, bool is_supervised, JobStatus& status) {
   // After a reboot, the recorded ids belong to other processes.
   if (!is_supervised && !FindLivePlan(output_directory)) return;
@@ -161,7 +175,9 @@ void AddDiskWarning(const Path& output_directory, JobStatus& status) {
 }
 
 JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
-  const JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
+  JobDescription job = ReadJobDescription(FindJobDirectory(output_directory));
+  const HolderState holder = ReadHolderState(output_directory);
+  job.master_site = job.GetHolderSite(holder.master_index.value_or(kOriginHolder));
   const bool is_supervised = FindLockHolder(output_directory / kSupervisorLock).has_value();
   const RunStatus run = ReadRunStatus(output_directory);
   // The master's clock may differ from this host's.
@@ -200,7 +216,6 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
         "the job was not stopped here, and may have gone on elsewhere; ask on a replica's host");
   }
   // The master may have been lost before its first status was mirrored.
-  const HolderState holder = ReadHolderState(output_directory);
   const bool has_report = status.incarnation != 0 && status.updated_at >= status.started_at.value_or(0);
   if (status.state == JobState::kStarting && !has_report && holder.has_seen_master &&
       !holder.has_live_master &&
@@ -208,6 +223,7 @@ JobStatus ReadJobStatus(const Path& output_directory, bool includes_processes) {
     status.state = JobState::kStalled;
     status.message = status.takeover.reason;
   }
+  AddGivenUpWarnings(output_directory, status);
   std::ranges::copy(status.result_warnings, std::back_inserter(status.warnings));
   std::ranges::copy(status.rejected_workers, std::back_inserter(status.warnings));
   std::erase_if(status.sites, [&](const SiteStatus& site) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "launcher/config/job_files.h"
+#include "wire/directory_layout.h"
+
 namespace metacomm {
 namespace {
 
@@ -25,6 +28,7 @@ CommandLine MakeLocalConnectorCommand(const std::string& name, const Path& direc
 
 SupervisorRole::SupervisorRole(Path directory, LaunchPlan& plan)
     : directory_(std::move(directory)),
+      job_(ReadJobDescription(directory_ / kJobDirectory)),
       session_(plan.session),
       state_(ReadHolderState(directory_, {.session = session_})),
       master_time_(GetMonotonicTime()),
@@ -57,8 +61,22 @@ void SupervisorRole::RefreshState(TimePoint now, bool is_forced) {
   has_lost_master_ = now - master_time_ > kMasterTimeout;
 }
 
+bool SupervisorRole::MayLackGateway(const AgentPlan& agent) const {
+  if (!job_.HasReplicaSites() || !HasRole(agent, ProcessRole::kGateway)) return false;
+  const auto get_site = [this](HolderIndex index) { return job_.sites[job_.GetHolderSite(index)].name; };
+  const auto is_at_agent_site = [&](HolderIndex index) { return get_site(index) == agent.site; };
+  if (is_at_agent_site(state_.index)) return std::ranges::all_of(state_.reachable_holders, is_at_agent_site);
+  return IsOrigin() && std::ranges::count(job_.remote_replicas, agent.site, &RemoteReplica::site) != 0 &&
+         std::ranges::none_of(state_.reachable_holders, is_at_agent_site);
+}
+
 bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
   if (agent.placement == AgentPlacement::kOrigin && IsOrigin()) return true;
+  // Allocations are requested at the origin's site, wherever the master is.
+  if (agent.placement == AgentPlacement::kSupervisorHost &&
+      !IsAtOriginSite(state_.master_index.value_or(kOriginHolder)))
+    return IsOrigin();
+  if (IsStandby() && MayLackGateway(agent)) return !GetOutcome();
   const std::optional<HolderIndex> holder = FindHolderIndex(agent);
   const bool is_missing = holder && !state_.IsReachable(*holder);
   if (IsStandby()) return is_missing && has_lost_master_ && !GetOutcome();
@@ -67,7 +85,7 @@ bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
 }
 
 bool SupervisorRole::MayStartAgent(const AgentPlan& agent) const {
-  return !(has_lost_master_ && state_.has_seen_master) || FindHolderIndex(agent) ||
+  return !(has_lost_master_ && state_.has_seen_master) || FindHolderIndex(agent) || MayLackGateway(agent) ||
          (agent.placement == AgentPlacement::kOrigin && IsOrigin());
 }
 

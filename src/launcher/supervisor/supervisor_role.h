@@ -1,7 +1,8 @@
 // With takeover, the directory of each holder of the log has a supervisor: a process for the output
 // directory, and a thread of the agent for a replica. That of the master's holder is active. The others stand
 // by: they keep only the agents of the output directory's host, if that is theirs. While there is no master,
-// each of them also restarts the agents of silent holders, which can then elect one.
+// each of them also restarts the agents of silent holders, which can then elect one. With replica_sites, the
+// origin's also restarts the gateways of a site that is unheard, because it alone has ssh access to all.
 #pragma once
 
 #include "launcher/plan/launch_plan.h"
@@ -32,7 +33,12 @@ class SupervisorRole {
   }
 
  private:
+  bool IsAtOriginSite(HolderIndex index) const { return job_.GetHolderSite(index) == job_.origin_site; }
+  // Whether the holders of a site may be unheard only because it has no gateway, which `agent` would run.
+  bool MayLackGateway(const AgentPlan& agent) const;
+
   const Path directory_;
+  const JobDescription job_;
   const uint64_t session_;
   HolderState state_;
   TimePoint next_read_time_;

@@ -40,7 +40,7 @@ HolderAnswer QueryOwnReplicas(const Path& output_directory, HolderQuery query) {
   query.job_id = config.settings.job_id;
   query.run_id = run_file->run.id;
   query.origin_locations = config.settings.earlier_origins;
-  return QueryHolderHosts(site, config.replica_hosts, query);
+  return QueryAllHolders(config, config.replica_hosts, query);
 }
 
 }  // namespace
@@ -81,7 +81,8 @@ bool SendCommandsOverSsh(const Path& output_directory) {
 }
 
 void ReleaseRunOverSsh(const Path& output_directory) {
-  if (ReadJobDescription(output_directory / kJobDirectory).replica_hosts.empty()) return;
+  const JobDescription job = ReadJobDescription(output_directory / kJobDirectory);
+  if (job.replica_hosts.empty() && !job.HasReplicaSites()) return;
   QueryOwnReplicas(output_directory, {.releases_run = true});
 }
 

@@ -7,6 +7,8 @@
 #include <iostream>
 
 #include "ensemble/master/requested_steering.h"
+#include "launcher/config/placement.h"
+#include "launcher/config/replica_sites.h"
 #include "launcher/plan/launch_plan.h"
 #include "launcher/process/child_process.h"
 #include "launcher/process/output_pipe.h"
@@ -67,11 +69,7 @@ class QueryRound {
     }
     auto answer =
         Deserialize<HolderAnswer>(SharedBytes::Copy(AsBytes(output).subspan(marker + kAnswerMarker.size())));
-    std::ranges::move(answer.runs, std::back_inserter(answer_.runs));
-    std::ranges::move(answer.outlines, std::back_inserter(answer_.outlines));
-    answer_.has_queued_commands |= answer.has_queued_commands;
-    answer_.replica_hosts.merge(answer.replica_hosts);
-    answer_.origin_locations.merge(answer.origin_locations);
+    answer_.Merge(std::move(answer));
     ++answer_.host_count;
     answer_time_ = GetMonotonicTime();
   }
@@ -152,6 +150,10 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
     if (!is_retired && state.IsReplica()) AddOutline(holder, state.index, query, answer);
     const bool is_live = FindLockHolder(holder / kSupervisorLock) && !state.outcome;
     run.is_live |= is_live;
+    if (is_live && state.has_seen_master && job.job_id == query.job_id && run.live_plan.empty()) {
+      run.live_plan = ReadFileIfExists(holder / kLaunchPlanFile).value_or("");
+      run.master_index = state.master_index.value_or(kOriginHolder);
+    }
     run.awaits_origin |=
         fs::exists(holder / kAwaitsOriginFile) && !(is_live && state.IsReachable(kOriginHolder));
     if (job.job_id != query.job_id || ReadRunFile(holder).value_or(RunFile()).run.id != query.run_id ||
@@ -176,6 +178,56 @@ void AnswerForDirectory(const Path& directory, const HolderQuery& query, HolderA
 }
 
 }  // namespace
+
+void HolderAnswer::Merge(HolderAnswer other) {
+  std::ranges::move(other.runs, std::back_inserter(runs));
+  std::ranges::move(other.outlines, std::back_inserter(outlines));
+  has_queued_commands |= other.has_queued_commands;
+  replica_hosts.merge(other.replica_hosts);
+  origin_locations.merge(other.origin_locations);
+  host_count += other.host_count;
+  silent_site_count += other.silent_site_count;
+  is_rejected |= other.is_rejected;
+  if (error.empty()) error = std::move(other.error);
+}
+
+HolderAnswer QueryReplicaSites(const Config& config, const HolderQuery& query, Duration timeout) {
+  std::vector<std::future<HolderAnswer>> site_answers;
+  for (const SiteConfig& site : config.sites) {
+    if (std::vector<std::string> hosts = ListRemoteReplicaHosts(config, site); !hosts.empty()) {
+      site_answers.push_back(std::async(std::launch::async, QueryHolderHosts, std::cref(site),
+                                        std::move(hosts), std::cref(query), timeout, 1));
+    }
+  }
+  HolderAnswer answer;
+  for (std::future<HolderAnswer>& future : site_answers) {
+    HolderAnswer site_answer = future.get();
+    site_answer.silent_site_count = site_answer.host_count == 0 ? 1 : 0;
+    answer.Merge(std::move(site_answer));
+  }
+  return answer;
+}
+
+HolderAnswer QueryLiveReplicaSites(const Path& holder_directory) {
+  constexpr Duration kTimeout = 20s;
+  const RunFile file = ReadRunFile(holder_directory).value_or(RunFile());
+  HolderAnswer answer = QueryReplicaSites(LoadStoredConfig(holder_directory / kJobDirectory),
+                                          {.job_id = file.job_id}, kTimeout);
+  std::erase_if(answer.runs, [&](const HeldRun& run) {
+    return run.stored.run.id != file.run.id || run.live_plan.empty();
+  });
+  return answer;
+}
+
+HolderAnswer QueryAllHolders(const Config& config, std::vector<std::string> hosts, const HolderQuery& query,
+                             Duration timeout, size_t sufficient_count) {
+  auto remote_answer =
+      std::async(std::launch::async, QueryReplicaSites, std::cref(config), std::cref(query), timeout);
+  HolderAnswer answer =
+      QueryHolderHosts(config.sites[config.master_site], std::move(hosts), query, timeout, sufficient_count);
+  answer.Merge(remote_answer.get());
+  return answer;
+}
 
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
                               const HolderQuery& query, Duration timeout, size_t sufficient_count) {

@@ -44,8 +44,11 @@ struct HeldRun {
   bool is_empty = false;                          // No holder on the host has received any of the log.
   std::map<std::string, std::string> call_files;  // By name, if the query has reads_call_files.
   LogLineage lineage;  // Empty unless the query has its job_id, and its log is readable.
-  METACOMM_FIELDS(stored, lineage, job_id, job_files, origin_directory, master_command, is_live,
-                  awaits_origin, is_retired, is_empty, call_files)
+  // Set if the query has its job_id, and a holder takes part in a launch that has had a master.
+  std::string live_plan;
+  HolderIndex master_index = kOriginHolder;
+  METACOMM_FIELDS(live_plan, master_index, stored, lineage, job_id, job_files, origin_directory,
+                  master_command, is_live, awaits_origin, is_retired, is_empty, call_files)
 };
 
 struct HeldOutline {
@@ -62,9 +65,12 @@ struct HolderAnswer {
   std::vector<HeldOutline> outlines;       // Of the readable logs that are neither empty nor retired.
   METACOMM_FIELDS(runs, has_queued_commands, replica_hosts, origin_locations, outlines)
 
-  size_t host_count = 0;     // Of those that have answered.
-  std::string error;         // Why a host has not answered.
-  bool is_rejected = false;  // ssh authentication has failed, so the remaining hosts were not asked.
+  void Merge(HolderAnswer other);
+
+  size_t host_count = 0;         // Of those that have answered.
+  size_t silent_site_count = 0;  // Of the replica_sites that were asked.
+  std::string error;             // Why a host has not answered.
+  bool is_rejected = false;      // ssh authentication has failed, so the remaining hosts were not asked.
 };
 
 constexpr Duration kHolderQueryTimeout = 60s;
@@ -74,6 +80,14 @@ constexpr Duration kHolderQueryTimeout = 60s;
 HolderAnswer QueryHolderHosts(const SiteConfig& site, std::vector<std::string> hosts,
                               const HolderQuery& query, Duration timeout = kHolderQueryTimeout,
                               size_t sufficient_count = 2);
+// The same for the replicas at `config`'s replica_sites.
+HolderAnswer QueryReplicaSites(const Config& config, const HolderQuery& query,
+                               Duration timeout = kHolderQueryTimeout);
+// The same for the stored job of a holder's directory. The answer keeps only the runs that have a live_plan.
+HolderAnswer QueryLiveReplicaSites(const Path& holder_directory);
+// The same for `hosts` of the origin's site and for the replica_sites, at once.
+HolderAnswer QueryAllHolders(const Config& config, std::vector<std::string> hosts, const HolderQuery& query,
+                             Duration timeout = kHolderQueryTimeout, size_t sufficient_count = 2);
 // Returns the outlines that this host can read without ssh, for a replica in `agent_directory`.
 HolderAnswer QueryLocalOutlines(const Path& agent_directory, const HolderQuery& query);
 

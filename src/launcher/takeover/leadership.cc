@@ -103,6 +103,9 @@ void Leadership::HandleUnreachable(HolderIndex index, uint64_t start_time) {
 }
 
 void Leadership::SetProcessState(const HolderMemory& memory, uint8_t commit_count, bool is_finished) {
+  // The request of a master at another site may arrive before its agent's report.
+  if (sites().HasSeveralSites() && !is_master_ && memory.promised_epoch > promised_epoch_)
+    master_time_ = clock_.GetTime();
   promised_epoch_ = memory.promised_epoch;
   own_.epoch = std::max(promised_epoch_, elected_epoch_);
   if (std::pair(memory.synced_epoch, memory.synced_position) < own_.GetLogEnd()) current_time_.reset();
@@ -124,9 +127,15 @@ void Leadership::SetCommittedEnd(const RunEnd& end) {
   outcome_ = own_.notice->outcome;
 }
 
+bool Leadership::AwaitsOriginSite() const {
+  return std::ranges::none_of(
+      GetHolders(), [this](const auto& entry) { return sites().AreAtSameSite(entry.first, kOriginHolder); });
+}
+
 bool Leadership::MayBeHostFault(MasterExit exit) const {
   // Each holder has its own files, so the run is refused once no other holder is left to try.
   if (exit == MasterExit::kRefusal) {
+    if (AwaitsOriginSite()) return true;
     return !own_.was_refused && std::ranges::any_of(peers_, [](const auto& peer) {
       return MayRunMaster(peer.second.report) && !peer.second.report.was_refused;
     });
@@ -252,8 +261,12 @@ void Leadership::FollowMasters() {
   for (const auto& [index, holder] : GetHolders()) {
     const TimePoint heard_time = holder == &own_ ? clock_.GetTime() : peers_.at(index).heard_time;
     if (holder->IsMaster()) master_time_ = std::max(master_time_, heard_time - holder->idle_time);
-    if (holder->phase == HolderPhase::kServingMaster)
-      serving_time_ = std::max(serving_time_, heard_time - holder->idle_time);
+    if (holder->phase != HolderPhase::kServingMaster) continue;
+    serving_time_ = std::max(serving_time_, heard_time - holder->idle_time);
+    if (holder->epoch > own_.last_master_epoch) {
+      own_.last_master_epoch = holder->epoch;
+      own_.last_master_index = index;
+    }
   }
   const HolderReport* master = FindMaster();
   if (master == nullptr) return;
@@ -270,10 +283,6 @@ void Leadership::FollowMasters() {
   own_.has_seen_master = true;
   if (master->idle_time < kReportLifetime) own_.failed_start_count = 0;
   served_epoch_ = std::max(served_epoch_, master->epoch);
-  if (master->epoch > own_.last_master_epoch) {
-    own_.last_master_epoch = master->epoch;
-    own_.last_master_index = master->index;
-  }
   UpdateCurrency(*master);
 }
 
@@ -405,7 +414,7 @@ bool Leadership::IsOutranked() const {
 bool Leadership::IsElected() const {
   // The first master of a launch is the origin's, however long it takes, unless it is blocked.
   const bool may_lead =
-      own_.index == kOriginHolder || has_launch_ ||
+      own_.index == kOriginHolder || (has_launch_ && sites().AreAtSameSite(own_.index, kOriginHolder)) ||
       std::ranges::any_of(GetHolders(), [](const auto& entry) { return entry.second->has_seen_master; });
   if (!may_lead || !HasPreVoted(own_) || !own_.ineligibility.empty()) return false;
   if (is_takeover_requested_) return true;
@@ -429,7 +438,8 @@ void Leadership::AdvanceTime(TimePoint now) {
   });
   const auto origin = peers_.find(kOriginHolder);
   own_.latest_origin_start_time = origin == peers_.end() ? 0 : origin->second.report.start_time;
-  own_.ineligibility = time < failure_expiry_ ? failure_ : ineligibility_;
+  own_.ineligibility =
+      time < failure_expiry_ || (own_.was_refused && AwaitsOriginSite()) ? failure_ : ineligibility_;
   if (own_.phase == HolderPhase::kStopping) return;
 
   if (is_master_) UpdateOwnMaster();

@@ -161,6 +161,8 @@ class Leadership {
   };
 
   void AcceptNotice(const OutcomeNotice& notice);
+  // Whether it hears no holder of the origin's site, whose files are the reference for a refusal.
+  bool AwaitsOriginSite() const;
   // Whether the master of another holder might succeed where this holder's has exited.
   bool MayBeHostFault(MasterExit exit) const;
   void UpdateOwnMaster();

@@ -5,6 +5,7 @@
 
 #include "launcher/config/job_files.h"
 #include "launcher/takeover/holder_directory.h"
+#include "launcher/takeover/holder_query.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -23,7 +24,8 @@ ProcessContext MakeContext(const Path& holder_directory) {
 }  // namespace
 
 ReplicaSession::ReplicaSession(const Path& holder_directory)
-    : context_(MakeContext(holder_directory)),
+    : directory_(holder_directory),
+      context_(MakeContext(holder_directory)),
       is_origin_(!ReadHolderState(holder_directory).IsReplica()),
       is_relocated_(IsRelocated(holder_directory)),
       network_(loop_, LimitToOriginSite(context_), kOriginHolder,
@@ -80,7 +82,10 @@ bool ReplicaSession::IsJobStopped() const {
   // The origin has no address.
   const size_t silent_count =
       context_.job.CountActiveReplicas() - reports_.size() - stopped_holders_.size() + (is_origin_ ? 0 : 1);
-  return !HasActiveHolder() && silent_count <= kVoterCount / 2;
+  if (HasActiveHolder() || silent_count > kVoterCount / 2) return false;
+  if (!context_.job.HasReplicaSites()) return true;
+  const HolderAnswer answer = QueryLiveReplicaSites(directory_);
+  return answer.runs.empty() && answer.host_count > 0;
 }
 
 bool ReplicaSession::SendTransfer(const CommandTransfer& transfer) {

@@ -29,6 +29,7 @@ class ReplicaSession {
   void HandleClose(const HolderNetwork::Peer& peer, const Error& error);
   void WaitForAnswers(const std::function<bool()>& is_complete);
 
+  const Path directory_;
   const ProcessContext context_;
   const bool is_origin_, is_relocated_;
   EventLoop loop_;

@@ -108,9 +108,10 @@ TakeoverStatus DescribeTakeover(const JobDescription& job, const Leadership& lea
                                        : remote != nullptr    ? remote->host
                                                               : job.replicas[index - 1].host});
     }
-    status.holders.back().site = job.sites[job.GetHolderSite(index)].name;
+    if (job.HasReplicaSites()) status.holders.back().site = job.sites[job.GetHolderSite(index)].name;
   }
   status.reason = DescribeUnavailability(job, leadership, status.holders);
+  status.ineligibility = leadership.report().ineligibility;
   status.is_copy_current = leadership.report().is_current;
   const HolderReport* master = leadership.FindMaster();
   status.has_serving_master =

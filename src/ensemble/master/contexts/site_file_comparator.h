@@ -53,6 +53,8 @@ class SiteFileComparator {
   std::string DescribeUnpairedFiles(const std::string& site, std::span<const ObservedFile> files,
                                     const std::set<std::string>& other_sites,
                                     std::span<const ObservedFile> other_files) const;
+  // Whether every site must have the same version of `file`.
+  bool MustBeEqual(const ObservedFile& file) const;
 
  private:
   struct Version {
@@ -92,7 +94,6 @@ class SiteFileComparator {
   void AddInstallationPrefixes(const LoggedObservation& record);
   std::shared_ptr<const std::set<std::string>> ExtendMasterDirectories(const LoggedObservation& record) const;
   bool BelongsToBuild(const ObservedFile& file, const std::string& name) const;
-  bool MustBeEqual(const ObservedFile& file) const;
   const Version* FindVersion(const Site& site, const ObservedFile& file, uint64_t first_unit) const;
   std::optional<Difference> CompareFile(const LoggedObservation& record, const ObservedFile& file,
                                         const MasterFileFinder& find_master_file);

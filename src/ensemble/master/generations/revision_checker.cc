@@ -10,6 +10,8 @@ namespace {
 
 // In place of a site's name, in the FingerprintRecord of the latest revision that --recompute has begun.
 constexpr const char* kRecomputationName = "/recompute";
+// Precedes a site's name, for a master that runs there and not at the origin's site.
+constexpr const char* kMovedMasterPrefix = "/master/";
 constexpr const char* kEnvironmentComponent = "environment";
 
 }  // namespace
@@ -21,7 +23,7 @@ RevisionChecker::RevisionChecker(const JobDescription& job, ResultLog& log, uint
   for (const auto& [site, record] : log.state().fingerprints) {
     if (record.acceptance_id == acceptance_id) used_components_[site] = record.components;
   }
-  accepts_master_changes_ = !used_components_.contains("");
+  accepts_master_changes_ = !used_components_.contains("") && job.master_site == job.origin_site;
 }
 
 const FingerprintRecord* RevisionChecker::FindRecord(const std::string& site) const {
@@ -39,11 +41,29 @@ void RevisionChecker::AddComponents(const std::string& site, Fingerprint compone
 }
 
 std::vector<std::string> RevisionChecker::ListMasterDifferences(const Fingerprint& fingerprint) const {
-  const FingerprintRecord* master = FindRecord("");
-  return master != nullptr ? ListDifferences(master->components, fingerprint) : std::vector<std::string>();
+  if (const FingerprintRecord* master = FindRecord(GetMasterRecordName()))
+    return ListDifferences(master->components, fingerprint);
+  if (job_.master_site == job_.origin_site) return {};
+  // The first master of another site has the build of that site's workers, and the origin's definition.
+  std::vector<std::string> differences = CompareWithMaster(job_.master_site, fingerprint);
+  const auto compare_component = [&](const std::string& record_name, const std::string& name) {
+    const FingerprintRecord* record = FindRecord(record_name);
+    if (record == nullptr || !record->components.contains(name)) return;
+    std::ranges::move(ListDifferences({{name, record->components.at(name)}}, fingerprint),
+                      std::back_inserter(differences));
+  };
+  compare_component(job_.sites[job_.master_site].name, kExecutableComponent);
+  compare_component("", "shared input");
+  return differences;
 }
 
-void RevisionChecker::RecordMaster(const Fingerprint& fingerprint) { AddComponents("", fingerprint); }
+std::string RevisionChecker::GetMasterRecordName() const {
+  return job_.master_site == job_.origin_site ? "" : kMovedMasterPrefix + job_.sites[job_.master_site].name;
+}
+
+void RevisionChecker::RecordMaster(const Fingerprint& fingerprint) {
+  AddComponents(GetMasterRecordName(), fingerprint);
+}
 
 void RevisionChecker::BeginRevision() {
   if (std::exchange(has_begun_revision_, true)) return;
@@ -85,9 +105,9 @@ std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
                                                             const Fingerprint& fingerprint) const {
   const FingerprintRecord* master = FindRecord("");
   if (master == nullptr) return {};
-  const uint32_t master_word_count = job_.sites[job_.master_site].program_word_count;
+  const uint32_t master_word_count = job_.sites[job_.origin_site].program_word_count;
   const uint32_t site_word_count = job_.sites[site].program_word_count;
-  const bool has_other_program = site != job_.master_site && master_word_count + site_word_count > 0;
+  const bool has_other_program = site != job_.origin_site && master_word_count + site_word_count > 0;
   Fingerprint common_components = master->components;
   std::erase_if(common_components, [&](const auto& component) {
     const auto& [name, value] = component;
@@ -98,7 +118,7 @@ std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
     }
     if (name == kByteOriginComponent) return false;
     if (name == kScriptComponent || name.starts_with(kModulePrefix)) return has_other_program;
-    return name != kExecutableComponent || site != job_.master_site;
+    return name != kExecutableComponent || site != job_.origin_site;
   });
   return ListDifferences(common_components, fingerprint);
 }

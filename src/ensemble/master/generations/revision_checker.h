@@ -42,6 +42,7 @@ class RevisionChecker {
   uint32_t GetRevision() const { return log_.state().generations.GetRevision(); }
   // Returns null if `site` has no record in the current revision.
   const FingerprintRecord* FindRecord(const std::string& site) const;
+  std::string GetMasterRecordName() const;
   void AddComponents(const std::string& site, Fingerprint components);
   std::vector<std::string> CompareWithMaster(SiteIndex site, const Fingerprint& fingerprint) const;
 

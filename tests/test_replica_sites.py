@@ -1,0 +1,167 @@
+"""replica_sites: the job goes on saving while any one site is down (docs/site-outages.md)."""
+
+import json
+
+import pytest
+from harness import SOURCE_DIRECTORY, Job, wait_until
+from site_campaign import LONG_TIMEOUT, ROW_COUNT, SITES, Campaign, find_voter, read_results
+
+
+@pytest.fixture
+def campaign(workspace):
+    return Campaign(workspace)
+
+
+def test_each_site_has_one_voter_and_serves_commands(campaign):
+    job = campaign.start_job()
+    holders = campaign.wait_for_takeover_availability()["takeover"]["holders"]
+    assert [holder["site"] for holder in holders if holder["role"] in ("voter", "master")] == list(SITES)
+    run_metacomm = campaign.workspace.run_metacomm
+    for site in SITES[1:]:
+        # The original path would lead to the output directory, which this machine also has.
+        directory = campaign.find_holder_directory(site)
+        run_metacomm("pause", directory)
+        job.wait_for_status(lambda status: status["state"] == "paused")
+        run_metacomm("resume", directory)
+        job.wait_for_status(lambda status: status["state"] != "paused")
+        assert json.loads(run_metacomm("status", "--json", directory).stdout)["saved_count"] > 0
+        assert read_results(campaign.observe_site(site)).items() >= campaign.seen_results.items()
+    campaign.finish_table_job()
+
+
+@pytest.mark.parametrize("erase", [False, True])
+def test_each_site_is_down_in_turn(campaign, erase):
+    campaign.start_job()
+    for site in SITES:
+        campaign.wait_for_takeover_availability()
+        campaign.kill_site(site, erase)
+        campaign.wait_for_status(
+            lambda status, site=site: status["master_site"] != site and not find_voter(status, site)
+        )
+        campaign.save_and_record_results()
+        campaign.end_fault(site)
+    campaign.wait_for_takeover_availability()
+    campaign.finish_table_job()
+
+
+def test_output_directory_gets_all_results_although_its_site_is_down_until_the_end(campaign):
+    campaign.start_job()
+    campaign.kill_site("home", erase=True)
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.finish_table_job()
+
+
+def test_lost_host_moves_no_site(campaign):
+    campaign.start_job(site_takeover_timeout="1h")
+    campaign.inject_fault("host", role="master_host")
+    campaign.wait_for_status(lambda status: status["master_host"].startswith("home-login"))
+    assert campaign.save_and_record_results()["master_site"] == "home"
+    campaign.end_fault("host")
+    campaign.finish_table_job()
+
+
+def test_cut_off_master_saves_nothing_and_is_replaced(campaign):
+    job = campaign.start_job()
+    other_view = campaign.observe_site("legacy")
+    campaign.inject_fault("cut", action="cut", site="home")
+    other_view.wait_for_status(lambda status: status["master_site"] != "home", LONG_TIMEOUT)
+    saved_count = job.get_status()["saved_count"]
+    campaign.save_more_results(other_view)
+    assert job.get_status()["saved_count"] == saved_count
+    campaign.end_fault("cut")
+    assert campaign.wait_for_takeover_availability()["master_site"] != "home"
+    campaign.finish_table_job()
+
+
+def test_job_is_cancelled_at_another_site_and_resumes_at_the_first(campaign):
+    campaign.start_job()
+    campaign.kill_site("home")
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.save_and_record_results()
+    campaign.workspace.run_metacomm("cancel", campaign.find_holder_directory("arm"), timeout=LONG_TIMEOUT)
+    campaign.job.wait_for_exit(3, LONG_TIMEOUT)
+    campaign.end_fault("home")
+    campaign.job = campaign.repeat_command()
+    assert campaign.wait_for_takeover_availability()["master_site"] == "home"
+    campaign.finish_table_job()
+
+
+def test_program_moves_to_a_site_with_its_own_build_and_abi(campaign):
+    workspace = campaign.workspace
+    workspace.write_file("factor.txt", "7")
+    site_keys = {}
+    for site, abi in zip(SITES, ("x86_64", "ppc32", "aarch64"), strict=True):
+        program = workspace.compile_program("programs/gated_ensemble.c", f'-DBUILD_NAME="{site}"')
+        site_keys[site] = {"abi": abi, "program": [str(program.rename(f"{program}_{site}"))]}
+    arguments = [campaign.gate.name, ROW_COUNT]
+    campaign.start_program("./gated_ensemble_home", *arguments, site_keys=site_keys)
+    campaign.save_more_results()
+    campaign.kill_site("home")
+    site = campaign.wait_for_status(lambda status: status["master_site"] != "home")["master_site"]
+    campaign.end_fault("home")
+    campaign.wait_for_takeover_availability()
+    campaign.finish_job()
+    assert f"sum {sum(7 * row + 1 for row in range(ROW_COUNT))} on {site}" in campaign.job.read_output()
+
+
+def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campaign):
+    run_metacomm = campaign.workspace.run_metacomm
+    job = campaign.start_job(sites=SITES[:2])
+    follower = campaign.observe_site("legacy")
+    directory = follower.output_directory
+    wait_until(lambda: read_results(follower).items() >= campaign.seen_results.items())
+    assert "is running" in run_metacomm("takeover", directory, "--yes", expected_status=2).stderr
+
+    campaign.inject_fault("cut", action="cut", site="home")
+    wait_until(lambda: not follower.get_status()["takeover"]["has_serving_master"])
+    campaign.save_more_results()
+    unconfirmed = wait_until(
+        lambda: (result := run_metacomm("takeover", directory, expected_status=2)).stdout and result
+    )
+    assert "not confirmed" in unconfirmed.stderr
+    followed_results = read_results(follower, "--allow-outdated")
+    assert f"has {len(followed_results)} results" in unconfirmed.stdout
+    given_up_results = dict(read_results(job).items() - followed_results.items())
+    assert given_up_results
+    run_metacomm("takeover", directory, "--yes", timeout=LONG_TIMEOUT)
+    campaign.save_more_results(follower)
+
+    campaign.end_fault("cut")
+    campaign.wait_for_status(lambda status: any("has given up" in text for text in status["warnings"]))
+    campaign.finish_table_job()
+    assert "has given up the results of" in job.read_output()
+    (copy,) = (job.output_directory / "given-up").iterdir()
+    assert set((copy / "units.txt").read_text().split()) >= set(given_up_results)
+    assert read_results(Job(job.workspace, copy, None)).items() >= given_up_results.items()
+
+
+def test_master_with_a_slow_disk_hands_over(campaign):
+    workspace = campaign.workspace
+    workspace.run_command(
+        "cc", "-shared", "-fPIC", SOURCE_DIRECTORY / "tests/programs/slow_sync.c", "-o", "slow.so"
+    )
+    environment = {
+        "LD_PRELOAD": str(workspace.directory / "slow.so"),
+        "SLOW_DIRECTORY": str(workspace.directory / "output/log/"),
+        "SLOW_FLAG": str(workspace.directory / "slow"),
+    }
+    # The master commits well within its timeout.
+    campaign.start_job(environment=environment, reissue_timeout="30s", site_takeover_timeout="1h")
+    flag = workspace.write_file("slow", "")
+    campaign.wait_for_status(lambda status: status["master_host"].startswith("home-login"))
+    flag.unlink()
+    campaign.finish_table_job()
+
+
+def test_status_names_a_slow_host(workspace):
+    site = {"name": "home", "emulate_hosts": {"count": 3, "cores": 2}}
+    script = 'case "$METACOMM_EMULATED_HOST" in */home-1) sleep 4;; *) sleep 0.2;; esac; echo {row}'
+    rows = workspace.write_file("rows.csv", "row\n" + "".join(f"{row}\n" for row in range(10000)))
+    job = workspace.start_job(
+        "sh", "-c", script, configuration=workspace.write_configuration([site]), options=["--table", rows]
+    )
+    status = job.wait_for_status(
+        lambda status: any("times as long" in text for text in status["warnings"]), LONG_TIMEOUT
+    )
+    assert [text.split()[1] for text in status["warnings"] if "times as long" in text] == ["home-1"]
+    workspace.run_metacomm("cancel", "output")
