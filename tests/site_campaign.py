@@ -28,8 +28,8 @@ class Campaign:
         self.injectors = {}
         self.seen_results = {}
 
-    def write_configuration(self, sites=SITES, site_keys=None, **settings):
-        hosts = {"emulate_hosts": {"count": 1, "cores": 2}}
+    def write_configuration(self, sites=SITES, site_keys=None, has_ssh=False, **settings):
+        hosts = {"emulate_hosts": {"count": 1, "cores": 2, "ssh_to_other_sites": has_ssh}}
         links = [
             {"sites": [first, second], "emulate": {"delay": "5ms"}}
             for index, first in enumerate(sites)

@@ -1,6 +1,6 @@
 """replica_sites: the job goes on saving while any one site is down (docs/site-outages.md)."""
 
-import json
+import shutil
 
 import pytest
 from harness import SOURCE_DIRECTORY, Job, wait_until
@@ -24,14 +24,14 @@ def test_each_site_has_one_voter_and_serves_commands(campaign):
         job.wait_for_status(lambda status: status["state"] == "paused")
         run_metacomm("resume", directory)
         job.wait_for_status(lambda status: status["state"] != "paused")
-        assert json.loads(run_metacomm("status", "--json", directory).stdout)["saved_count"] > 0
+        campaign.observe_site(site).wait_for_saved_count(len(campaign.seen_results))
         assert read_results(campaign.observe_site(site)).items() >= campaign.seen_results.items()
     campaign.finish_table_job()
 
 
-@pytest.mark.parametrize("erase", [False, True])
-def test_each_site_is_down_in_turn(campaign, erase):
-    campaign.start_job()
+@pytest.mark.parametrize(("erase", "has_ssh"), [(False, True), (True, False)])
+def test_each_site_is_down_in_turn(campaign, erase, has_ssh):
+    campaign.start_job(has_ssh=has_ssh)
     for site in SITES:
         campaign.wait_for_takeover_availability()
         campaign.kill_site(site, erase)
@@ -135,6 +135,42 @@ def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campa
     assert read_results(Job(job.workspace, copy, None)).items() >= given_up_results.items()
 
 
+@pytest.mark.parametrize("site_count", [2, 3])
+def test_drain_moves_the_master_before_its_site_goes_down(campaign, site_count):
+    campaign.start_job(sites=SITES[:site_count], site_takeover_timeout="1h")
+    campaign.workspace.start_command("metacomm", "drain", "output", "--site", "home")
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.save_and_record_results()
+    campaign.wait_for_takeover_availability()
+    campaign.kill_site("home")
+    campaign.save_and_record_results()
+    campaign.end_fault("home")
+    campaign.finish_table_job()
+    assert not (campaign.job.output_directory / "given-up").exists()
+
+
+def test_batch_sites_go_on_without_the_masters_site(campaign):
+    batch = {"emulate_batch": {"queue_wait": "0.2s", "time_limit": "10s", "announces_limit": False}}
+    campaign.start_job(site_keys=dict.fromkeys(SITES, batch))
+    campaign.kill_site("home")
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.save_and_record_results()
+    campaign.end_fault("home")
+    campaign.wait_for_status(lambda status: status["sites"][0]["worker_count"] > 0)
+    campaign.finish_table_job()
+
+
+def test_output_directory_returns_without_its_log(campaign):
+    job = campaign.start_job()
+    campaign.kill_site("home", erase=True)
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.save_and_record_results()
+    shutil.rmtree(job.output_directory / "log")
+    campaign.end_fault("home")
+    assert campaign.wait_for_takeover_availability()["master_site"] != "home"
+    campaign.finish_table_job()
+
+
 def test_master_with_a_slow_disk_hands_over(campaign):
     workspace = campaign.workspace
     workspace.run_command(
@@ -155,7 +191,7 @@ def test_master_with_a_slow_disk_hands_over(campaign):
 
 def test_status_names_a_slow_host(workspace):
     site = {"name": "home", "emulate_hosts": {"count": 3, "cores": 2}}
-    script = 'case "$METACOMM_EMULATED_HOST" in */home-1) sleep 4;; *) sleep 0.2;; esac; echo {row}'
+    script = 'case "$METACOMM_HOST" in home-1) sleep 4;; *) sleep 0.2;; esac; echo {row}'
     rows = workspace.write_file("rows.csv", "row\n" + "".join(f"{row}\n" for row in range(10000)))
     job = workspace.start_job(
         "sh", "-c", script, configuration=workspace.write_configuration([site]), options=["--table", rows]

@@ -85,7 +85,9 @@ void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& ch
 
 void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& point) {
   if (log_.Contains(point)) return;
-  if (!accepts_loss_) {
+  // The gateway may have served the master whose last results `metacomm takeover` has given up.
+  const bool may_be_given_up = log_.state().takeover_count > 0 && HolderSites(job_).HasFollowingSite();
+  if (!accepts_loss_ && !may_be_given_up) {
     throw Error(
         ErrorCode::kCorruption,
         fmt::format(

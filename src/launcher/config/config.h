@@ -41,6 +41,7 @@ struct SiteEmulation {
   std::vector<std::string> compute_hosts, login_hosts;
   uint32_t core_count = 1, gpu_count = 0;  // Of each compute host.
   uint64_t memory_size = 0;                // 0 is unspecified.
+  bool has_ssh_to_other_sites = true;      // The host of `metacomm run` always has.
   std::optional<EmulatedBatch> batch;
   std::string output_directory;
 };

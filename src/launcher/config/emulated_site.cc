@@ -30,7 +30,8 @@ void ParseEmulatedBatch(const ConfigTable& table, SiteConfig& site) {
 }  // namespace
 
 void ParseEmulatedSite(const ConfigTable& table, SiteConfig& site) {
-  const auto hosts = table.GetTable("emulate_hosts", {"count", "cores", "memory", "gpus"});
+  const auto hosts =
+      table.GetTable("emulate_hosts", {"count", "cores", "memory", "gpus", "ssh_to_other_sites"});
   const auto batch = table.GetTable("emulate_batch",
                                     {"hosts_per_allocation", "time_limit", "queue_wait", "announces_limit"});
   if (batch && !hosts) table.RejectKey("emulate_batch", "needs emulate_hosts");
@@ -42,6 +43,7 @@ void ParseEmulatedSite(const ConfigTable& table, SiteConfig& site) {
   SiteEmulation& emulation = site.emulation.emplace();
   emulation.core_count = hosts->GetInteger("cores", site.cores_per_worker, site.cores_per_worker, 4096);
   emulation.memory_size = hosts->GetParsed("memory", uint64_t{0}, ParseSize);
+  emulation.has_ssh_to_other_sites = hosts->GetBoolean("ssh_to_other_sites", true);
   emulation.gpu_count = hosts->GetInteger("gpus", 0, 0, 64);
   const uint32_t workers_per_host = emulation.core_count / site.cores_per_worker;
   const uint32_t host_count = hosts->GetInteger(

@@ -53,9 +53,11 @@ void EmulatedHosts::WriteHostTable(const Path& output_directory, const Config& c
   std::vector<EmulatedHost> hosts = {{GetHostName(), config.sites[config.master_site].name, kOrigin}};
   for (const SiteConfig& site : config.sites) {
     if (!site.emulation) continue;
+    const bool has_ssh = site.emulation->has_ssh_to_other_sites;
     for (const std::string& name : site.emulation->compute_hosts)
-      hosts.push_back({name, site.name, kCompute, DescribeResources(*site.emulation)});
-    for (const std::string& name : site.emulation->login_hosts) hosts.push_back({name, site.name, kLogin});
+      hosts.push_back({name, site.name, kCompute, DescribeResources(*site.emulation), has_ssh});
+    for (const std::string& name : site.emulation->login_hosts)
+      hosts.push_back({name, site.name, kLogin, {}, has_ssh});
   }
   CreatePrivateDirectory(output_directory / "testbed");
   const EmulatedHosts previous_table(output_directory);

@@ -13,7 +13,8 @@ struct EmulatedHost {
   std::string name, site;
   Kind kind = Kind::kCompute;
   std::vector<std::string> variables;  // Describe its resources.
-  METACOMM_FIELDS(name, site, kind, variables)
+  bool has_ssh_to_other_sites = true;
+  METACOMM_FIELDS(name, site, kind, variables, has_ssh_to_other_sites)
 };
 
 class EmulatedHosts {

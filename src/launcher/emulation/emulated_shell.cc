@@ -41,6 +41,8 @@ int RunEmulatedShell(const EmulatedHosts& hosts, const std::string& name, const 
   if (target == nullptr) ExitWithSshError(name, "the output directory has no such host");
   const EmulatedHost* own_host = hosts.FindHost(GetHostName());
   const EmulatedHost& source = own_host != nullptr ? *own_host : hosts.hosts().front();
+  if (source.site != target->site && !source.has_ssh_to_other_sites)
+    ExitWithSshError(name, "Connection refused");
   if (!hosts.CanReach(source, *target)) ExitWithSshError(name, "No route to host");
   const auto wait_until_reachable = [&] {
     if (!WaitUntil(kServerAliveTimeout, [&] { return hosts.CanReach(source, *target); }))

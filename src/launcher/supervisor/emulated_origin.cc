@@ -67,13 +67,23 @@ bool IsWaitingForScript(const Path& output_directory) {
   });
 }
 
+// The host of `metacomm run` reaches the other sites only through the gateways of its own.
+std::vector<std::string> ListOriginSiteHosts(const EmulatedHosts& hosts) {
+  std::vector<std::string> names;
+  for (const EmulatedHost& host : hosts.hosts()) {
+    if (host.site == hosts.hosts().front().site) names.push_back(host.name);
+  }
+  const bool is_site_down = std::ranges::all_of(names, std::bind_front(&EmulatedHosts::IsDown, &hosts));
+  return is_site_down ? names : std::vector{GetHostName()};
+}
+
 // Returns the job's exit status if it has ended meanwhile.
 std::optional<int> AwaitOrigin(const Path& output_directory, const EmulatedHosts& hosts,
                                const FileDescriptor& signals) {
   LogMessage("the emulated host of this command is down; `metacomm status` shows the job meanwhile");
   std::optional<int> exit_status = FindReplicaOutcome(output_directory);
   for (; !exit_status && hosts.IsDown(GetHostName()); exit_status = FindReplicaOutcome(output_directory)) {
-    if (IsWaitingForScript(output_directory)) hosts.RestoreHosts({GetHostName()});
+    if (IsWaitingForScript(output_directory)) hosts.RestoreHosts(ListOriginSiteHosts(hosts));
     if (PollSignal(signals) == 0) continue;
     RunCommand({GetExecutablePath(), "cancel", output_directory}, "", kCancelTimeout);
     exit_status = kExitInterrupted;
