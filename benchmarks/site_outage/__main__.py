@@ -102,7 +102,8 @@ def measure_run(program: Path, scenario: Scenario, has_replica_sites: bool, dire
     gaps = [
         f"{end - begin:.1f} s at {begin:.0f} s" for begin, end in pairwise(progress_times) if end - begin > 8
     ]
-    return f"{seconds:.1f} s, {limit / seconds:.1%} of the workers' limit; no new result for: {', '.join(gaps) or '-'}"
+    pauses = ", ".join(gaps) or "none"
+    return f"{seconds:.1f} s, {limit / seconds:.1%} of the workers' limit; pauses in saving: {pauses}"
 
 
 def main() -> None:

@@ -305,7 +305,8 @@ const HolderReport* Leadership::FindSuccessor() const {
   const Duration slow_time = clock_.GetTime() - healthy_disk_time_;
   const auto is_better = [&](const HolderReport& holder) {
     if (!MayRunMaster(holder) || !holder.is_current || holder.was_refused) return false;
-    const bool is_faster = slow_time > 0s && holder.sync_duration * kSlowSyncFactor <= own_.sync_duration;
+    // By then, the other holder has synced the same records.
+    const bool is_faster = slow_time > 2 * own_.sync_duration && holder.sync_duration * kSlowSyncFactor <= own_.sync_duration;
     if (sites().AreAtSameSite(holder.index, own_.index)) return is_faster && !IsDrained(own_.index);
     return !own_.needs_origin_site && !IsDrained(holder.index) &&
            (IsDrained(own_.index) || (is_faster && slow_time >= site_rules_.timeout));

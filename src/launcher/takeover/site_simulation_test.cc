@@ -445,7 +445,7 @@ TEST(SiteSimulationTest, DrainedSiteHandsTheMasterOverWithoutATimeout) {
 TEST(SiteSimulationTest, SlowDiskHandsTheMasterOverInsideItsSiteFirst) {
   ForEachSeed(3, 5, [](SiteSimulation& simulation) {
     simulation.GetLeadership(0).SetSyncDuration(3s);
-    simulation.RunFor(kHolderTimeout);
+    simulation.RunFor(3 * kHolderTimeout);
     ASSERT_TRUE(simulation.SavesWithin(kHolderTimeout));
     ASSERT_EQ(simulation.master_index(), 3U);
     simulation.GetLeadership(3).SetSyncDuration(3s);
