@@ -111,9 +111,8 @@ def measure_utilization(workspace, limit_seconds, seed):
     time.sleep(2)
     results = [row["stdout"] for row in job.export_rows()]
     assert results == [compute_result(*member) for member in enumerate(step_counts)]
-    print(
-        f"{len(results)} exact results after {time.monotonic() - start_time:.0f} s, {3 - len(eviction_times)} evictions"
-    )
+    duration = time.monotonic() - start_time
+    print(f"{len(results)} exact results after {duration:.0f} s and {3 - len(eviction_times)} evictions")
 
     job_seconds = {
         "slurm": list((slurm_seconds | read_slurm_seconds(slurm)).values()),

@@ -57,6 +57,7 @@ def list_job_variables(job):
         "PATH": "/usr/bin:/bin"
     }
     nodes = NODES[: job["nodes"]]
+    variables["CUDA_VISIBLE_DEVICES"] = "0" if job["gpus"] else ""
     if job["system"] == "lsf":
         hosts = " ".join(f"{node} {job['cores']}" for node in nodes)
         return variables | {"LSB_JOBID": job["id"], "LSB_MCPU_HOSTS": hosts + " ", "LSB_JOBNAME": job["name"]}

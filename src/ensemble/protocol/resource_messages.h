@@ -9,8 +9,9 @@ namespace metacomm {
 struct HostDescription {
   uint64_t id = 0;  // 0 if the worker does not know its host's resources.
   ResourceAmounts size;
-  uint64_t group_id = 0;  // Equal for the hosts of a Slurm job, beyond which srun does not reach.
-  METACOMM_FIELDS(id, size, group_id)
+  uint64_t group_id = 0;             // Equal for the hosts of a Slurm job, beyond which srun does not reach.
+  ResourceAmounts requestable_size;  // The most that a host of the site's later allocations can have.
+  METACOMM_FIELDS(id, size, group_id, requestable_size)
 };
 
 // The number of hosts with each amount.
@@ -43,7 +44,8 @@ struct SiteResources {
   ResourceAmounts used;
   uint32_t reserved_host_count = 0;
   std::map<DurationGroup, DurationSum> durations;
-  METACOMM_FIELDS(hosts, free_hosts, used, reserved_host_count, durations)
+  ResourceAmounts requestable_size;  // Of the host that has attached last.
+  METACOMM_FIELDS(hosts, free_hosts, used, reserved_host_count, durations, requestable_size)
 };
 
 // From the first worker of a unit with several nodes, through the dispatcher, to the others.

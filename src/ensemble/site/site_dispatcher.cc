@@ -101,6 +101,7 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
   worker.is_invited = attach.needs && attach.units.empty();
   worker.leader = worker.is_invited ? std::optional(ProcessId()) : std::nullopt;
   have_hosts_changed_ = true;
+  requestable_size_ = attach.host.requestable_size;
   worker.discarded_units = state_.ensemble().SelectDiscardedUnits(attach.units, attach.generation);
   // It ignores a WorkerStop while it follows another dispatcher. If it drains, it reports that again.
   worker.is_draining = false;
@@ -753,6 +754,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   } else if (std::exchange(have_hosts_changed_, false) || load_.usable_count != previous_usable_count) {
     load_.resources.hosts = pool_.CountHosts();
   }
+  load_.resources.requestable_size = requestable_size_;
   if (load_.assigned_count <= load_.running_count) prefetch_deadline_ = {};
   if (load_.worker_count > 0) worker_presence_time_ = now;
   if (load_.usable_count > 0) usable_worker_time_ = now;

@@ -110,6 +110,7 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   bool is_pass_due_ = true;
   TimePoint next_pass_time_;
   bool have_hosts_changed_ = true;
+  ResourceAmounts requestable_size_;
 
   TimePoint check_time_, accounting_time_;
   TimePoint first_session_time_;

@@ -281,14 +281,16 @@ class PilotDriver : public AllocationDriver {
     const auto set_limit = [&](const char* name, uint64_t value) {
       if (value != 0) grant.variables[std::string("METACOMM_ALLOCATED_") + name] = std::to_string(value);
     };
-    const bool takes_whole_node = plan.share.has_additional_workers;
-    set_limit("CORES", task.slots_are_cores ? task.slot_count
-                       : takes_whole_node   ? 0
-                                            : plan.GetCoresPerNode());
-    const NodeResources& resources = request.submission.resources;
-    set_limit("MEMORY",
-              resources.memory_size * plan.share.node_count * task.slot_count / task.total_slot_count);
-    set_limit("GPUS", resources.gpu_count);
+    for (const std::string& assignment : ListRequestableVariables(plan))
+      grant.variables.merge(ParseVariables(assignment));
+    // The batch system may have put several of the requested nodes on one host.
+    const auto scale_to_task = [&](uint64_t value) {
+      return value * plan.share.node_count * task.slot_count / task.total_slot_count;
+    };
+    const uint32_t core_count = plan.share.has_additional_workers ? 0 : plan.GetCoresPerNode();
+    set_limit("CORES", task.slots_are_cores ? task.slot_count : scale_to_task(core_count));
+    set_limit("MEMORY", scale_to_task(request.submission.resources.memory_size));
+    set_limit("GPUS", scale_to_task(request.submission.resources.gpu_count));
     return grant;
   }
 

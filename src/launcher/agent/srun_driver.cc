@@ -50,6 +50,7 @@ class SrunDriver : public AllocationDriver {
     options.output = output.write_end.get();
     options.error = errors.write_end.get();
     options.variables.emplace_back(kNoStepKillAssignment);
+    AppendWords(options.variables, ListRequestableVariables(shares_[request.share_index].plan));
     ExportTaskVariables(options.command, options.variables);
     ExcludeNodes(options.command, request.excluded_nodes, options.working_directory);
     RequestResources(options.command, request.resources);

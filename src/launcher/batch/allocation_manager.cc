@@ -114,8 +114,9 @@ void AllocationManager::RequestAllocations(TimePoint now, const std::function<bo
       sizer_.AddCapacities(share.plan, sizer_.SelectResources(share.plan), capacities);
       continue;
     }
-    const bool is_needed = demand_.NeedsWorkers(expected_worker_count) ||
-                           sizer_.CountWaitingWorkers(share.plan) > expected_worker_count;
+    const bool is_needed =
+        demand_.NeedsWorkers(expected_worker_count) ||
+        (demand_.NeedsWorkers(0) && sizer_.CountWaitingWorkers(share.plan) > expected_worker_count);
     if (share.requests.size() > 1 || !(is_undersized || (is_needed && IsRequestDue(share, now)))) continue;
     const NodeResources resources = sizer_.SelectResources(share.plan);
     expected_worker_count += share.plan.share.worker_count;

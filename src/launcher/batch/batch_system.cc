@@ -20,6 +20,16 @@ bool RequestsMemory(const AllocationPlan& plan) {
   return !GetBatchSystem(config.system).DoOptionsSetMemory(config.options);
 }
 
+std::vector<std::string> ListRequestableVariables(const AllocationPlan& plan) {
+  const BatchConfig& config = plan.config;
+  std::vector<std::string> variables = {"METACOMM_REQUESTABLE_GPUS=" + std::to_string(config.gpu_count)};
+  if (RequestsMemory(plan)) {
+    variables.push_back("METACOMM_REQUESTABLE_MEMORY=" +
+                        (config.memory_size != 0 ? std::to_string(config.memory_size) : "installed"));
+  }
+  return variables;
+}
+
 std::vector<std::string> ListLines(std::string_view text) {
   std::vector<std::string> lines;
   for (const std::string_view line : SplitText(text, '\n')) {

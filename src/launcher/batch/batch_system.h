@@ -87,6 +87,8 @@ class BatchSystem {
 const BatchSystem& GetBatchSystem(BatchSystemKind system);
 // False if the user's options or a whole node determine the memory of an allocation.
 bool RequestsMemory(const AllocationPlan& plan);
+// Tell the workers' hosts, and so the master, what another allocation can have.
+std::vector<std::string> ListRequestableVariables(const AllocationPlan& plan);
 
 // For the implementations.
 const BatchSystem& GetPbs();

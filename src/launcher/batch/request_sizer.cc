@@ -45,10 +45,10 @@ uint64_t RequestSizer::CountMembersPerNode(const AllocationPlan& plan, const Nod
 
 uint64_t RequestSizer::CountWaitingWorkers(const AllocationPlan& plan) const {
   if (!classes_) return 0;
-  const NodeResources bound{UINT64_MAX, plan.config.gpu_count};
+  const NodeResources resources = SelectResources(plan);
   uint64_t worker_count = 0;
   for (const WaitingClass& needs : *classes_) {
-    const uint64_t members_per_node = CountMembersPerNode(plan, bound, needs);
+    const uint64_t members_per_node = CountMembersPerNode(plan, resources, needs);
     if (members_per_node == 0) continue;
     // A member has at most one part on each node.
     const uint64_t node_count =

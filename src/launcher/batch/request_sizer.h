@@ -22,7 +22,7 @@ class RequestSizer {
 
   void SetWaitingClasses(std::vector<WaitingClass> classes) { classes_ = std::move(classes); }
   NodeResources SelectResources(const AllocationPlan& plan) const;
-  // The workers whose cores the waiting members of the site would take.
+  // One more than the workers of the nodes that the waiting members would fill before their last one.
   uint64_t CountWaitingWorkers(const AllocationPlan& plan) const;
   // Adds, for each waiting class, the members that an allocation runs at once, times their nodes.
   void AddCapacities(const AllocationPlan& plan, const NodeResources& resources,

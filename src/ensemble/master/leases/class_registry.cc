@@ -7,6 +7,18 @@ namespace {
 
 constexpr size_t kMaxWaitingGroupCount = 16;
 
+// The known hosts of the site, with the memory and GPUs that its next allocations can have.
+HostCounts ListRequestableHosts(const SiteRecord& site) {
+  HostCounts hosts;
+  for (const auto& [size, count] : site.known_hosts) {
+    uint32_t& host_count =
+        hosts[{size.core_count, std::max(size.memory_size, site.requestable_size.memory_size),
+               std::max(size.gpu_count, site.requestable_size.gpu_count)}];
+    host_count = std::max(host_count, count);
+  }
+  return hosts;
+}
+
 bool HasHostsFor(const HostCounts& hosts, const ResourceAmounts& amounts, const ResourceNeeds& needs) {
   return CountCoveringHosts(hosts, amounts) >= needs.GetHostCount();
 }
@@ -88,6 +100,9 @@ void ClassRegistry::UpdateClasses(const RangeSet& units) {
 
 void ClassRegistry::RecordHosts(SiteIndex index, TimePoint now) {
   SiteRecord& site = sites_[index];
+  const ResourceAmounts& reported = site.load.resources.requestable_size;
+  site.requestable_size = {0, std::max(site.requestable_size.memory_size, reported.memory_size),
+                           std::max(site.requestable_size.gpu_count, reported.gpu_count)};
   for (const auto& [size, count] : site.load.resources.hosts) {
     uint32_t& known_count = site.known_hosts[size];
     if (count > known_count) site.host_growth_time = now;
@@ -122,7 +137,7 @@ bool ClassRegistry::HasReportedHosts(size_t index, TimePoint now) const {
 bool ClassRegistry::MayGetHostsFor(const UnitClass& unit_class, size_t index, TimePoint now) const {
   const SiteRecord& site = sites_[index];
   const SiteDescription& description = job_.sites[index];
-  const uint64_t host_count = CountCoveringHosts(site.known_hosts, GetAmounts(unit_class, index));
+  const uint64_t host_count = CountCoveringHosts(ListRequestableHosts(site), GetAmounts(unit_class, index));
   if (!HasReportedHosts(index, now) || host_count >= unit_class.needs.GetHostCount()) return true;
   // Its other allocations may be pending.
   return host_count > 0 && !description.starts_at_launch && site.max_worker_count < description.worker_count;
@@ -142,7 +157,7 @@ std::vector<UnitFailure> ClassRegistry::ListOversizedUnits(const RangeSet& units
       if (!MayRunAt(unit_class, index)) continue;
       may_fit = MayGetHostsFor(unit_class, index, now);
       const ResourceAmounts amounts = GetAmounts(unit_class, index);
-      for (const auto& [size, count] : sites_[index].known_hosts) {
+      for (const auto& [size, count] : ListRequestableHosts(sites_[index])) {
         const int score = (size.core_count >= amounts.core_count) +
                           (size.memory_size >= amounts.memory_size) + (size.gpu_count >= amounts.gpu_count);
         largest = std::max(largest, {{score, size, count, index}});
@@ -169,11 +184,11 @@ uint64_t ClassRegistry::SelectLargerMemory(uint64_t unit_id, uint64_t memory_siz
   for (size_t index = 0; index < sites_.size(); ++index) {
     if (!MayRunAt(unit_class, index)) continue;
     are_hosts_known = are_hosts_known && HasReportedHosts(index, now);
-    for (const auto& [size, count] : sites_[index].known_hosts) {
+    const HostCounts hosts = ListRequestableHosts(sites_[index]);
+    for (const auto& [size, count] : hosts) {
       ResourceAmounts amounts = GetAmounts(unit_class, index);
       amounts.memory_size = size.memory_size;
-      if (HasHostsFor(sites_[index].known_hosts, amounts, unit_class.needs))
-        max_size = std::max(max_size, size.memory_size);
+      if (HasHostsFor(hosts, amounts, unit_class.needs)) max_size = std::max(max_size, size.memory_size);
     }
   }
   if (max_size > memory_size) return std::min(2 * memory_size, max_size);
@@ -212,7 +227,9 @@ std::vector<WaitingUnits> ClassRegistry::ListWaitingUnits(SiteIndex index, const
                                : is_free({amounts.core_count, amounts.memory_size}) ? "for a free GPU"
                                                                                     : "for free memory";
     if (groups.size() < 4 * kMaxWaitingGroupCount)
-      groups.push_back({amounts, host_count, class_units.size(), class_units.front(), reason});
+      groups.push_back(
+          {amounts, host_count, class_units.size(), class_units.front(), reason,
+           site.known_hosts.empty() || CountCoveringHosts(ListRequestableHosts(site), amounts) > 0});
   }
   return groups;
 }

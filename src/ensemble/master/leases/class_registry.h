@@ -9,7 +9,8 @@ struct WaitingUnits {
   ResourceAmounts amounts;  // Per node, at that site.
   uint32_t host_count = 1;
   uint64_t unit_count = 0, first_unit = 0;
-  std::string reason;  // Why they have not started there.
+  std::string reason;   // Why they have not started there.
+  bool may_fit = true;  // False if no host of the site is large enough, also in another allocation.
 };
 
 // Knows the class of each unit, and which sites have hosts for it. It alone changes unfit_units and

@@ -678,7 +678,7 @@ uint64_t LeaseScheduler::CountStartableUnits(SiteIndex site) const {
   // A batch site sizes its allocations by this, so it counts in workers.
   uint64_t core_count = 0;
   for (const WaitingUnits& units : ListWaitingUnits(site))
-    core_count += units.unit_count * units.host_count * units.amounts.core_count;
+    core_count += units.may_fit ? units.unit_count * units.host_count * units.amounts.core_count : 0;
   const uint32_t cores_per_worker = job_.sites[site].cores_per_worker;
   return (core_count + cores_per_worker - 1) / cores_per_worker;
 }

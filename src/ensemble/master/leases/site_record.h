@@ -73,8 +73,9 @@ struct SiteRecord {
   RangeSet avoided_units;     // It has returned them, so they go to another site if there is one.
   RangeSet outlasting_units;  // They take longer than outlasted_limit.
   Duration outlasted_limit{};
-  RangeSet unfit_units;    // Their class does not allow this site, or it has no host for them.
-  HostCounts known_hosts;  // The most of each size that it has had.
+  RangeSet unfit_units;              // Their class does not allow this site, or it has no host for them.
+  HostCounts known_hosts;            // The most of each size that it has had.
+  ResourceAmounts requestable_size;  // The most that its batch system may give a host.
   TimePoint host_growth_time;
   RangeSet withdrawn_units;  // It had a lease on them then.
   RangeSet canaries;         // Sent or skipped in this session.

@@ -63,6 +63,9 @@ void DetectMemory(const Variables& variables, const fs::path& root, HostResource
   std::string key;
   std::ifstream(root / "proc/meminfo") >> key >> host.memory_size;  // MemTotal, in KiB.
   host.memory_size <<= 10;
+  const auto requestable = variables.find("METACOMM_REQUESTABLE_MEMORY");
+  if (requestable != variables.end())
+    host.requestable_memory_size = ParseNumber<uint64_t>(requestable->second).value_or(host.memory_size);
   const auto apply_limit = [&](uint64_t size) {
     if (size == 0 || size >= host.memory_size) return;
     host.memory_size = size;
@@ -112,7 +115,8 @@ std::vector<std::string> DetectGpus(const Variables& variables, const fs::path& 
 HostDescription HostResources::Describe(const std::string& host_name) const {
   return {ComputeChecksum(Serialize(std::pair(host_name, allocation_id))) | 1,
           {core_count, memory_size, gpu_names.size()},
-          allocation_id.starts_with("SLURM") ? ComputeChecksum(AsBytes(allocation_id)) : 0};
+          allocation_id.starts_with("SLURM") ? ComputeChecksum(AsBytes(allocation_id)) : 0,
+          {core_count, requestable_memory_size, requestable_gpu_count}};
 }
 
 HostResources DetectHostResources(const Variables& variables, const fs::path& root) {
@@ -121,6 +125,7 @@ HostResources DetectHostResources(const Variables& variables, const fs::path& ro
                      .agent_pid = static_cast<uint32_t>(getpid()),
                      .metacomm_path = ReadProcessLink(getpid(), "exe")};
   DetectMemory(variables, root, host);
+  host.requestable_gpu_count = GetNumberVariable(variables, "METACOMM_REQUESTABLE_GPUS");
   for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID", "_CONDOR_SCRATCH_DIR"}) {
     if (host.allocation_id.empty() && variables.contains(name))
       host.allocation_id = name + ("=" + variables.at(name));

@@ -19,8 +19,10 @@ struct HostResources {
   std::string allocation_id;           // Empty outside a batch job.
   uint32_t agent_pid = 0;
   std::string metacomm_path;
-  METACOMM_FIELDS(core_count, memory_size, is_memory_limited, gpu_names, allocation_id, agent_pid,
-                  metacomm_path)
+  // What the agent of a batch site may request of a node in another allocation.
+  uint64_t requestable_memory_size = 0, requestable_gpu_count = 0;
+  METACOMM_FIELDS(requestable_memory_size, requestable_gpu_count, core_count, memory_size, is_memory_limited,
+                  gpu_names, allocation_id, agent_pid, metacomm_path)
 
   HostDescription Describe(const std::string& host_name) const;
 };
