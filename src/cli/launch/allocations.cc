@@ -26,6 +26,7 @@ CommandAction DefinePilot(CLI::App& command) {
   const auto options = std::make_shared<PilotOptions>();
   command.group("");
   command.add_option("--ticket", options->ticket_path)->required();
+  command.add_option("--agent", options->agent_id)->required();
   command.add_option("--request", options->request_id)->required();
   command.add_option("--task", options->task);
   return [options] { return RunPilot(*options); };

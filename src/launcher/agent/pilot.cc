@@ -11,7 +11,7 @@
 #include "ensemble/context/environment.h"
 #include "launcher/agent/allocation_task.h"
 #include "launcher/agent/pilot_protocol.h"
-#include "launcher/batch/batch_system.h"
+#include "launcher/batch/job_tracker.h"
 #include "transport/socket.h"
 #include "wire/directory_layout.h"
 
@@ -44,11 +44,11 @@ class Pilot {
   explicit Pilot(const PilotOptions& options)
       : ticket_(Deserialize<PilotTicket>(SharedBytes::Copy(AsBytes(ReadFile(options.ticket_path))))),
         system_(GetBatchSystem(ticket_.system)),
-        hello_{.agent_id = ticket_.agent_id, .request_id = options.request_id},
+        hello_{.agent_id = options.agent_id, .request_id = options.request_id},
         signals_(loop_, [this] { HandleTermination(); }, std::bind_front(&Pilot::HandleChildExit, this)) {
     WatchWarnings();
     AdoptOrphans();
-    hello_.task = options.task.empty() ? StartOtherNodes() : ParsePilotTask(options.task);
+    hello_.task = options.task.empty() ? StartOtherNodes(options) : ParsePilotTask(options.task);
     hello_.settings = SelectSettings(GetProcessVariables(), hello_.task.host);
   }
 
@@ -70,7 +70,7 @@ class Pilot {
 
  private:
   // Returns this node's task.
-  PilotTask StartOtherNodes() {
+  PilotTask StartOtherNodes(const PilotOptions& options) {
     JobPlacement placement = system_.ReadPlacement(
         GetProcessVariables(), [](const std::string& path) { return ReadFileIfExists(path).value_or(""); });
     if (placement.hosts.empty()) placement = {{{GetHostName()}}, false};
@@ -80,14 +80,16 @@ class Pilot {
                     .slots_are_cores = placement.slots_are_cores,
                     .host = placement.hosts.front().name};
     for (const JobHost& host : placement.hosts) first.total_slot_count += host.slot_count;
+    const JobNames names{ticket_.name_prefix, hello_.agent_id};
+    const Path script_path =
+        Path(options.ticket_path).replace_filename(GetScriptName(names.FormatName(hello_.request_id)));
     for (PilotTask task = first; ++task.index < task.count;) {
       const JobHost& host = placement.hosts[task.index];
       task.first_slot += std::exchange(task.slot_count, host.slot_count);
       task.host = host.name;
       CommandLine command = system_.MakeRemotePrefix(host);
       AppendWords(command,
-                  {"/bin/sh", GetScriptName(ticket_.script_prefix + std::to_string(hello_.request_id)),
-                   fmt::format("--task={:02x}", fmt::join(Serialize(task), ""))});
+                  {"/bin/sh", script_path, fmt::format("--task={:02x}", fmt::join(Serialize(task), ""))});
       remote_pids_.insert(
           SpawnProcess({.command = command, .output = STDERR_FILENO, .error = STDERR_FILENO}));
     }

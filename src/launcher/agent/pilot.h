@@ -8,8 +8,8 @@ namespace metacomm {
 
 struct PilotOptions {
   std::string ticket_path;
-  uint64_t request_id = 0;
-  std::string task;  // A serialized PilotTask in hexadecimal; empty on the first node.
+  uint64_t agent_id = 0, request_id = 0;  // As in its job's name. The ticket may be a later agent's.
+  std::string task;                       // A serialized PilotTask in hexadecimal; empty on the first node.
 };
 
 // Returns the exit status, which is 0 also if the agent has no use for this job.

@@ -176,7 +176,7 @@ class PilotDriver : public AllocationDriver {
                      .run = agent_.run},
         .address = {FindListenHost(job_.sites[site], agent_.plan.host), plans_.front().pilot_port},
         .system = config_.system,
-        .agent_id = names_.agent_id,
+        .name_prefix = names_.prefix,
         .connection_timeout = std::max<Duration>(job_.reissue_timeout, 5s)};
     auto listener = std::make_unique<Listener>(loop_, ticket.address,
                                                Credentials{ticket.job_id, ticket.secret, ticket.identity},
@@ -291,6 +291,9 @@ class PilotDriver : public AllocationDriver {
     set_limit("CORES", task.slots_are_cores ? task.slot_count : scale_to_task(core_count));
     set_limit("MEMORY", scale_to_task(request.submission.resources.memory_size));
     set_limit("GPUS", scale_to_task(request.submission.resources.gpu_count));
+    // The node's GPUs are other jobs'.
+    if (config_.gpu_count != 0 && request.submission.resources.gpu_count == 0)
+      grant.variables["CUDA_VISIBLE_DEVICES"] = "";
     return grant;
   }
 

@@ -66,9 +66,7 @@ void PilotFiles::WriteArchives(const std::string& working_directory, const std::
       });
 }
 
-void PilotFiles::WriteTicket(PilotTicket ticket) const {
-  ticket.script_prefix = directory_ / names_.FormatName(0);
-  ticket.script_prefix.pop_back();
+void PilotFiles::WriteTicket(const PilotTicket& ticket) const {
   ReplaceFile(directory_ / kTicketName, AsText(Serialize(ticket)), {.is_private = true});
 }
 
@@ -94,7 +92,8 @@ void PilotFiles::PrepareJob(RequestId id, CommandLine metacomm_command, PilotJob
     metacomm_command.back() = Path(kPilotInstallationDirectory) / "bin/metacomm";
   }
   AppendWords(metacomm_command,
-              {"pilot", "--ticket=" + ticket_path.string(), fmt::format("--request={}", id)});
+              {"pilot", "--ticket=" + ticket_path.string(), fmt::format("--agent={}", names_.agent_id),
+               fmt::format("--request={}", id)});
   job.script += fmt::format("exec {} \"$@\"\n", FormatShellCommand(metacomm_command));
   const Path script_path = directory_ / GetScriptName(job.name);
   ReplaceFile(script_path, job.script, {.is_durable = false});

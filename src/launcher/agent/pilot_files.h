@@ -18,8 +18,8 @@ class PilotFiles {
   // False while the archives are written.
   bool IsReady() const { return !archiver_.is_running(); }
   void HandleChildExit(pid_t pid, ExitCode exit) { archiver_.HandleChildExit(pid, exit); }
-  // Sets its script_prefix. Call before PrepareJob. Both throw Error.
-  void WriteTicket(PilotTicket ticket) const;
+  // Call before PrepareJob. Both throw Error.
+  void WriteTicket(const PilotTicket& ticket) const;
   // Writes the script, in which `metacomm_command` starts the pilot, and completes `job`.
   void PrepareJob(RequestId id, CommandLine metacomm_command, PilotJob& job) const;
   // What the job has printed, as far as the batch system has delivered it.

@@ -27,10 +27,9 @@ struct PilotTicket {
   ClientIdentity identity;
   SocketAddress address;
   BatchSystemKind system = BatchSystemKind::kPbs;
-  uint64_t agent_id = 0;      // Of JobNames.
-  std::string script_prefix;  // With the request's id, the path of its script without the extension.
+  std::string name_prefix;  // Of JobNames.
   Duration connection_timeout{};
-  METACOMM_FIELDS(job_id, secret, identity, address, system, agent_id, script_prefix, connection_timeout)
+  METACOMM_FIELDS(job_id, secret, identity, address, system, name_prefix, connection_timeout)
 };
 
 // One node of a job. It has the slots from first_slot, of total_slot_count.

@@ -113,6 +113,8 @@ void ParseBatchTable(const ConfigTable& site_table, SiteConfig& site) {
   batch.memory_resource = table->GetString("memory_resource", batch.memory_resource);
   batch.gpu_resource = table->GetString("gpu_resource", batch.gpu_resource);
   ParseTransferredFiles(*table, batch);
+  if (!batch.has_shared_file_system && site_table.GetBoolean("send_program", false))
+    site_table.RejectKey("send_program", "reaches only the submit host; list the program in transfer_files");
 }
 
 }  // namespace metacomm
