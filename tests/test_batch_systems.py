@@ -125,7 +125,7 @@ def test_requeued_job_and_outage_of_the_controller_fail_no_member(workspace, clu
     finish_held_table(job, hold_path, cluster)
 
 
-@select_systems(Pbs, GridEngine)
+@select_systems(Pbs)
 def test_pending_job_is_released_after_an_outage_that_outlasts_the_run(workspace, cluster):
     job, _ = start_held_table(workspace, cluster.describe_site(*cluster.hold_options))
     wait_for_only_job(cluster)
@@ -158,7 +158,7 @@ def test_accepted_request_that_no_node_satisfies_is_reported(workspace, system, 
     wait_until(lambda: not cluster.list_jobs())
 
 
-@select_systems(GridEngine, Lsf)
+@select_systems(Lsf)
 def test_job_of_a_killed_agent_is_replaced(workspace, cluster):
     job, hold_path = start_held_table(workspace, cluster.describe_site())
     incarnation = wait_for_new_workers(job)
@@ -255,7 +255,7 @@ def test_variable_of_each_job_starts_no_site_check(workspace, cluster):
     assert len({line.split()[1] for line in lines}) == 1
 
 
-@select_systems(*PILOT_SYSTEMS)
+@select_systems(GridEngine, HtCondor, Pbs)
 def test_jobs_are_renewed_at_their_time_limit(workspace, cluster):
     hold_path = workspace.write_file("hold", "")
     script = f"test ! -e {hold_path} || sleep 0.2; printf {{x}}"

@@ -35,7 +35,6 @@ AllocationTask::AllocationTask(EventLoop& loop, Options options, Channel channel
 void AllocationTask::HandleDirective(const Directive& directive) {
   directive_time_ = clock_.GetTime();
   mode_ = std::max(mode_, directive.mode);
-  may_exit_ |= agent_.IsStopped();
   agent_.ApplyDirective(directive);
 }
 

@@ -8,8 +8,7 @@ namespace metacomm {
 // The agent of the workers on one node of an allocation, under srun or in a pilot.
 //
 // A batch system does not end a job whose submit host has failed. Its workers are still of use while they
-// reach a gateway and get units, so a task gives up only when it has neither directives nor work. A task
-// without work exits only after a heartbeat, since its agent may have died at any earlier time.
+// reach a gateway and get units, so a task gives up only when it has neither directives nor work.
 class AllocationTask {
  public:
   struct Options {
@@ -31,6 +30,9 @@ class AllocationTask {
   void HandleDirective(const Directive& directive);
   // The batch system is ending the job, or only this step.
   void HandleTermination();
+  // Until this call, it finishes only if it is abandoned.
+  void AllowExit() { may_exit_ = true; }
+  bool IsStopped() const { return agent_.IsStopped(); }
   // Makes the agent request the successor now.
   void AnnounceEnd() { is_ending_ = true; }
   void HandleChildExit(pid_t pid, ExitCode exit) { agent_.HandleChildExit(pid, exit); }
@@ -55,8 +57,7 @@ class AllocationTask {
   std::optional<TimePoint> busy_time_;
   std::tuple<bool, bool, std::optional<TimePoint>> reported_state_;
   ProcessMode mode_ = ProcessMode::kUnknown;
-  bool may_exit_ = false;  // The agent has outlived this task's workers, and will release the allocation.
-  bool is_abandoned_ = false, is_ending_ = false;
+  bool may_exit_ = false, is_abandoned_ = false, is_ending_ = false;
 };
 
 // Returns the plan of a task that runs `workers` on `host`.

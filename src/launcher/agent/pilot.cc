@@ -138,7 +138,8 @@ class Pilot {
          .on_closed =
              [this](const Error& error) {
                dial_error_ = error.what();
-               if (!task_) loop_.StartTimer(kPilotRedialInterval, [this] { DialAgent(); });
+               if (task_) return task_->AllowExit();
+               loop_.StartTimer(kPilotRedialInterval, [this] { DialAgent(); });
              }});
     SendPilotMessage(*connection_, AgentMessageType::kHello, Serialize(hello_));
   }
@@ -149,7 +150,9 @@ class Pilot {
       is_refused_ = true;
       if (!task_) return loop_.Stop();
       task_->HandleDirective({.stop_stage = StopStage::kTerminating});
-      loop_.StartPeriodicTimer(100ms, [this] { task_.value().HandleDirective({}); });
+      task_->AllowExit();
+    } else if (message.type == kPilotExitMessage && task_) {
+      task_->AllowExit();
     } else if (message.type == AgentMessageType::kStart && !task_) {
       StartTask(Deserialize<PilotGrant>(message.body));
     } else if (message.type == AgentMessageType::kDirective && task_) {

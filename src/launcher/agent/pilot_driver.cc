@@ -240,6 +240,8 @@ class PilotDriver : public AllocationDriver {
       return GrantWorkers(key, Deserialize<PilotHello>(message.body));
     if (const RequestId id = peers_.at(key).request_id; requests_.contains(id))
       callbacks_.on_message(id, message.type, message.body);
+    if (message.type == AgentMessageType::kTaskReport && Deserialize<TaskReport>(message.body).is_stopped)
+      SendPilotMessage(*peers_.at(key).connection, kPilotExitMessage, {});
   }
 
   void GrantWorkers(uint64_t key, const PilotHello& hello) {

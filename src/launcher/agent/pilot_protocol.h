@@ -9,6 +9,9 @@
 
 namespace metacomm {
 
+// The empty reply to a TaskReport with is_stopped. The agent has read all of the pilot's states and output.
+constexpr AgentMessageType kPilotExitMessage = AgentMessageType::kOutputPosition;
+
 // The content of a frame of type kPilot.
 struct PilotMessage {
   AgentMessageType type = AgentMessageType::kHello;

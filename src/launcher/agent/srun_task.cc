@@ -88,6 +88,8 @@ class SrunTask {
     const ssize_t size = read(STDIN_FILENO, buffer, sizeof buffer);
     if (size <= 0) return loop_.Unwatch(STDIN_FILENO);
     parser_.Parse({buffer, static_cast<size_t>(size)}, [this](AgentMessageType, const SharedBytes& body) {
+      // srun has outlived the workers, and will release the allocation. Before, it may have died unnoticed.
+      if (task_.IsStopped()) task_.AllowExit();
       task_.HandleDirective(Deserialize<Directive>(body));
     });
   }
