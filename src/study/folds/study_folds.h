@@ -17,6 +17,7 @@ std::vector<FoldedSummary> DescribeFoldedSummaries(const StudyDefinition& study)
 using JobResultReader = std::function<UpstreamResult(uint64_t unit_id)>;
 
 // Returns the argument of PackFoldInput. Reads no blob. `read_plan` returns that of an earlier fold unit.
+// The fold must be one that PlanFolds has added or kept for this version of `study`.
 Bytes BuildFoldInput(const StudyDefinition& study, const FoldPlan& plan, const JobResultReader& read_result,
                      const std::function<FoldPlan(uint64_t unit_id)>& read_plan);
 
