@@ -63,8 +63,7 @@ FoldMember FieldGrid::MakeEmptyMember() const {
           .precision = variable.precision};
 }
 
-Bytes FieldGrid::PackZeros(const Type& type) const {
-  const Type& array = *type.fields().front().type;
+Bytes FieldGrid::PackZeros(const Type& array) const {
   Bytes packed;
   packed.reserve(kArrayLengthSize + coordinates.size() +
                  (array.has_fixed_size() ? array.size() : shape[0] * array.element()->size()));

@@ -17,8 +17,8 @@ struct FieldGrid {
   uint64_t CountElements() const;
   // A member without values, which rounds thresholds as this field does.
   FoldMember MakeEmptyMember() const;
-  // Returns a packed value of `type`, a record like that of type_description, whose elements are zeros.
-  Bytes PackZeros(const Type& type) const;
+  // Returns a packed record of the coordinates, preceded by zeros of the type `array`, which has this shape.
+  Bytes PackZeros(const Type& array) const;
 };
 
 struct GridArray {

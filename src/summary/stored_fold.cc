@@ -145,7 +145,7 @@ GroupMaximum ComputeGroupMaximum(std::span<const StoredArray> arrays, BlobReader
   field.attributes[kGridUnitAttribute] = std::to_string(grid.unit_id);
   SetStorePolicy(field, StorePolicy::kTemporary);
   GroupMaximum maximum{Type::MakeRecord(std::move(fields))};
-  maximum.packed = grid.PackZeros(*maximum.type);
+  maximum.packed = grid.PackZeros(*maximum.type->fields().front().type);
   (member.is_single_precision
        ? StoreMaxima<float>
        : StoreMaxima<double>)(member, grid.CountElements(),

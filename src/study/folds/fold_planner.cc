@@ -428,4 +428,14 @@ std::vector<std::vector<uint64_t>> FoldPlanner::ListPartialsAtMaster(size_t summ
   return partials;
 }
 
+RangeSet FoldPlanner::ListMembersAtMaster(size_t summary_index) const {
+  PartialLedger& ledger = summaries_[summary_index]->ledger;
+  ledger.VerifyPartials();
+  RangeSet members;
+  for (const auto& [partial_id, partial] : ledger.partials()) {
+    if (partial.IsAtMaster() && partial.is_verified) members.Insert(partial.members);
+  }
+  return members;
+}
+
 }  // namespace metacomm

@@ -58,7 +58,7 @@ struct FoldLimits {
   Duration batch_delay = 10s;
   // A summary has about that many partials at the master, unless the links are too slow for them.
   uint64_t partial_count = 32;
-  uint64_t chunk_size = uint64_t{32} << 20;
+  uint64_t chunk_size = uint64_t{8} << 20;
 };
 
 // The state of a fold unit in the log.
@@ -108,6 +108,8 @@ class FoldPlanner {
   SummaryProgress GetProgress(size_t summary_index) const;
   // For each partial at the master, the units whose results are its chunks, in order.
   std::vector<std::vector<uint64_t>> ListPartialsAtMaster(size_t summary_index) const;
+  // The members that those partials count.
+  RangeSet ListMembersAtMaster(size_t summary_index) const;
 
  private:
   class SummaryPlanner;

@@ -1,0 +1,105 @@
+#include "study/summaries/summary_files.h"
+
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "base/system/processor_count.h"
+#include "base/text.h"
+#include "export/output_file.h"
+#include "study/summaries/study_summary.h"
+
+namespace metacomm {
+namespace {
+
+// Each line has the name of a file in summaries/, a space, and the checksum of what it was computed from. That
+// is empty while the file is replaced.
+constexpr const char* kSummaryIndexFile = "/summaries.index";
+
+class SummaryDirectory {
+ public:
+  explicit SummaryDirectory(const std::string& output_directory)
+      : index_path_(output_directory + kSummaryIndexFile), path_(output_directory + "/summaries") {
+    const std::string index = ReadFileIfExists(index_path_).value_or("");
+    for (const std::string_view line : SplitText(index, '\n')) {
+      const size_t space = line.rfind(' ');
+      if (space != std::string_view::npos && line.find('/') == std::string_view::npos)
+        checksums_.emplace(line.substr(0, space), line.substr(space + 1));
+    }
+  }
+
+  const std::string& path() const { return path_; }
+
+  // Removes the files that lack these checksums.
+  void RemoveOutdatedFiles(const std::map<std::string, std::string>& checksums) {
+    const auto remove_if_outdated = [&](const auto& entry) {
+      const std::string path = path_ + '/' + entry.first;
+      if (checksums.contains(entry.first) && checksums.at(entry.first) == entry.second) return !std::filesystem::exists(path);
+      GetPosixFileSystem().RemoveFile(path);
+      return true;
+    };
+    if (std::erase_if(checksums_, remove_if_outdated) > 0) WriteIndex();
+  }
+
+  bool HasFile(const std::string& name) const { return checksums_.contains(name); }
+
+  void WriteFile(const std::string& name, const std::string& checksum, const std::function<void(const std::string&)>& write_file) {
+    FileSystem& file_system = GetPosixFileSystem();
+    file_system.CreateDirectories(path_);
+    checksums_[name].clear();
+    WriteIndex();
+    WriteFileAtomically(path_ + '/' + name, [&](const std::string& path) {
+      write_file(path);
+      file_system.OpenFile(path, OpenMode::kWrite)->Sync();
+    });
+    file_system.SyncDirectory(path_);
+    checksums_[name] = checksum;
+    WriteIndex();
+  }
+
+ private:
+  void WriteIndex() const {
+    std::string text;
+    for (const auto& [name, checksum] : checksums_) text += fmt::format("{} {}\n", name, checksum);
+    ReplaceFile(index_path_, text);
+  }
+
+  std::string index_path_, path_;
+  std::map<std::string, std::string> checksums_;
+};
+
+}  // namespace
+
+void WriteStudySummaries(const std::string& output_directory) {
+  const std::unique_ptr<StudySnapshot> snapshot = StudySnapshot::Open(output_directory, "");
+  if (!snapshot) return;
+  const std::vector<StudySummary>& summaries = snapshot->study().summaries;
+  std::vector<StudySummaryReader> readers;
+  std::map<std::string, std::string> checksums;
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const StudySummaryReader& reader = readers.emplace_back(*snapshot, index);
+    if (reader.IsFinal() && !reader.units().saved.empty())
+      checksums[summaries[index].name + ".nc"] = fmt::format("{:016x}", reader.ComputeChecksum());
+  }
+  SummaryDirectory directory(output_directory);
+  directory.RemoveOutdatedFiles(checksums);
+  std::string refusal;
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    const std::string name = summaries[index].name + ".nc";
+    if (!checksums.contains(name) || directory.HasFile(name)) continue;
+    try {
+      directory.WriteFile(name, checksums[name], [&](const std::string& path) {
+        RunResults results(output_directory, snapshot->MakeStageView(summaries[index].field.stage_index));
+        const SummarySet summary = readers[index].ComputeSummary(
+            results, {.temporary_directory = directory.path(), .thread_count = GetProcessorCount()});
+        WriteNetcdfSummaries(results, summary, {}, path);
+      });
+    } catch (const Error& error) {
+      if (error.code() != ErrorCode::kInvalidArgument) throw;
+      if (refusal.empty()) refusal = fmt::format("summary {}: {}", summaries[index].name, error.what());
+    }
+  }
+  if (!refusal.empty()) throw Error(ErrorCode::kInvalidArgument, refusal);
+}
+
+}  // namespace metacomm
