@@ -140,6 +140,14 @@ struct RunningUnitStatus {
   METACOMM_JSON_FIELDS(RunningUnitStatus, unit_id, site, host, age_seconds, stage)
 };
 
+// A summary of a field that stays at the sites. Each count includes the following ones.
+struct SummaryStatus {
+  std::string name;
+  uint64_t committed_count = 0, counted_count = 0, at_master_count = 0;  // Members.
+  uint64_t transferred_bytes = 0;  // Of the partials at the master.
+  METACOMM_JSON_FIELDS(SummaryStatus, name, committed_count, counted_count, at_master_count, transferred_bytes)
+};
+
 struct StageStatus {
   std::string name;
   uint64_t row_count = 0;  // The sum of the other counts.
@@ -148,9 +156,10 @@ struct StageStatus {
   uint64_t stored_bytes = 0;  // Of its fields in the sites' stores, without copies.
   std::string waits_for;
   std::optional<double> mean_seconds, eta_seconds;
+  std::vector<SummaryStatus> summaries;
   METACOMM_JSON_FIELDS(StageStatus, name, row_count, waiting_count, ready_count, running_count,
                        provisional_count, saved_count, failed_count, skipped_count, blocked_count,
-                       stored_bytes, waits_for, mean_seconds, eta_seconds)
+                       stored_bytes, waits_for, mean_seconds, eta_seconds, summaries)
 };
 
 // A worker that gets only probes, because it fails units that others do not.

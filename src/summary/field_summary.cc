@@ -180,12 +180,7 @@ FieldSummary SummarizeField(RunResults& results, const SummaryUnits& units, size
   FieldSummary summary = DescribeField(results, units.saved, variable_index, options.is_by_position);
   CheckSummaryDefinition(options.definition, false);
   const SummaryMembers members(options.definition, results.GetMembers(), units);
-  if (!members.weights().empty() && std::ranges::max(members.weights()) == 0 &&
-      !options.accepts_zero_weight) {
-    throw Error(
-        ErrorCode::kInvalidArgument,
-        fmt::format("--weight {}: all selected members have the weight 0", options.definition.weight_column));
-  }
+  if (!options.accepts_zero_weight) members.CheckTotalWeight(options.definition);
   const ResultVariable& source = GetSourceVariable(results, units.saved, variable_index);
   const NetcdfVariable variable = DescribeNumericVariable(results, variable_index);
   const auto compute_maps = variable.type == NC_FLOAT ? ComputeMaps<float> : ComputeMaps<double>;

@@ -27,6 +27,8 @@ class SummaryMembers {
   std::span<const uint64_t> GetUnits(uint64_t member_index) const;
   std::span<const double> weights() const { return weights_; }  // None if the definition has none.
   double GetWeight(uint64_t member_index) const { return weights_.empty() ? 1 : weights_[member_index]; }
+  // Throws kInvalidArgument if all weights are 0.
+  void CheckTotalWeight(const SummaryDefinition& definition) const;
 
  private:
   uint64_t size_ = 0;

@@ -122,6 +122,14 @@ std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
     if (const StudyLogReader::StageResults& cost = log_reader.GetStageResults(index); cost.result_count > 0)
       progress[index].mean_seconds = cost.total_seconds / static_cast<double>(cost.result_count);
   }
+  for (size_t index = 0; index < graph.study().summaries.size(); ++index) {
+    const std::optional<size_t> folded_index = planner.summaries().FindFoldedIndex(index);
+    if (!folded_index || !planner.summaries().has_started()) continue;
+    const StudySummary& summary = graph.study().summaries[index];
+    const SummaryProgress counts = planner.summaries().planner().GetProgress(*folded_index);
+    progress[summary.field.stage_index].status.summaries.push_back(
+        {summary.name, counts.committed_count, counts.counted_count, counts.at_master_count, counts.transferred_size});
+  }
   return progress;
 }
 
