@@ -94,7 +94,7 @@ def check_maps(workspace, expected_paths):
             (f"NETCDF:{directory}/export.nc:{name}", 2),
             (f"NETCDF:{directory}/summary.nc:{name}_maximum", 1),
             (f"{directory}/export.tif", 2),
-            (f"{directory}/summary.tif", 5),
+            (f"{directory}/summary.tif", 6),
         ]:
             actual, label = gdal.Open(output), f"{name} in {output}"
             numpy.testing.assert_array_equal(read_band(actual, band_number), read_band(expected), label)
@@ -279,6 +279,23 @@ def test_geotiff_output_has_north_at_the_top_or_is_refused(workspace):
     ]:
         assert expected_text in workspace.run_metacomm(*arguments.split(), "output", expected_status=2).stderr
     assert not list(workspace.directory.glob("x.*"))
+
+
+def test_netcdf_summary_has_y_and_x_as_its_last_dimensions(workspace):
+    expected = gdal.Open(str(write_grid(workspace.directory / "grids/expected.tif", values=abs(DEPTH))))
+    grid = xarray.DataArray(abs(DEPTH), {"y": [400075, 400045, 400015], "x": 500015 + 30 * numpy.arange(4)})
+    series = grid * xarray.DataArray([0, 1], {"time": [0, 60]})
+    arrays = {"transposed": grid.T, "time_last": series, "reversed": series.T, "mixed": series.transpose("x", "time", "y")}
+    sources = {name: workspace.directory / f"grids/{name}.nc" for name in arrays}
+    for name, array in arrays.items():
+        array.to_netcdf(sources[name])
+    run_grid_fields(workspace, sources, dict.fromkeys(sources, ",crs=EPSG:32614"))
+    workspace.run_metacomm("summarize", "output", "--field", ",".join(arrays), "--largest=1,2", "--output=summary.nc")
+    for name in arrays:
+        for statistic in ("maximum", "largest"):
+            actual = gdal.Open(f"NETCDF:{workspace.directory}/summary.nc:{name}_{statistic}")
+            numpy.testing.assert_array_equal(read_band(actual, actual.RasterCount), read_band(expected), name)
+            numpy.testing.assert_allclose(locate_corners(actual), locate_corners(expected), 1e-12, 1e-8, err_msg=name)
 
 
 def run_flood_members(workspace, depths, weights):

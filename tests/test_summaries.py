@@ -1,0 +1,252 @@
+"""Summaries that are folded at the sites: during a study, under faults, and by `metacomm summarize`."""
+
+import fcntl
+import json
+import urllib.request
+
+import netCDF4
+import numpy
+import pytest
+from harness import DEFAULT_TIMEOUT, Job, wait_until
+from osgeo import gdal
+from random_studies import compare_with_reference, format_table, run_reference
+from simulated_hosts import HOSTS, MOCK_SSH
+
+gdal.UseExceptions()
+
+SHAPE = (50, 60)
+HEADER = f"ncols {SHAPE[1]}\nnrows {SHAPE[0]}\nxllcorner 500\nyllcorner 800\ncellsize 20\nNODATA_value -99"
+# An event from GATE_ROW on waits for the lock on `gate`.
+MODEL = """#!/bin/sh
+if [ -n "$METACOMM_SITE" ]; then
+  echo "$1" >> DIRECTORY/executions
+  sleep DELAY
+  if [ "$1" -ge GATE_ROW ]; then flock --shared DIRECTORY/gate true; fi
+fi
+cp "DIRECTORY/grids/$1.asc" depth.asc
+"""
+EVENTS = {"name": "events", "field": "flood.depth", "missing_as": 0, "exceedance": [0.1, 1], "largest": [1, 5]}
+YEARS = EVENTS | {"name": "years", "maximum_by": "year", "weight": "rate", "quantiles": [90], "resolution": 0.01}
+WET_CELLS = {"name": "wet", "field": "flood.depth", "missing_as": "omit", "where": ["rain>4"], "weight": "rate"}
+LINK = {"delay": "5ms", "bandwidth": "100Mbit/s"}
+
+
+class FloodStudy:
+    """Events without rain are skipped. A dry cell is missing."""
+
+    def __init__(self, workspace):
+        self.workspace = workspace
+        self.gate = workspace.write_file("gate", "").open()
+        fcntl.flock(self.gate, fcntl.LOCK_EX)
+
+    def write_events(self, row_count, delay=0, gate_row=10_000):
+        random = numpy.random.default_rng(1)
+        self.rains, self.years = random.integers(0, 9, row_count), random.integers(0, row_count // 4, row_count)
+        self.rates = 0.3 / (7 + self.years)
+        depths = numpy.float32(random.exponential(1, (row_count, *SHAPE)) * self.rains[:, None, None] / 8 - 0.3)
+        self.depths = numpy.maximum(depths, 0)
+        for row, grid in enumerate(numpy.where(depths > 0, depths, -99)):
+            path = self.workspace.write_file(f"grids/{row}.asc", "")
+            numpy.savetxt(path, grid, "%.9g", header=HEADER, comments="")
+        rows = zip(range(row_count), self.rains, self.years, self.rates, strict=True)
+        self.workspace.write_file("events.csv", "event,rain,year,rate\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
+        model = MODEL.replace("DIRECTORY", str(self.workspace.directory)).replace("DELAY", str(delay))
+        self.workspace.write_file("model.sh", model.replace("GATE_ROW", str(gate_row)), 0o755)
+
+    def write_study(self, summaries, store="temporary"):
+        stage = {"name": "flood", "where": ["rain>0"], "command": ["./model.sh", "{event}"], "shared_input": ["model.sh"]}
+        stage["output_array"] = [f"depth=depth.asc,type=float,store={store}"]
+        text = 'table = "events.csv"\n' + format_table("stage", stage)
+        self.workspace.write_file("study.toml", text + "".join(format_table("summary", keys) for keys in summaries))
+
+    def start_job(self, *options, output="output"):
+        command = ["run", "--study", "study.toml", "--config", "job.toml", "--output", output, *options]
+        return Job(self.workspace, self.workspace.directory / output, self.workspace.start_command("metacomm", *command))
+
+    def run_job(self, *options, output="output", expected_status=0):
+        job = self.start_job(*options, output=output)
+        job.wait_for_exit(expected_status, timeout=3 * DEFAULT_TIMEOUT)
+        return job
+
+    def check_job(self, job):
+        assert run_reference(self.workspace) == 0
+        compare_with_reference(job)
+
+    def open_gate(self):
+        fcntl.flock(self.gate, fcntl.LOCK_UN)
+
+    def count_executions(self):
+        return len((self.workspace.directory / "executions").read_text().split())
+
+    def list_blobs(self):
+        return list(self.workspace.directory.glob(f"**/*-????????????????/[0-9]*/*-{'?' * 32}-*"))
+
+
+@pytest.fixture
+def study(workspace):
+    instance = FloodStudy(workspace)
+    with instance.gate:
+        yield instance
+
+
+def read_variables(path):
+    with netCDF4.Dataset(path) as dataset:
+        dataset.set_auto_mask(False)
+        return {name: variable[...] for name, variable in dataset.variables.items()}
+
+
+def read_bits(path):
+    return {name: values.tobytes() for name, values in read_variables(path).items()}
+
+
+def get_summary_status(status):
+    return next((summary for stage in status["stages"] for summary in stage["summaries"]), {})
+
+
+def test_summaries_have_the_same_bits_whatever_the_placement_and_the_faults(study, workspace):
+    study.write_events(60, delay=0.2)
+    study.write_study([EVENTS, YEARS, WET_CELLS, YEARS | {"name": "levels", "return_periods": [5, 50], "quantiles": []}])
+    workspace.write_configuration([{"name": "home", "workers": 6}])
+    study.run_job(output="local")
+    assert study.list_blobs() == []
+
+    workspace.write_three_site_configuration(emulate=LINK, reissue_timeout="4s")
+    faults = [
+        {"at": "5%", "action": "kill", "role": "worker", "repeat": 3, "interval": "20%"},
+        {"at": "20%", "action": "cut", "site": "legacy", "duration": "6s"},
+        {"at": "30%", "action": "kill", "role": "master", "repeat": 2, "interval": "35%"},
+        {"at": "45%", "action": "kill", "role": "gateway", "site": "arm"},
+    ]
+    workspace.write_file("faults.toml", "".join(format_table("fault", fault) for fault in faults))
+    study.run_job("--faults", "faults.toml", output="cut")
+
+    sites = [{"name": name, "emulate_hosts": {"count": 1, "cores": 2}} for name in ("home", "near", "far")]
+    workspace.write_configuration(sites, reissue_timeout="4s")
+    fault = {"at": "50%", "action": "kill", "role": "site", "site": "far", "erase": True, "duration": "6s"}
+    workspace.write_file("faults.toml", format_table("fault", fault))
+    job = study.run_job("--faults", "faults.toml")
+
+    for name in ("events", "years", "wet", "levels"):
+        paths = [workspace.directory / output / f"summaries/{name}.nc" for output in ("local", "cut", "output")]
+        assert read_bits(paths[0]) == read_bits(paths[1]) == read_bits(paths[2]), name
+    check_return_levels(study, read_variables(paths[0])["depth_return_level"], 0.005)
+    paths[2].unlink()  # The reference has no return levels.
+    study.write_study([EVENTS, YEARS, WET_CELLS])
+    study.check_job(job)
+    actual = gdal.Open(f"NETCDF:{job.output_directory}/summaries/events.nc:depth_maximum")
+    assert actual.GetGeoTransform() == gdal.Open(str(workspace.directory / "grids/0.asc")).GetGeoTransform()
+    numpy.testing.assert_array_equal(numpy.frombuffer(actual.ReadRaster()).reshape(SHAPE), study.depths.max(0))
+
+
+def check_return_levels(study, levels, tolerance):
+    years, first_rows = numpy.unique(study.years, return_index=True)
+    maxima = numpy.array([study.depths[study.years == year].max(0) for year in years])
+    rates_above = numpy.einsum("j,ijyx->iyx", study.rates[first_rows], maxima[None] > maxima[:, None])
+    for period, level in zip([5, 50], levels, strict=True):
+        expected = numpy.where(rates_above <= (1 + 1e-15) / period, maxima, numpy.inf).min(0)
+        numpy.testing.assert_allclose(level, expected, 1e-7, tolerance)
+
+
+def test_running_summary_reaches_the_master_and_the_page(study, workspace):
+    """The fields are five times as large as the store."""
+    study.write_events(400, gate_row=360)
+    study.write_study([EVENTS | {"statistics": ["maximum"], "largest": []}])
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 4, "store_size": "900kB"}]
+    workspace.write_configuration(sites, [{"sites": ["home", "away"], "emulate": LINK}])
+    job = study.start_job()
+    job.wait_for_status(lambda status: get_summary_status(status).get("at_master_count", 0) > 0, 3 * DEFAULT_TIMEOUT)
+    assert "summary events counts " in workspace.run_metacomm("status", "output").stdout
+    assert not (job.output_directory / "summaries/events.nc").exists()
+    server = workspace.start_command("metacomm", "status", "output", "--serve", "--port", "0")
+    address = wait_until(lambda: next((word for word in server.log_path.read_text().split() if "token=" in word), None))
+    query = "ensemble.json?field=summary+events&layer=0&threshold=0&x_pixels=100&y_pixels=100&"
+    plot = json.load(urllib.request.urlopen(address.replace("?", query)))["plot"]
+    assert (plot["label"], plot["layer_count"]) == ("maximum", 5)
+    assert 0 < plot["member_count"] < 360
+    assert (numpy.array(plot["exceedance"]) <= study.depths.max(0)).all() and numpy.max(plot["exceedance"]) > 0
+    study.open_gate()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    study.check_job(job)
+    assert study.count_executions() == numpy.count_nonzero(study.rains)
+    assert get_summary_status(job.get_status())["transferred_bytes"] < study.depths.nbytes / 4
+
+
+def test_damaged_partials_and_fields_are_computed_again(study, workspace):
+    study.write_events(40, gate_row=39)
+    study.write_study([YEARS])
+    workspace.write_configuration([{"name": "home", "workers": 3}])
+    job = study.start_job()
+    expected_count = numpy.count_nonzero(study.rains)
+    job.wait_for_status(lambda status: get_summary_status(status).get("committed_count") == expected_count - 1)
+    for path in study.list_blobs():
+        with path.open("r+b") as file:
+            file.seek(1000)
+            file.write(b"damage")
+    study.open_gate()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    study.check_job(job)
+    assert study.count_executions() > expected_count
+
+
+@pytest.mark.parametrize("store", ["site", "master"])
+def test_cell_that_only_some_members_miss_is_refused_until_it_is_declared(study, workspace, store):
+    study.write_events(12)
+    study.write_study([{"name": "events", "field": "flood.depth"}], store)
+    workspace.write_configuration([{"name": "home", "workers": 2}])
+    job = study.run_job(expected_status=1)
+    assert "summary events: cannot summarize depth: depth[" in job.read_output()
+    assert not (job.output_directory / "summaries/events.nc").exists()
+    study.write_study([EVENTS], store)
+    study.check_job(study.run_job())
+    assert study.count_executions() == numpy.count_nonzero(study.rains)
+    (job.output_directory / "summaries/events.nc").unlink()
+    study.check_job(study.run_job())
+    study.write_study([YEARS], store)
+    study.check_job(study.run_job())
+
+
+def test_members_on_different_grids_are_refused(study, workspace):
+    study.write_events(12)
+    path = workspace.directory / "grids/3.asc"
+    path.write_text(path.read_text().replace("xllcorner 500", "xllcorner 520"))
+    study.write_study([EVENTS])
+    workspace.write_configuration([{"name": "home", "workers": 2}])
+    assert "differ in the coordinate depth.x" in study.run_job(expected_status=1).read_output()
+
+
+def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
+    study.write_events(40)
+    study.write_study([EVENTS, YEARS | {"return_periods": [5, 50]}], "site")
+    away = {"name": "away", "launcher": "ssh", "hosts": HOSTS[:2], "workers": 2}
+    away |= {"ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)], "directory": workspace.directory / "away"}
+    workspace.write_configuration([{"name": "home", "workers": 0}, away])
+    job = study.run_job()
+
+    def summarize(*options, **keys):
+        common = ["--field=depth", "--exceedance=0.1,1", "--largest=1,5", "--output=summary.nc"]
+        return workspace.run_metacomm("summarize", "output", *common, *options, **keys).stderr
+
+    summarize("--missing-as=0")
+    assert read_bits(workspace.directory / "summary.nc") == read_bits(job.output_directory / "summaries/events.nc")
+    years = ["--missing-as=0", "--maximum-by=year", "--weight=rate", "--quantiles=90", "--return-periods=5,50"]
+    assert "--resolution" in summarize(*years, expected_status=2)
+    summarize(*years, "--resolution=0.01")
+    assert read_bits(workspace.directory / "summary.nc") == read_bits(job.output_directory / "summaries/years.nc")
+    assert len(list(job.output_directory.glob("stores/fetched/*/*"))) == 1  # For the coordinates.
+    assert "missing in some members" in summarize(expected_status=2)
+    max((path for path in study.list_blobs() if "fetched" not in path.parts), key=lambda path: int(path.name.split("-")[0])).unlink()
+    assert "retry --lost-fields" in summarize("--missing-as=0", expected_status=1)
+
+
+def test_summarize_has_every_key_for_a_field_at_the_master(study, workspace):
+    study.write_events(40)
+    study.write_study([YEARS], "master")
+    workspace.write_configuration([{"name": "home", "workers": 4}])
+    study.check_job(job := study.run_job())
+    options = ["--missing-as=0", "--maximum-by=year", "--weight=rate", "--largest=1,5", "--return-periods=5,50"]
+    workspace.run_metacomm("summarize", "output", "--field=depth", "--statistics=sum", *options, "--output=summary.nc")
+    actual, expected = (read_variables(path) for path in (workspace.directory / "summary.nc", job.output_directory / "summaries/years.nc"))
+    assert {name for name in actual if name.startswith("depth")} == {"depth_sum", "depth_largest", "depth_return_level"}
+    for name in ("depth_sum", "depth_largest"):
+        numpy.testing.assert_array_equal(actual[name], expected[name])
+    check_return_levels(study, actual["depth_return_level"], 0)
