@@ -157,7 +157,7 @@ def test_running_summary_reaches_the_master_and_the_page(study, workspace):
     job.wait_for_status(lambda status: get_summary_status(status).get("at_master_count", 0) > 0, 3 * DEFAULT_TIMEOUT)
     assert "summary events counts " in workspace.run_metacomm("status", "output").stdout
     assert not (job.output_directory / "summaries/events.nc").exists()
-    server = workspace.start_command("metacomm", "status", "output", "--serve", "--port", "0")
+    server = workspace.start_command("metacomm", "status", "output", "--serve")
     address = wait_until(lambda: next((word for word in server.log_path.read_text().split() if "token=" in word), None))
     query = "ensemble.json?field=summary+events&layer=0&threshold=0&x_pixels=100&y_pixels=100&"
     plot = json.load(urllib.request.urlopen(address.replace("?", query)))["plot"]

@@ -1,5 +1,7 @@
 #include "status_server/ensemble_plot.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <random>
@@ -10,7 +12,7 @@
 #include "export/netcdf/result_survey.h"
 #include "status_server/histogram.h"
 #include "study/reader/stage_view.h"
-#include "summary/field_summary.h"
+#include "study/summaries/study_summary.h"
 
 namespace metacomm {
 namespace {
@@ -20,6 +22,7 @@ constexpr uint64_t kMaxSampleSize = 128 << 20;
 constexpr uint64_t kMinSampleCount = 20, kMaxSampleCount = 10'000;
 constexpr unsigned kPlotThreadCount = 2;
 constexpr uint64_t kMaxPointCount = 2000, kMaxMapWidth = 500;
+constexpr std::string_view kSummaryPrefix = "summary ";
 
 // One unit from each of `count` equal parts of `units`. A regular stride could coincide with a table's
 // design.
@@ -121,19 +124,23 @@ Json PlotSeries(RunResults& results, const FieldSummary& summary, const PlotRequ
           {"maximum", reduce(kMaximum, 0, Extreme::kMaximum)}};
 }
 
+// The values are "exceedance" to the page, also those of a summary's other maps.
+Json PlotLayer(std::span<const double> layer, uint64_t column_count, const PlotRequest& request) {
+  Axis rows = ChooseAxis(request.rows, layer.size() / column_count, kMaxMapWidth);
+  Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
+  rows.stride = columns.stride = std::max(rows.stride, columns.stride);
+  return {{"rows", rows.Format()}, {"columns", columns.Format()},
+          {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
+}
+
 Json PlotMap(const FieldSummary& summary, const PlotRequest& request) {
   const uint64_t column_count = summary.shape.back(), row_count = summary.shape.end()[-2];
   const uint64_t layer_size = row_count * column_count, layer_count = summary.CountElements() / layer_size;
   const auto layer = summary.maps.GetMap(VariableKind::kExceedance)
                          .subspan(std::min(request.layer_index, layer_count - 1) * layer_size, layer_size);
-  Axis rows = ChooseAxis(request.rows, row_count, kMaxMapWidth);
-  Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
-  rows.stride = columns.stride = std::max(rows.stride, columns.stride);
-  return {{"layer_count", layer_count},
-          {"threshold", request.threshold},
-          {"rows", rows.Format()},
-          {"columns", columns.Format()},
-          {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
+  Json plot = PlotLayer(layer, column_count, request);
+  plot.update({{"layer_count", layer_count}, {"threshold", request.threshold}});
+  return plot;
 }
 
 Json PlotHistogram(RunResults& results, const RangeSet& units, const FieldSummary& summary,
@@ -196,9 +203,12 @@ std::vector<std::string> ListPlottableFields(const RunResults& results) {
   return names;
 }
 
-// Returns "STAGE.FIELD" for the numbers that the master has.
+// Returns "summary NAME" for the summaries of stored fields, and "STAGE.FIELD" for the numbers that the master has.
 std::vector<std::string> ListPlottableFields(const StudyDefinition& study) {
   std::vector<std::string> names;
+  for (const StudySummary& summary : study.summaries) {
+    if (study.GetField(summary.field).store != StageField::Store::kMaster) names.push_back(std::string(kSummaryPrefix) + summary.name);
+  }
   for (const StageDefinition& stage : study.stages) {
     for (const StageField& field : stage.fields) {
       if (field.kind != OutputKind::kFile && field.store == StageField::Store::kMaster)
@@ -206,6 +216,41 @@ std::vector<std::string> ListPlottableFields(const StudyDefinition& study) {
     }
   }
   return names;
+}
+
+// One map of the partials that have reached the master. A series is a map of one row.
+Json PlotSummary(StudySnapshot& snapshot, std::string_view summary_name, const PlotRequest& request) {
+  const std::vector<StudySummary>& summaries = snapshot.study().summaries;
+  const auto summary = std::ranges::find(summaries, summary_name, &StudySummary::name);
+  if (summary == summaries.end()) throw Error(ErrorCode::kInvalidArgument, "the study has no such summary");
+  const StudySummaryReader reader(snapshot, summary - summaries.begin());
+  if (reader.units().saved.empty()) throw Error(ErrorCode::kInvalidArgument, "no part of the summary has reached the master yet");
+  RunResults results(snapshot.output_directory(), snapshot.MakeStageView(summary->field.stage_index));
+  FieldSummary field = std::move(reader.ComputeSummary(results, {.temporary_directory = snapshot.output_directory(), .thread_count = kPlotThreadCount}).fields.at(0));
+  if (field.CountElements() == 0) return nullptr;
+  while (field.shape.size() < 2) field.shape.insert(field.shape.begin(), 1);
+  const uint64_t layer_size = field.shape.end()[-2] * field.shape.back(), map_layer_count = field.CountElements() / layer_size;
+  uint64_t layer_count = 0;
+  Json plot;
+  for (const SummaryVariable& variable : field.maps.variables()) {
+    const uint64_t count = variable.values.size() / layer_size;
+    if (count > 0 && request.layer_index >= layer_count) {
+      const uint64_t index = std::min(request.layer_index - layer_count, count - 1);
+      std::string label = variable.name;
+      if (!variable.axis_name.empty()) label += fmt::format(", {} {}", variable.axis_name, variable.axis_values[index / map_layer_count]);
+      if (map_layer_count > 1) label += fmt::format(", grid {}", index % map_layer_count);
+      plot = PlotLayer(variable.values.subspan(index * layer_size, layer_size), field.shape.back(), request);
+      plot.update({{"label", label}, {"units", variable.GetUnits(field.units)}});
+    }
+    layer_count += count;
+  }
+  plot.update({{"field", std::string(kSummaryPrefix) + summary->name},
+               {"layer_count", layer_count},
+               {"dimensions", results.job_layout().variables()[field.variable_index].GetAttribute(kDimensionsAttribute)},
+               {"member_count", field.member_count},
+               {"saved_count", reader.committed_count()},
+               {"is_final", reader.IsFinal()}});
+  return plot;
 }
 
 }  // namespace
@@ -220,6 +265,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
       names = ListPlottableFields(snapshot->study());
       if (names.empty()) return {{"fields", names}};
       if (name.empty()) name = names.front();
+      if (name.starts_with(kSummaryPrefix))
+        return {{"fields", names}, {"plot", PlotSummary(*snapshot, name.substr(kSummaryPrefix.size()), request)}};
       stage = snapshot->MakeStageView(snapshot->GetStageIndex(name.substr(0, name.find('.'))));
       stage_prefix = stage->name + '.';
     }
@@ -227,6 +274,7 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   } catch (const Error& error) {
     // An MPI job has no log, and a starting ensemble has none yet.
     if (error.code() != ErrorCode::kInvalidArgument) throw;
+    if (name.starts_with(kSummaryPrefix)) return {{"fields", names}, {"field", name}, {"refusal", error.what()}};
     return {{"fields", Json::array()}};
   }
   RunResults& results = *opened;

@@ -15,6 +15,7 @@
 #include "launcher/ssh/deployment.h"
 #include "launcher/supervisor/emulated_origin.h"
 #include "launcher/supervisor/row_append.h"
+#include "study/summaries/summary_files.h"
 #include "table/input/table_job.h"
 #include "wire/directory_layout.h"
 
@@ -95,6 +96,18 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
   };
 }
 
+// The master has written them, unless it ran on another host or has stopped early. Returns the run's exit status.
+int UpdateSummaryFiles(const Path& output_directory, int exit_status) {
+  if (exit_status > 1) return exit_status;
+  try {
+    WriteStudySummaries(output_directory);
+  } catch (const Error& error) {
+    // A run that has failed has reported its cause, and may have no log.
+    if (exit_status == 0) throw Error(ErrorCode::kSystem, error.what());
+  }
+  return exit_status;
+}
+
 CommandAction DefineRun(CLI::App& command) {
   auto get_options = AddJobOptions(command, false);
   command.get_option("--output")->required();
@@ -109,7 +122,8 @@ CommandAction DefineRun(CLI::App& command) {
     if (*appended_row_count > 0)
       AppendRows(options, kFirstCallFile, *appended_row_count, [](const LaunchPlan&) {});
     if (options.join_live_run) options.join_live_run(options);
-    return HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
+    const int exit_status = HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
+    return UpdateSummaryFiles(options.output_directory, exit_status);
   };
 }
 

@@ -35,6 +35,11 @@ function describeSubject({ exceedance, threshold, percentiles, edges, counts, ra
 
 function describePlot(plot) {
   const count = (value) => value.toLocaleString("en-US");
+  if (plot.label) {
+    const size = plot.columns.stride > 1 ? `; each point has the maximum of ${plot.columns.stride} × ${plot.columns.stride} elements` : "";
+    const note = plot.is_final ? "" : " The map is not final: skipped and short members may be over-represented.";
+    return `${plot.label}${size}. From ${count(plot.member_count)} of ${formatQuantity(plot.saved_count, "result")}.${note}`;
+  }
   const sample = plot.member_count < plot.saved_count ? `a random sample of ${count(plot.member_count)} of ` : "";
   const bias = plot.saved_count + plot.failed_count < plot.unit_count
     ? " The others may differ: long members may be over-represented or still missing."
@@ -48,13 +53,14 @@ function renderPlot({ fields, plot, field = plot?.field, refusal }) {
     fieldInput.replaceChildren(...fields.map((name) => new Option(name, name, false, name === field)));
   }
   for (const element of section.querySelectorAll(".plot, #ensemble-legend, output")) element.hidden = !plot;
+  missingInput.parentElement.hidden = Boolean(field?.startsWith("summary "));
   if (!plot) {
     shownPlot = drawing = undefined;
     thresholdInput.parentElement.hidden = layerInput.parentElement.hidden = true;
     caption.textContent = refusal ? `No plot. “metacomm summarize” says: ${refusal}.` : "No saved member has a value.";
     return;
   }
-  thresholdInput.parentElement.hidden = !plot.exceedance;
+  thresholdInput.parentElement.hidden = !plot.exceedance || Boolean(plot.label);
   layerInput.parentElement.hidden = plot.layer_count === 1;
   layerInput.max = plot.layer_count - 1;
   canvas.ariaLabel = caption.textContent = describePlot(plot);

@@ -100,7 +100,11 @@ export function drawHistogram(canvas, { field, units, edges, counts, has_whole_n
 }
 
 // `exceedance` has rows of shares from 0 to 1, or null for a cell without values.
-export function drawMap(canvas, { dimensions, rows, columns, exceedance }) {
+// With a label, the values are those of a summary's map, and the shades cover their range.
+export function drawMap(canvas, { dimensions, rows, columns, exceedance, label, units }) {
+  const values = exceedance.flat().filter((value) => value !== null);
+  const [low, high] = label && values.length > 0 ? [Math.min, Math.max].map((select) => values.reduce((left, right) => select(left, right))) : [0, 1];
+  const formatLevel = (value) => `${formatValue(value, (high - low || Math.abs(high) || 1) / 1000)}${units && units !== "1" ? ` ${units}` : ""}`;
   const [rowCount, columnCount] = [exceedance.length, exceedance[0].length];
   const [rowName, columnName] = dimensions ? dimensions.split("/").slice(-2) : [];
   const cover = (axis, count) => ({ ...axis, end: axis.begin + count * axis.stride });
@@ -109,7 +113,8 @@ export function drawMap(canvas, { dimensions, rows, columns, exceedance }) {
   const size = { width: Math.max(columnCount * scale, 40), height: Math.max(rowCount * scale, 60) };
   const frame = drawFrame(canvas, makeIndexAxis(cover(columns, columnCount), columnName, "column"), { ...y, low: y.high, high: y.low }, size);
   // Any share above 0 is clearly darker than none.
-  const getShade = (share) => {
+  const getShade = (value) => {
+    const share = value === null ? null : (value - low) / (high - low || 1);
     const depth = share && 0.15 + 0.85 * share;
     return share === null ? MISSING_SHADE : [247 - 239 * depth, 251 - 203 * depth, 255 - 148 * depth];
   };
@@ -120,9 +125,10 @@ export function drawMap(canvas, { dimensions, rows, columns, exceedance }) {
   const describePoint = (x, yValue) => {
     const [[column, columnText], [row, rowText]] = [findGroup(columns, x), findGroup(rows, yValue)];
     const share = exceedance[row][column];
-    const text = share === null ? "no value" : `${columns.stride > 1 ? "up to " : ""}${formatValue(100 * share, 0.01)}% of the members`;
+    const text = share === null ? "no value" : `${columns.stride > 1 ? "up to " : ""}${label ? formatLevel(share) : `${formatValue(100 * share, 0.01)}% of the members`}`;
     return `Row ${rowText}, column ${columnText}: ${text}`;
   };
-  const legend = [0, 0.01, 0.25, 0.5, 0.75, 1, null].map((share) => [share === null ? "no value" : `${100 * share}%`, `rgb(${getShade(share)})`, 1]);
+  const levels = new Set([0, 0.01, 0.25, 0.5, 0.75, 1].map((share) => low + share * (high - low)));
+  const legend = [...levels, null].map((level) => [level === null ? "no value" : label ? formatLevel(level) : `${100 * level}%`, `rgb(${getShade(level)})`, 1]);
   return { frame, describePoint, legend };
 }

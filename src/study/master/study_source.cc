@@ -2,6 +2,7 @@
 
 #include "ensemble/master/run_stopped.h"
 #include "store/master_store.h"
+#include "study/summaries/summary_files.h"
 
 namespace metacomm {
 namespace {
@@ -225,6 +226,12 @@ void StudySource::AmendStatus(JobStatus& status) const {
   AddStudyProgress(graph_, progress_, running_counts, status);
 }
 
-void StudySource::WriteFinalFiles() const {}
+void StudySource::WriteFinalFiles() const {
+  try {
+    WriteStudySummaries(master_.context.output_directory);
+  } catch (const Error& error) {
+    throw RunStopped(JobState::kFailed, ErrorCode::kSystem, error.what());
+  }
+}
 
 }  // namespace metacomm

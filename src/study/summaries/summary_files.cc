@@ -7,6 +7,7 @@
 #include "base/system/processor_count.h"
 #include "base/text.h"
 #include "export/output_file.h"
+#include "study/definition/stored_study.h"
 #include "study/summaries/study_summary.h"
 
 namespace metacomm {
@@ -71,6 +72,8 @@ class SummaryDirectory {
 }  // namespace
 
 void WriteStudySummaries(const std::string& output_directory) {
+  // The replay of the log is not needed then.
+  if (const std::optional<StudyDefinition> study = LoadStudy(output_directory); !study || (study->summaries.empty() && !std::filesystem::exists(output_directory + kSummaryIndexFile))) return;
   const std::unique_ptr<StudySnapshot> snapshot = StudySnapshot::Open(output_directory, "");
   if (!snapshot) return;
   const std::vector<StudySummary>& summaries = snapshot->study().summaries;
