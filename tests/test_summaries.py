@@ -197,12 +197,12 @@ def test_cell_that_only_some_members_miss_is_refused_until_it_is_declared(study,
     assert "summary events: cannot summarize depth: depth[" in job.read_output()
     assert not (job.output_directory / "summaries/events.nc").exists()
     study.write_study([EVENTS], store)
-    study.check_job(study.run_job())
+    study.check_job(study.run_job("--accept-changes"))
     assert study.count_executions() == numpy.count_nonzero(study.rains)
     (job.output_directory / "summaries/events.nc").unlink()
     study.check_job(study.run_job())
     study.write_study([YEARS], store)
-    study.check_job(study.run_job())
+    study.check_job(study.run_job("--accept-changes"))
 
 
 def test_members_on_different_grids_are_refused(study, workspace):

@@ -72,6 +72,7 @@ class SummaryDirectory {
 }  // namespace
 
 void WriteStudySummaries(const std::string& output_directory) {
+  if (!HasStoredStudy(output_directory)) return;
   // The replay of the log is not needed then.
   if (const std::optional<StudyDefinition> study = LoadStudy(output_directory); !study || (study->summaries.empty() && !std::filesystem::exists(output_directory + kSummaryIndexFile))) return;
   const std::unique_ptr<StudySnapshot> snapshot = StudySnapshot::Open(output_directory, "");
