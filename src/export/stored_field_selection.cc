@@ -22,8 +22,8 @@ constexpr size_t kMaxFetchedBlobCount = 1 << 20;
 }  // namespace
 
 StoredFieldSelection::StoredFieldSelection(const LogState& state, std::set<std::string> names,
-                                           std::shared_ptr<RunBlobReader> blobs)
-    : names_(std::move(names)), blobs_(std::move(blobs)) {
+                                           std::shared_ptr<RunBlobReader> blobs, SharedBytes placeholder)
+    : names_(std::move(names)), blobs_(std::move(blobs)), placeholder_(std::move(placeholder)) {
   for (const auto& [type_id, description] : state.types) {
     if (TypePtr type = ParseType(description); HasStoredFields(*type))
       storing_types_[type_id] = std::move(type);
@@ -39,7 +39,7 @@ SharedBytes StoredFieldSelection::RestoreResult(uint64_t unit_id, const StoredRe
   if (type == storing_types_.end()) return result.bytes;
   const auto read_value = [&](const StoredField& field) {
     try {
-      return ReadStoredField(field.reference, *blobs_).bytes;
+      return blobs_ ? ReadStoredField(field.reference, *blobs_).bytes : placeholder_;
     } catch (const BlobUnavailable& error) {
       ThrowUnavailableField(unit_id, field, error.code() == ErrorCode::kNotFound, error.what());
     }
@@ -59,7 +59,7 @@ void StoredFieldSelection::VisitFields(ResultReader& logged_reader, const RangeS
 }
 
 void StoredFieldSelection::FetchFields(ResultReader& logged_reader, const RangeSet& units) const {
-  if (names_.empty()) return;
+  if (names_.empty() || !blobs_) return;
   std::vector<BlobReference> references;
   std::vector<std::pair<uint64_t, StoredField>> fields;
   const auto fetch_blobs = [&] {

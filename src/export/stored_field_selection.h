@@ -10,9 +10,9 @@ namespace metacomm {
 // others. The const methods are thread-safe.
 class StoredFieldSelection {
  public:
-  // `blobs` may be null if `names` is empty.
+  // Without `blobs`, each selected field has the value `placeholder`.
   StoredFieldSelection(const LogState& state, std::set<std::string> names,
-                       std::shared_ptr<RunBlobReader> blobs);
+                       std::shared_ptr<RunBlobReader> blobs, SharedBytes placeholder);
 
   const std::set<std::string>& names() const { return names_; }
   const std::shared_ptr<RunBlobReader>& blobs() const { return blobs_; }
@@ -31,6 +31,7 @@ class StoredFieldSelection {
  private:
   const std::set<std::string> names_;
   const std::shared_ptr<RunBlobReader> blobs_;
+  const SharedBytes placeholder_;
   std::map<uint64_t, TypePtr> storing_types_;
 };
 

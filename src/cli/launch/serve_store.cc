@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "launcher/stores/store_session.h"
+#include "study/summaries/site_folds.h"
 
 namespace metacomm {
 namespace {
@@ -9,7 +9,7 @@ CommandAction DefineServeStore(CLI::App& command) {
   command.group("");
   command.add_option("store_directory", *path)->required();
   return [path] {
-    ServeStore(*path);
+    ServeStore(*path, AnswerFoldRequest);
     return 0;
   };
 }

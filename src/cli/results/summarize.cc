@@ -6,6 +6,7 @@
 #include "cli/results/unit_filter_options.h"
 #include "export/output_file.h"
 #include "launcher/config/host.h"
+#include "study/summaries/site_folds.h"
 #include "summary/summary_export.h"
 
 namespace metacomm {
@@ -21,6 +22,44 @@ struct SummarizeOptions {
   UnitFilter filter;
   SummaryOptions summary;
 };
+
+// Afterwards, `results` has all the fields.
+std::vector<FieldSummary> SummarizeFields(RunResults& results, const SummaryUnits& units, const SummarizeOptions& options) {
+  const std::vector<std::string>& names = options.field_names;
+  const auto include_fields = [&](const std::vector<std::string>& included_names) {
+    results.IncludeStoredFields(included_names);
+    results.RestrictLayouts(units.saved);
+    results.RestoreShapes();
+  };
+  const std::map<std::string, StorePolicy> stored_fields = results.ListStoredFields();
+  const auto is_folded_at_sites = [&](const std::string& name) { return stored_fields.contains(name) && !options.summary.is_by_position; };
+  std::vector<std::string> read_names = names;
+  const bool has_folded_fields = std::erase_if(read_names, is_folded_at_sites) > 0;
+  if (has_folded_fields) CheckSummaryDefinition(options.summary.definition, true);
+  results.ExcludeStoredFields();
+  include_fields(read_names);
+  for (const std::string& name : read_names) FindNumericVariable(results, name);
+  results.FetchStoredFields(units.saved);
+  std::vector<FieldSummary> fields(names.size());
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (!is_folded_at_sites(names[index]))
+      fields[index] = SummarizeField(results, units, FindNumericVariable(results, names[index]), options.summary);
+  }
+  if (!has_folded_fields) return fields;
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (is_folded_at_sites(names[index])) fields[index] = FoldStoredField(results, units, names[index], options.summary);
+  }
+  include_fields(names);
+  for (size_t index = 0; index < names.size(); ++index) {
+    FieldSummary& field = fields[index];
+    field.variable_index = FindNumericVariable(results, names[index]);
+    if (!is_folded_at_sites(names[index])) continue;
+    const FieldSummary grid = DescribeField(results, RangeSet::Of(field.longest_unit_id), field.variable_index, false);
+    std::tie(field.shape, field.units) = std::tie(grid.shape, grid.units);
+    METACOMM_CHECK(field.CountElements() == field.maps.element_count());
+  }
+  return fields;
+}
 
 int RunSummarize(SummarizeOptions options) {
   RetainFreedBuffers();
@@ -47,18 +86,8 @@ int RunSummarize(SummarizeOptions options) {
                                                                 : "no saved unit passes the filters");
   }
   const Completeness completeness = AssessSelection(results, options.filter);
-  results.IncludeStoredFields(options.field_names);
-  results.RestrictLayouts(units);
-  results.FetchStoredFields(units);
-  results.RestoreShapes();
-  std::vector<size_t> variable_indices;
-  variable_indices.reserve(options.field_names.size());
-  for (const std::string& name : options.field_names)
-    variable_indices.push_back(FindNumericVariable(results, name));
   WriteFileAtomically(options.file.path, [&](const std::string& path) {
-    SummarySet summaries{summary_units, options.summary};
-    for (const size_t index : variable_indices)
-      summaries.fields.push_back(SummarizeField(results, summaries.units, index, options.summary));
+    const SummarySet summaries{summary_units, options.summary, SummarizeFields(results, summary_units, options)};
     if (format == OutputFormat::kGeotiff) return WriteGeotiffSummaries(results, summaries, path);
     WriteNetcdfSummaries(results, summaries, options.file.netcdf, path);
   });

@@ -18,29 +18,6 @@
 namespace metacomm {
 namespace {
 
-// Calls `use_session` for the site's locations in turn, until it returns true. Returns the error of the first
-// location that has failed, or an empty string.
-std::string VisitLocations(RunStores& stores, SiteIndex site,
-                           const std::function<bool(StoreSession&)>& use_session) {
-  std::string first_error;
-  try {
-    for (const StoreLocation& location : stores.ListLocations(site)) {
-      StoreSession session(stores.MakeCommand(site, location, {kServeStoreCommand, "--", location.path}));
-      try {
-        if (use_session(session)) return "";
-      } catch (const Error& error) {
-        if (error.code() == ErrorCode::kDiskFull) throw;
-        if (first_error.empty()) first_error = fmt::format("host {}: {}", location.host, error.what());
-        if (session.is_rejected()) break;
-      }
-    }
-  } catch (const Error& error) {
-    if (error.code() == ErrorCode::kDiskFull) throw;
-    return error.what();
-  }
-  return first_error;
-}
-
 // Gets the chunks of some blobs that this host lacks, or verifies the blobs, from one site after another.
 class BlobTransfer {
  public:
@@ -135,6 +112,27 @@ void PrintProgress(const char* verb, uint64_t finished_size, uint64_t total_size
 }
 
 }  // namespace
+
+std::string VisitLocations(RunStores& stores, SiteIndex site,
+                           const std::function<bool(StoreSession&)>& use_session) {
+  std::string first_error;
+  try {
+    for (const StoreLocation& location : stores.ListLocations(site)) {
+      StoreSession session(stores.MakeCommand(site, location, {kServeStoreCommand, "--", location.path}));
+      try {
+        if (use_session(session)) return "";
+      } catch (const Error& error) {
+        if (error.code() == ErrorCode::kDiskFull) throw;
+        if (first_error.empty()) first_error = fmt::format("host {}: {}", location.host, error.what());
+        if (session.is_rejected()) break;
+      }
+    }
+  } catch (const Error& error) {
+    if (error.code() == ErrorCode::kDiskFull) throw;
+    return error.what();
+  }
+  return first_error;
+}
 
 RunStores::RunStores(const Path& output_directory)
     : job_directory_(output_directory / kJobDirectory),

@@ -7,6 +7,8 @@
 
 namespace metacomm {
 
+class StoreSession;
+
 // A directory that may be a site's store. The gateways' hosts may share one, or have one each.
 struct StoreLocation {
   std::string host;  // Empty for this host.
@@ -32,6 +34,10 @@ class RunStores {
   std::mutex mutex_;
   std::map<SiteIndex, SiteConfig> sites_;
 };
+
+// Calls `use_session` for the site's locations in turn, until it returns true. Returns the error of the first
+// location that has failed, or an empty string.
+std::string VisitLocations(RunStores& stores, SiteIndex site, const std::function<bool(StoreSession&)>& use_session);
 
 // The work of `metacomm fetch-blobs`.
 std::vector<FetchFailure> AnswerFetchRequest(RunStores& stores, const FetchRequest& request);

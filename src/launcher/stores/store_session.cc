@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <future>
 
 #include "base/system/blocking_write.h"
 #include "launcher/process/output_pipe.h"
@@ -43,6 +44,22 @@ Bytes FormatSizedRecord(const T& value) {
   WriteValue(writer, value);
   StoreBigEndian(writer.bytes().data(), static_cast<uint32_t>(writer.bytes().size() - sizeof(uint32_t)));
   return writer.TakeBytes();
+}
+
+// Empty answers keep the session alive. The process ends if the reader is gone.
+Bytes RunRequestHandler(const StoreRequestHandler& handle_request, const BlobDirectory& directory, const SharedBytes& request) {
+  std::mutex mutex;
+  const auto send_part = [&](ByteView part) {
+    const std::lock_guard lock(mutex);
+    if (!WriteAll(STDOUT_FILENO, AsText(FormatSizedRecord(StoreAnswer{.output_part = {nullptr, part}})))) _exit(1);
+  };
+  const auto write_output = [&](ByteView bytes) {
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlobChunkSize)
+      send_part(bytes.subspan(offset, std::min<size_t>(kBlobChunkSize, bytes.size() - offset)));
+  };
+  std::future<Bytes> reply = std::async(std::launch::async, [&] { return handle_request(directory, request, write_output); });
+  while (reply.wait_for(10s) != std::future_status::ready) send_part({});
+  return reply.get();
 }
 
 }  // namespace
@@ -113,13 +130,31 @@ StoreAnswer StoreSession::ReceiveAnswer() {
   return *answer;
 }
 
-void ServeStore(const std::string& path) {
+SharedBytes StoreSession::RunRequest(ByteView request, const std::function<void(ByteView)>& consume) {
+  for (size_t offset = 0; offset < request.size(); offset += kBlobChunkSize) {
+    const ByteView part = request.subspan(offset, std::min<size_t>(kBlobChunkSize, request.size() - offset));
+    SendQuery({.kind = StoreQuery::kExtendRequest, .request_part = {nullptr, part}});
+  }
+  SendQuery({StoreQuery::kRunRequest});
+  StoreAnswer answer;
+  while (!(answer = ReceiveAnswer()).is_found) consume(answer.output_part);
+  return answer.output_part;
+}
+
+void ServeStore(const std::string& path, const StoreRequestHandler& handle_request) {
+  Bytes request;
   const BlobDirectory directory(GetPosixFileSystem(), path);
   FileEncoder encoder;
   WriteAll(STDOUT_FILENO, kStoreGreeting);
   while (const std::optional<StoreQuery> query = ReadSizedRecord<StoreQuery>(STDIN_FILENO)) {
+    if (query->kind == StoreQuery::kExtendRequest) {
+      request.insert(request.end(), query->request_part.view().begin(), query->request_part.view().end());
+      continue;
+    }
     StoreAnswer answer;
-    if (query->kind == StoreQuery::kVerifyBlob) {
+    if (query->kind == StoreQuery::kRunRequest) {
+      answer = {.is_found = true, .output_part = RunRequestHandler(handle_request, directory, std::exchange(request, {}))};
+    } else if (query->kind == StoreQuery::kVerifyBlob) {
       answer.is_found = VerifyBlob(directory, query->id);
     } else if (query->kind == StoreQuery::kRemoveStore) {
       answer.size = RemoveStore(directory);

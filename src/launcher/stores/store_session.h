@@ -11,11 +11,12 @@ namespace metacomm {
 constexpr const char* kServeStoreCommand = "serve-store";
 
 struct StoreQuery {
-  enum Kind : uint8_t { kReadChunk, kVerifyBlob, kRemoveStore };
+  enum Kind : uint8_t { kReadChunk, kVerifyBlob, kRemoveStore, kExtendRequest, kRunRequest };
   Kind kind = kReadChunk;
   BlobId id;
   uint64_t index = 0;
-  METACOMM_FIELDS(kind, id, index)
+  SharedBytes request_part;  // Of kExtendRequest, which has no answer.
+  METACOMM_FIELDS(kind, id, index, request_part)
 };
 
 struct StoreAnswer {
@@ -23,7 +24,9 @@ struct StoreAnswer {
   uint64_t size = 0;  // With kRemoveStore, of the blobs that were removed.
   uint64_t checksum = 0;
   SharedBytes contents;  // Compressed in transit.
-  METACOMM_FIELDS(is_found, size, checksum, contents)
+  // kRunRequest has answers with parts of its output, which may be empty, and then one with `is_found` and its reply.
+  SharedBytes output_part;
+  METACOMM_FIELDS(is_found, size, checksum, contents, output_part)
 };
 
 // Returns whether every chunk of the blob is in `directory`, and intact.
@@ -44,6 +47,8 @@ class StoreSession {
 
   void SendQuery(const StoreQuery& query);
   StoreAnswer ReceiveAnswer();
+  // Runs the StoreRequestHandler, however long that takes. Passes its output to `consume`, and returns its reply.
+  SharedBytes RunRequest(ByteView request, const std::function<void(ByteView)>& consume);
   // Whether ssh has failed in a way that, if repeated, may lock the account.
   bool is_rejected() const { return is_rejected_; }
 
@@ -59,7 +64,10 @@ class StoreSession {
   bool has_greeting_ = false, is_rejected_ = false;
 };
 
+// Computes something from the store's blobs. It passes its output to `write`, and returns a short reply.
+using StoreRequestHandler = std::function<Bytes(const BlobDirectory& directory, const SharedBytes& request, const std::function<void(ByteView)>& write)>;
+
 // The other end, on standard input and output.
-void ServeStore(const std::string& path);
+void ServeStore(const std::string& path, const StoreRequestHandler& handle_request);
 
 }  // namespace metacomm

@@ -162,6 +162,7 @@ FieldSummary FoldStoredField(RunResults& results, const SummaryUnits& units, con
   for (const StoredMember& member : local_members) {
     for (const StoredArray& array : member.arrays) local_units.Insert(array.unit_id);
   }
+  results.ExcludeStoredFields();
   results.IncludeStoredFields({field_name});
   results.FetchStoredFields(local_units);
   RunBlobReader reader(results.output_directory(), "/proc/self/exe");
