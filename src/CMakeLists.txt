@@ -47,6 +47,7 @@ if(METACOMM_GATEWAY_ONLY)
   target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
   add_executable(metacomm_cli cli/main.cc cli/portable_start.cc cli/launch/daemons.cc cli/launch/gateway.cc
                               cli/launch/serve_store.cc)
+  target_compile_definitions(metacomm_cli PRIVATE METACOMM_GATEWAY_ONLY)
   set_target_properties(metacomm_cli PROPERTIES OUTPUT_NAME metacomm)
   target_link_libraries(metacomm_cli PRIVATE metacomm_host)
   return()

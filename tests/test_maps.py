@@ -285,17 +285,26 @@ def test_netcdf_summary_has_y_and_x_as_its_last_dimensions(workspace):
     expected = gdal.Open(str(write_grid(workspace.directory / "grids/expected.tif", values=abs(DEPTH))))
     grid = xarray.DataArray(abs(DEPTH), {"y": [400075, 400045, 400015], "x": 500015 + 30 * numpy.arange(4)})
     series = grid * xarray.DataArray([0, 1], {"time": [0, 60]})
-    arrays = {"transposed": grid.T, "time_last": series, "reversed": series.T, "mixed": series.transpose("x", "time", "y")}
+    arrays = {
+        "transposed": grid.T,
+        "time_last": series,
+        "reversed": series.T,
+        "mixed": series.transpose("x", "time", "y"),
+    }
     sources = {name: workspace.directory / f"grids/{name}.nc" for name in arrays}
     for name, array in arrays.items():
         array.to_netcdf(sources[name])
     run_grid_fields(workspace, sources, dict.fromkeys(sources, ",crs=EPSG:32614"))
-    workspace.run_metacomm("summarize", "output", "--field", ",".join(arrays), "--largest=1,2", "--output=summary.nc")
+    workspace.run_metacomm(
+        "summarize", "output", "--field", ",".join(arrays), "--largest=1,2", "--output=summary.nc"
+    )
     for name in arrays:
         for statistic in ("maximum", "largest"):
             actual = gdal.Open(f"NETCDF:{workspace.directory}/summary.nc:{name}_{statistic}")
             numpy.testing.assert_array_equal(read_band(actual, actual.RasterCount), read_band(expected), name)
-            numpy.testing.assert_allclose(locate_corners(actual), locate_corners(expected), 1e-12, 1e-8, err_msg=name)
+            numpy.testing.assert_allclose(
+                locate_corners(actual), locate_corners(expected), 1e-12, 1e-8, err_msg=name
+            )
 
 
 def run_flood_members(workspace, depths, weights):

@@ -25,9 +25,27 @@ if [ -n "$METACOMM_SITE" ]; then
 fi
 cp "DIRECTORY/grids/$1.asc" depth.asc
 """
-EVENTS = {"name": "events", "field": "flood.depth", "missing_as": 0, "exceedance": [0.1, 1], "largest": [1, 5]}
-YEARS = EVENTS | {"name": "years", "maximum_by": "year", "weight": "rate", "quantiles": [90], "resolution": 0.01}
-WET_CELLS = {"name": "wet", "field": "flood.depth", "missing_as": "omit", "where": ["rain>4"], "weight": "rate"}
+EVENTS = {
+    "name": "events",
+    "field": "flood.depth",
+    "missing_as": 0,
+    "exceedance": [0.1, 1],
+    "largest": [1, 5],
+}
+YEARS = EVENTS | {
+    "name": "years",
+    "maximum_by": "year",
+    "weight": "rate",
+    "quantiles": [90],
+    "resolution": 0.01,
+}
+WET_CELLS = {
+    "name": "wet",
+    "field": "flood.depth",
+    "missing_as": "omit",
+    "where": ["rain>4"],
+    "weight": "rate",
+}
 LINK = {"delay": "5ms", "bandwidth": "100Mbit/s"}
 
 
@@ -41,27 +59,45 @@ class FloodStudy:
 
     def write_events(self, row_count, delay=0, gate_row=10_000):
         random = numpy.random.default_rng(1)
-        self.rains, self.years = random.integers(0, 9, row_count), random.integers(0, row_count // 4, row_count)
+        self.rains, self.years = (
+            random.integers(0, 9, row_count),
+            random.integers(0, row_count // 4, row_count),
+        )
         self.rates = 0.3 / (7 + self.years)
-        depths = numpy.float32(random.exponential(1, (row_count, *SHAPE)) * self.rains[:, None, None] / 8 - 0.3)
+        depths = numpy.float32(
+            random.exponential(1, (row_count, *SHAPE)) * self.rains[:, None, None] / 8 - 0.3
+        )
         self.depths = numpy.maximum(depths, 0)
         for row, grid in enumerate(numpy.where(depths > 0, depths, -99)):
             path = self.workspace.write_file(f"grids/{row}.asc", "")
             numpy.savetxt(path, grid, "%.9g", header=HEADER, comments="")
         rows = zip(range(row_count), self.rains, self.years, self.rates, strict=True)
-        self.workspace.write_file("events.csv", "event,rain,year,rate\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
+        self.workspace.write_file(
+            "events.csv", "event,rain,year,rate\n" + "".join(",".join(map(str, row)) + "\n" for row in rows)
+        )
         model = MODEL.replace("DIRECTORY", str(self.workspace.directory)).replace("DELAY", str(delay))
         self.workspace.write_file("model.sh", model.replace("GATE_ROW", str(gate_row)), 0o755)
 
     def write_study(self, summaries, store="temporary"):
-        stage = {"name": "flood", "where": ["rain>0"], "command": ["./model.sh", "{event}"], "shared_input": ["model.sh"]}
+        stage = {
+            "name": "flood",
+            "where": ["rain>0"],
+            "command": ["./model.sh", "{event}"],
+            "shared_input": ["model.sh"],
+        }
         stage["output_array"] = [f"depth=depth.asc,type=float,store={store}"]
         text = 'table = "events.csv"\n' + format_table("stage", stage)
-        self.workspace.write_file("study.toml", text + "".join(format_table("summary", keys) for keys in summaries))
+        self.workspace.write_file(
+            "study.toml", text + "".join(format_table("summary", keys) for keys in summaries)
+        )
 
     def start_job(self, *options, output="output"):
         command = ["run", "--study", "study.toml", "--config", "job.toml", "--output", output, *options]
-        return Job(self.workspace, self.workspace.directory / output, self.workspace.start_command("metacomm", *command))
+        return Job(
+            self.workspace,
+            self.workspace.directory / output,
+            self.workspace.start_command("metacomm", *command),
+        )
 
     def run_job(self, *options, output="output", expected_status=0):
         job = self.start_job(*options, output=output)
@@ -105,7 +141,9 @@ def get_summary_status(status):
 
 def test_summaries_have_the_same_bits_whatever_the_placement_and_the_faults(study, workspace):
     study.write_events(60, delay=0.2)
-    study.write_study([EVENTS, YEARS, WET_CELLS, YEARS | {"name": "levels", "return_periods": [5, 50], "quantiles": []}])
+    study.write_study(
+        [EVENTS, YEARS, WET_CELLS, YEARS | {"name": "levels", "return_periods": [5, 50], "quantiles": []}]
+    )
     workspace.write_configuration([{"name": "home", "workers": 6}])
     study.run_job(output="local")
     assert study.list_blobs() == []
@@ -127,7 +165,9 @@ def test_summaries_have_the_same_bits_whatever_the_placement_and_the_faults(stud
     job = study.run_job("--faults", "faults.toml")
 
     for name in ("events", "years", "wet", "levels"):
-        paths = [workspace.directory / output / f"summaries/{name}.nc" for output in ("local", "cut", "output")]
+        paths = [
+            workspace.directory / output / f"summaries/{name}.nc" for output in ("local", "cut", "output")
+        ]
         assert read_bits(paths[0]) == read_bits(paths[1]) == read_bits(paths[2]), name
     check_return_levels(study, read_variables(paths[0])["depth_return_level"], 0.005)
     paths[2].unlink()  # The reference has no return levels.
@@ -135,7 +175,9 @@ def test_summaries_have_the_same_bits_whatever_the_placement_and_the_faults(stud
     study.check_job(job)
     actual = gdal.Open(f"NETCDF:{job.output_directory}/summaries/events.nc:depth_maximum")
     assert actual.GetGeoTransform() == gdal.Open(str(workspace.directory / "grids/0.asc")).GetGeoTransform()
-    numpy.testing.assert_array_equal(numpy.frombuffer(actual.ReadRaster()).reshape(SHAPE), study.depths.max(0))
+    numpy.testing.assert_array_equal(
+        numpy.frombuffer(actual.ReadRaster()).reshape(SHAPE), study.depths.max(0)
+    )
 
 
 def check_return_levels(study, levels, tolerance):
@@ -154,16 +196,22 @@ def test_running_summary_reaches_the_master_and_the_page(study, workspace):
     sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 4, "store_size": "900kB"}]
     workspace.write_configuration(sites, [{"sites": ["home", "away"], "emulate": LINK}])
     job = study.start_job()
-    job.wait_for_status(lambda status: get_summary_status(status).get("at_master_count", 0) > 0, 3 * DEFAULT_TIMEOUT)
+    job.wait_for_status(
+        lambda status: get_summary_status(status).get("at_master_count", 0) > 0, 3 * DEFAULT_TIMEOUT
+    )
     assert "summary events counts " in workspace.run_metacomm("status", "output").stdout
     assert not (job.output_directory / "summaries/events.nc").exists()
     server = workspace.start_command("metacomm", "status", "output", "--serve")
-    address = wait_until(lambda: next((word for word in server.log_path.read_text().split() if "token=" in word), None))
+    address = wait_until(
+        lambda: next((word for word in server.log_path.read_text().split() if "token=" in word), None)
+    )
     query = "ensemble.json?field=summary+events&layer=0&threshold=0&x_pixels=100&y_pixels=100&"
     plot = json.load(urllib.request.urlopen(address.replace("?", query)))["plot"]
     assert (plot["label"], plot["layer_count"]) == ("maximum", 5)
     assert 0 < plot["member_count"] < 360
-    assert (numpy.array(plot["exceedance"]) <= study.depths.max(0)).all() and numpy.max(plot["exceedance"]) > 0
+    assert (numpy.array(plot["exceedance"]) <= study.depths.max(0)).all() and numpy.max(
+        plot["exceedance"]
+    ) > 0
     study.open_gate()
     job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
     study.check_job(job)
@@ -177,7 +225,9 @@ def test_damaged_partials_and_fields_are_computed_again(study, workspace):
     workspace.write_configuration([{"name": "home", "workers": 3}])
     job = study.start_job()
     expected_count = numpy.count_nonzero(study.rains)
-    job.wait_for_status(lambda status: get_summary_status(status).get("committed_count") == expected_count - 1)
+    job.wait_for_status(
+        lambda status: get_summary_status(status).get("committed_count") == expected_count - 1
+    )
     for path in study.list_blobs():
         with path.open("r+b") as file:
             file.seek(1000)
@@ -218,7 +268,10 @@ def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
     study.write_events(40)
     study.write_study([EVENTS, YEARS | {"return_periods": [5, 50]}], "site")
     away = {"name": "away", "launcher": "ssh", "hosts": HOSTS[:2], "workers": 2}
-    away |= {"ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)], "directory": workspace.directory / "away"}
+    away |= {
+        "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
+        "directory": workspace.directory / "away",
+    }
     workspace.write_configuration([{"name": "home", "workers": 0}, away])
     job = study.run_job()
 
@@ -227,14 +280,27 @@ def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
         return workspace.run_metacomm("summarize", "output", *common, *options, **keys).stderr
 
     summarize("--missing-as=0")
-    assert read_bits(workspace.directory / "summary.nc") == read_bits(job.output_directory / "summaries/events.nc")
-    years = ["--missing-as=0", "--maximum-by=year", "--weight=rate", "--quantiles=90", "--return-periods=5,50"]
+    assert read_bits(workspace.directory / "summary.nc") == read_bits(
+        job.output_directory / "summaries/events.nc"
+    )
+    years = [
+        "--missing-as=0",
+        "--maximum-by=year",
+        "--weight=rate",
+        "--quantiles=90",
+        "--return-periods=5,50",
+    ]
     assert "--resolution" in summarize(*years, expected_status=2)
     summarize(*years, "--resolution=0.01")
-    assert read_bits(workspace.directory / "summary.nc") == read_bits(job.output_directory / "summaries/years.nc")
+    assert read_bits(workspace.directory / "summary.nc") == read_bits(
+        job.output_directory / "summaries/years.nc"
+    )
     assert len(list(job.output_directory.glob("stores/fetched/*/*"))) == 1  # For the coordinates.
     assert "missing in some members" in summarize(expected_status=2)
-    max((path for path in study.list_blobs() if "fetched" not in path.parts), key=lambda path: int(path.name.split("-")[0])).unlink()
+    max(
+        (path for path in study.list_blobs() if "fetched" not in path.parts),
+        key=lambda path: int(path.name.split("-")[0]),
+    ).unlink()
     assert "retry --lost-fields" in summarize("--missing-as=0", expected_status=1)
 
 
@@ -243,10 +309,25 @@ def test_summarize_has_every_key_for_a_field_at_the_master(study, workspace):
     study.write_study([YEARS], "master")
     workspace.write_configuration([{"name": "home", "workers": 4}])
     study.check_job(job := study.run_job())
-    options = ["--missing-as=0", "--maximum-by=year", "--weight=rate", "--largest=1,5", "--return-periods=5,50"]
-    workspace.run_metacomm("summarize", "output", "--field=depth", "--statistics=sum", *options, "--output=summary.nc")
-    actual, expected = (read_variables(path) for path in (workspace.directory / "summary.nc", job.output_directory / "summaries/years.nc"))
-    assert {name for name in actual if name.startswith("depth")} == {"depth_sum", "depth_largest", "depth_return_level"}
+    options = [
+        "--missing-as=0",
+        "--maximum-by=year",
+        "--weight=rate",
+        "--largest=1,5",
+        "--return-periods=5,50",
+    ]
+    workspace.run_metacomm(
+        "summarize", "output", "--field=depth", "--statistics=sum", *options, "--output=summary.nc"
+    )
+    actual, expected = (
+        read_variables(path)
+        for path in (workspace.directory / "summary.nc", job.output_directory / "summaries/years.nc")
+    )
+    assert {name for name in actual if name.startswith("depth")} == {
+        "depth_sum",
+        "depth_largest",
+        "depth_return_level",
+    }
     for name in ("depth_sum", "depth_largest"):
         numpy.testing.assert_array_equal(actual[name], expected[name])
     check_return_levels(study, actual["depth_return_level"], 0)

@@ -1,5 +1,6 @@
 // Measures folds on one core, and other designs of a sum that does not depend on the order
-// (journal/exact-sums.md). With an argument, it folds members of that many cells instead, and prints its memory.
+// (journal/exact-sums.md). With an argument, it folds members of that many cells instead, and prints its
+// memory.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -14,25 +15,32 @@
 namespace metacomm {
 namespace {
 
-constexpr size_t kGridWidth = 1000, kCellCount = kGridWidth * kGridWidth, kMemberCount = 64, kTileWidth = 1024;
+constexpr size_t kGridWidth = 1000, kCellCount = kGridWidth * kGridWidth, kMemberCount = 64,
+                 kTileWidth = 1024;
 constexpr int kRepetitionCount = 3;
 using Grid = std::vector<float>;
 
 // A water level over rough terrain. With `is_wet`, no cell is dry.
 Grid MakeDepths(uint64_t seed, bool is_wet) {
   std::mt19937_64 random(seed), terrain_random(0);
-  const double level = is_wet ? 6 + std::uniform_real_distribution(0.0, 3.0)(random) : std::exponential_distribution(1.5)(random) - 1.2;
+  const double level = is_wet ? 6 + std::uniform_real_distribution(0.0, 3.0)(random)
+                              : std::exponential_distribution(1.5)(random) - 1.2;
   Grid depths(kCellCount);
   for (size_t index = 0; index < kCellCount; ++index) {
-    const auto x = static_cast<double>(index % kGridWidth), y = std::floor(static_cast<double>(index) / kGridWidth);
-    const double terrain = std::sin(x / 70) + std::cos(y / 110 + x / 300) + std::uniform_real_distribution(0.0, 0.2)(terrain_random);
-    depths[index] = static_cast<float>(std::max(0.0, level + std::uniform_real_distribution(0.0, 0.01)(random) - terrain));
+    const auto x = static_cast<double>(index % kGridWidth),
+               y = std::floor(static_cast<double>(index) / kGridWidth);
+    const double terrain = std::sin(x / 70) + std::cos(y / 110 + x / 300) +
+                           std::uniform_real_distribution(0.0, 0.2)(terrain_random);
+    depths[index] = static_cast<float>(
+        std::max(0.0, level + std::uniform_real_distribution(0.0, 0.01)(random) - terrain));
   }
   return depths;
 }
 
 FoldArray ViewGrid(const Grid& grid) {
-  return {{Encoding::kBinary32, 4, kNativeByteOrder}, {}, ByteSource::FromBytes({nullptr, {reinterpret_cast<const uint8_t*>(grid.data()), 4 * grid.size()}})};
+  return {{Encoding::kBinary32, 4, kNativeByteOrder},
+          {},
+          ByteSource::FromBytes({nullptr, {reinterpret_cast<const uint8_t*>(grid.data()), 4 * grid.size()}})};
 }
 
 void PrintRates(std::string_view name, const std::function<std::string()>& run) {
@@ -41,7 +49,8 @@ void PrintRates(std::string_view name, const std::function<std::string()>& run) 
   while (rates.size() < kRepetitionCount) {
     const std::clock_t start = std::clock();
     note = run();
-    rates.push_back(static_cast<int>(4e-6 * kCellCount * kMemberCount * CLOCKS_PER_SEC / static_cast<double>(std::clock() - start)));
+    rates.push_back(static_cast<int>(4e-6 * kCellCount * kMemberCount * CLOCKS_PER_SEC /
+                                     static_cast<double>(std::clock() - start)));
   }
   fmt::print("{:<44} {} MB/s  {}\n", name, fmt::join(rates, " "), note);
 }
@@ -61,44 +70,54 @@ void MeasureSums(std::string_view name, const std::vector<Grid>& grids, MakeStat
 
 // Each design adds the values and their squares.
 void CompareSums(const std::vector<Grid>& grids) {
-  MeasureSums("doubles (depend on the order)", grids, [] { return Plane(2 * kTileWidth); }, [](Plane& sums, const float* values) {
-    for (size_t index = 0; index < kTileWidth; ++index) {
-      sums[index] += values[index];
-      sums[kTileWidth + index] += double{values[index]} * values[index];
-    }
-  });
-  MeasureSums("integers of a declared precision", grids, [] { return std::vector<int64_t>(2 * kTileWidth); }, [](auto& sums, const float* values) {
-    for (size_t index = 0; index < kTileWidth; ++index) {
-      const auto steps = static_cast<uint32_t>(static_cast<int32_t>(values[index] * 1000));
-      sums[index] += steps;
-      sums[kTileWidth + index] += static_cast<int64_t>(uint64_t{steps} * steps);
-    }
-  });
+  MeasureSums(
+      "doubles (depend on the order)", grids, [] { return Plane(2 * kTileWidth); },
+      [](Plane& sums, const float* values) {
+        for (size_t index = 0; index < kTileWidth; ++index) {
+          sums[index] += values[index];
+          sums[kTileWidth + index] += double{values[index]} * values[index];
+        }
+      });
+  MeasureSums(
+      "integers of a declared precision", grids, [] { return std::vector<int64_t>(2 * kTileWidth); },
+      [](auto& sums, const float* values) {
+        for (size_t index = 0; index < kTileWidth; ++index) {
+          const auto steps = static_cast<uint32_t>(static_cast<int32_t>(values[index] * 1000));
+          sums[index] += steps;
+          sums[kTileWidth + index] += static_cast<int64_t>(uint64_t{steps} * steps);
+        }
+      });
   // The whole range of float32 and of its squares, in digits of 32 bits.
   constexpr size_t kSumDigitCount = 10, kDigitCount = kSumDigitCount + 19;
-  MeasureSums("a long accumulator for each cell", grids, [] { return std::vector<uint64_t>(kDigitCount * kTileWidth); }, [](auto& sums, const float* values) {
-    for (size_t index = 0; index < kTileWidth; ++index) {
-      const auto bits = std::bit_cast<uint32_t>(values[index]);
-      const uint64_t exponent = bits >> 23 & 0xff, mantissa = (bits & 0x7fffff) | (exponent > 0 ? 0x800000 : 0);
-      const auto add = [&](size_t first_digit, uint64_t term, uint64_t shift) {
-        uint64_t* const digits = &sums[index * kDigitCount + first_digit + shift / 32];
-        digits[0] += term << shift % 32 & UINT32_MAX;
-        digits[1] += term << shift % 32 >> 32;
-      };
-      add(0, mantissa, exponent);
-      add(kSumDigitCount, mantissa * mantissa & UINT32_MAX, 2 * exponent);
-      add(kSumDigitCount + 1, mantissa * mantissa >> 32, 2 * exponent);
-    }
-  });
+  MeasureSums(
+      "a long accumulator for each cell", grids,
+      [] { return std::vector<uint64_t>(kDigitCount * kTileWidth); },
+      [](auto& sums, const float* values) {
+        for (size_t index = 0; index < kTileWidth; ++index) {
+          const auto bits = std::bit_cast<uint32_t>(values[index]);
+          const uint64_t exponent = bits >> 23 & 0xff,
+                         mantissa = (bits & 0x7fffff) | (exponent > 0 ? 0x800000 : 0);
+          const auto add = [&](size_t first_digit, uint64_t term, uint64_t shift) {
+            uint64_t* const digits = &sums[index * kDigitCount + first_digit + shift / 32];
+            digits[0] += term << shift % 32 & UINT32_MAX;
+            digits[1] += term << shift % 32 >> 32;
+          };
+          add(0, mantissa, exponent);
+          add(kSumDigitCount, mantissa * mantissa & UINT32_MAX, 2 * exponent);
+          add(kSumDigitCount + 1, mantissa * mantissa >> 32, 2 * exponent);
+        }
+      });
   Plane terms(kTileWidth), squares(kTileWidth);
-  MeasureSums("planes of digits (ExactSums)", grids, [] { return std::vector(2, ExactSums(kTileWidth)); }, [&](auto& sums, const float* values) {
-    for (size_t index = 0; index < kTileWidth; ++index) {
-      terms[index] = values[index];
-      squares[index] = terms[index] * terms[index];
-    }
-    sums[0].AddTerms(terms, 16, 0);
-    sums[1].AddTerms(squares, 256, 0);
-  });
+  MeasureSums(
+      "planes of digits (ExactSums)", grids, [] { return std::vector(2, ExactSums(kTileWidth)); },
+      [&](auto& sums, const float* values) {
+        for (size_t index = 0; index < kTileWidth; ++index) {
+          terms[index] = values[index];
+          squares[index] = terms[index] * terms[index];
+        }
+        sums[0].AddTerms(terms, 16, 0);
+        sums[1].AddTerms(squares, 256, 0);
+      });
 }
 
 void MeasureFolds(const std::vector<Grid>& grids) {
@@ -108,17 +127,20 @@ void MeasureFolds(const std::vector<Grid>& grids) {
       {"the same, weighted", {.thresholds = thresholds, .weight_column = "rate"}},
       {"four thresholds", {.statistics = {}, .thresholds = thresholds}},
       {"largest 10", {.statistics = {}, .ranks = {10}}},
-      {"return period 100, resolution 0.01", {.statistics = {}, .return_periods = {100}, .resolution = 0.01, .weight_column = "rate"}},
+      {"return period 100, resolution 0.01",
+       {.statistics = {}, .return_periods = {100}, .resolution = 0.01, .weight_column = "rate"}},
       {"quantiles, resolution 0.01", {.statistics = {}, .probabilities = {0.5}, .resolution = 0.01}}};
   for (const auto& entry : definitions) {
     FoldInputs inputs;
     for (const Grid& grid : grids) {
-      const double weight = entry.second.IsWeighted() ? 0.1 / static_cast<double>(7 + inputs.members.size()) : 1;
+      const double weight =
+          entry.second.IsWeighted() ? 0.1 / static_cast<double>(7 + inputs.members.size()) : 1;
       inputs.members.push_back({{ViewGrid(grid)}, weight, true});
     }
     PrintRates(entry.first, [&] {
       double size = 0;
-      FoldToPartial(entry.second, inputs, {}, [&](ByteView bytes) { size += static_cast<double>(bytes.size()); });
+      FoldToPartial(entry.second, inputs, {},
+                    [&](ByteView bytes) { size += static_cast<double>(bytes.size()); });
       return fmt::format("partial: {:.1f} bytes per cell", size / kCellCount);
     });
   }
@@ -132,7 +154,8 @@ void MeasureMemory(uint64_t cell_count) {
     FoldArray array = ViewGrid(*grid);
     array.elements = {4 * cell_count, [grid](uint64_t offset, uint64_t size) {
                         Bytes bytes(size);
-                        for (uint64_t index = 0; index < size; index += 4) std::memcpy(&bytes[index], &(*grid)[(offset + index) / 4 % kCellCount], 4);
+                        for (uint64_t index = 0; index < size; index += 4)
+                          std::memcpy(&bytes[index], &(*grid)[(offset + index) / 4 % kCellCount], 4);
                         return SharedBytes(std::move(bytes));
                       }};
     inputs.members.push_back({{array}, 1, true});
@@ -141,7 +164,8 @@ void MeasureMemory(uint64_t cell_count) {
   FoldToPartial({.thresholds = {0.1, 0.5, 1, 2}}, inputs, {}, [&](ByteView bytes) { size += bytes.size(); });
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  fmt::print("{} cells: a partial of {} MB, in {} MB of memory\n", cell_count, size / 1'000'000, usage.ru_maxrss / 1000);
+  fmt::print("{} cells: a partial of {} MB, in {} MB of memory\n", cell_count, size / 1'000'000,
+             usage.ru_maxrss / 1000);
 }
 
 }  // namespace

@@ -119,9 +119,11 @@ RunResults::RunResults(const RunResults& other)
   DefineLayouts({}, nullptr);
 }
 
-void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs, SharedBytes placeholder) {
+void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs,
+                               SharedBytes placeholder) {
   const JobRecord& job = *state().job;
-  stored_fields_ = std::make_shared<StoredFieldSelection>(state(), std::move(stored_names), std::move(blobs), std::move(placeholder));
+  stored_fields_ = std::make_shared<StoredFieldSelection>(state(), std::move(stored_names), std::move(blobs),
+                                                          std::move(placeholder));
   if (!stored_fields_->storing_types().empty())
     reader_->SetTransform(std::bind_front(&StoredFieldSelection::RestoreResult, stored_fields_));
   layouts_.clear();

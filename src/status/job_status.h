@@ -144,8 +144,9 @@ struct RunningUnitStatus {
 struct SummaryStatus {
   std::string name;
   uint64_t committed_count = 0, counted_count = 0, at_master_count = 0;  // Members.
-  uint64_t transferred_bytes = 0;  // Of the partials at the master.
-  METACOMM_JSON_FIELDS(SummaryStatus, name, committed_count, counted_count, at_master_count, transferred_bytes)
+  uint64_t transferred_bytes = 0;                                        // Of the partials at the master.
+  METACOMM_JSON_FIELDS(SummaryStatus, name, committed_count, counted_count, at_master_count,
+                       transferred_bytes)
 };
 
 struct StageStatus {

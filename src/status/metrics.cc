@@ -78,11 +78,13 @@ void AddStageMetrics(const std::vector<StageStatus>& stages, MetricWriter& write
   writer.BeginMetric("stage_eta_seconds", "Predicted time until the stage ends.");
   for (const StageStatus& stage : stages)
     writer.AddSample(stage.eta_seconds, FormatLabel("stage", stage.name));
-  writer.BeginMetric("summary_members", "Results that a summary must count, has counted, and has at the master.");
+  writer.BeginMetric("summary_members",
+                     "Results that a summary must count, has counted, and has at the master.");
   for (const StageStatus& stage : stages) {
     for (const SummaryStatus& summary : stage.summaries) {
       for (const std::string state : {"committed", "counted", "at_master"})
-        writer.AddSample(Json(summary)[state + "_count"], FormatLabel("summary", summary.name) + "," + FormatLabel("state", state));
+        writer.AddSample(Json(summary)[state + "_count"],
+                         FormatLabel("summary", summary.name) + "," + FormatLabel("state", state));
     }
   }
 }

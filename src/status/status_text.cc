@@ -93,8 +93,9 @@ std::string FormatStageTable(const JobStatus& status) {
     if (!stage.waits_for.empty() && !has_ended)
       notes += fmt::format("stage {} waits for {}\n", stage.name, stage.waits_for);
     for (const SummaryStatus& summary : stage.summaries) {
-      notes += fmt::format("summary {} counts {} of {} results; {} are at the master, in {}\n", summary.name, summary.counted_count,
-                           summary.committed_count, summary.at_master_count, FormatSize(static_cast<double>(summary.transferred_bytes)));
+      notes += fmt::format("summary {} counts {} of {} results; {} are at the master, in {}\n", summary.name,
+                           summary.counted_count, summary.committed_count, summary.at_master_count,
+                           FormatSize(static_cast<double>(summary.transferred_bytes)));
     }
   }
   return text + notes;

@@ -129,7 +129,8 @@ Json PlotLayer(std::span<const double> layer, uint64_t column_count, const PlotR
   Axis rows = ChooseAxis(request.rows, layer.size() / column_count, kMaxMapWidth);
   Axis columns = ChooseAxis(request.columns, column_count, kMaxMapWidth);
   rows.stride = columns.stride = std::max(rows.stride, columns.stride);
-  return {{"rows", rows.Format()}, {"columns", columns.Format()},
+  return {{"rows", rows.Format()},
+          {"columns", columns.Format()},
           {"exceedance", ReduceMatrix(layer, column_count, rows, columns, Extreme::kMaximum)}};
 }
 
@@ -203,11 +204,13 @@ std::vector<std::string> ListPlottableFields(const RunResults& results) {
   return names;
 }
 
-// Returns "summary NAME" for the summaries of stored fields, and "STAGE.FIELD" for the numbers that the master has.
+// Returns "summary NAME" for the summaries of stored fields, and "STAGE.FIELD" for the numbers that the
+// master has.
 std::vector<std::string> ListPlottableFields(const StudyDefinition& study) {
   std::vector<std::string> names;
   for (const StudySummary& summary : study.summaries) {
-    if (study.GetField(summary.field).store != StageField::Store::kMaster) names.push_back(std::string(kSummaryPrefix) + summary.name);
+    if (study.GetField(summary.field).store != StageField::Store::kMaster)
+      names.push_back(std::string(kSummaryPrefix) + summary.name);
   }
   for (const StageDefinition& stage : study.stages) {
     for (const StageField& field : stage.fields) {
@@ -224,12 +227,18 @@ Json PlotSummary(StudySnapshot& snapshot, std::string_view summary_name, const P
   const auto summary = std::ranges::find(summaries, summary_name, &StudySummary::name);
   if (summary == summaries.end()) throw Error(ErrorCode::kInvalidArgument, "the study has no such summary");
   const StudySummaryReader reader(snapshot, summary - summaries.begin());
-  if (reader.units().saved.empty()) throw Error(ErrorCode::kInvalidArgument, "no part of the summary has reached the master yet");
+  if (reader.units().saved.empty())
+    throw Error(ErrorCode::kInvalidArgument, "no part of the summary has reached the master yet");
   RunResults results(snapshot.output_directory(), snapshot.MakeStageView(summary->field.stage_index));
-  FieldSummary field = std::move(reader.ComputeSummary(results, {.temporary_directory = snapshot.output_directory(), .thread_count = kPlotThreadCount}).fields.at(0));
+  FieldSummary field =
+      std::move(reader
+                    .ComputeSummary(results, {.temporary_directory = snapshot.output_directory(),
+                                              .thread_count = kPlotThreadCount})
+                    .fields.at(0));
   if (field.CountElements() == 0) return nullptr;
   while (field.shape.size() < 2) field.shape.insert(field.shape.begin(), 1);
-  const uint64_t layer_size = field.shape.end()[-2] * field.shape.back(), map_layer_count = field.CountElements() / layer_size;
+  const uint64_t layer_size = field.shape.end()[-2] * field.shape.back(),
+                 map_layer_count = field.CountElements() / layer_size;
   uint64_t layer_count = 0;
   Json plot;
   for (const SummaryVariable& variable : field.maps.variables()) {
@@ -237,7 +246,8 @@ Json PlotSummary(StudySnapshot& snapshot, std::string_view summary_name, const P
     if (count > 0 && request.layer_index >= layer_count) {
       const uint64_t index = std::min(request.layer_index - layer_count, count - 1);
       std::string label = variable.name;
-      if (!variable.axis_name.empty()) label += fmt::format(", {} {}", variable.axis_name, variable.axis_values[index / map_layer_count]);
+      if (!variable.axis_name.empty())
+        label += fmt::format(", {} {}", variable.axis_name, variable.axis_values[index / map_layer_count]);
       if (map_layer_count > 1) label += fmt::format(", grid {}", index % map_layer_count);
       plot = PlotLayer(variable.values.subspan(index * layer_size, layer_size), field.shape.back(), request);
       plot.update({{"label", label}, {"units", variable.GetUnits(field.units)}});
@@ -246,7 +256,8 @@ Json PlotSummary(StudySnapshot& snapshot, std::string_view summary_name, const P
   }
   plot.update({{"field", std::string(kSummaryPrefix) + summary->name},
                {"layer_count", layer_count},
-               {"dimensions", results.job_layout().variables()[field.variable_index].GetAttribute(kDimensionsAttribute)},
+               {"dimensions",
+                results.job_layout().variables()[field.variable_index].GetAttribute(kDimensionsAttribute)},
                {"member_count", field.member_count},
                {"saved_count", reader.committed_count()},
                {"is_final", reader.IsFinal()}});
@@ -266,7 +277,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
       if (names.empty()) return {{"fields", names}};
       if (name.empty()) name = names.front();
       if (name.starts_with(kSummaryPrefix))
-        return {{"fields", names}, {"plot", PlotSummary(*snapshot, name.substr(kSummaryPrefix.size()), request)}};
+        return {{"fields", names},
+                {"plot", PlotSummary(*snapshot, name.substr(kSummaryPrefix.size()), request)}};
       stage = snapshot->MakeStageView(snapshot->GetStageIndex(name.substr(0, name.find('.'))));
       stage_prefix = stage->name + '.';
     }
@@ -274,7 +286,8 @@ Json BuildEnsemblePlot(const Path& output_directory, const PlotRequest& request)
   } catch (const Error& error) {
     // An MPI job has no log, and a starting ensemble has none yet.
     if (error.code() != ErrorCode::kInvalidArgument) throw;
-    if (name.starts_with(kSummaryPrefix)) return {{"fields", names}, {"field", name}, {"refusal", error.what()}};
+    if (name.starts_with(kSummaryPrefix))
+      return {{"fields", names}, {"field", name}, {"refusal", error.what()}};
     return {{"fields", Json::array()}};
   }
   RunResults& results = *opened;

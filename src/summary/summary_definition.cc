@@ -19,6 +19,12 @@ void RequireValidSummary(bool condition, const std::string& message) {
 
 }  // namespace
 
+SummaryDefinition SummaryDefinition::Read(ByteReader& reader) {
+  SummaryDefinition definition{.statistics = {}};
+  std::apply([&](auto&... field) { (ReadValue(reader, {}, field), ...); }, definition.GetFields());
+  return definition;
+}
+
 std::set<Statistic> ParseStatistics(const std::vector<std::string>& names) {
   std::set<Statistic> statistics;
   for (const std::string& name : names) {

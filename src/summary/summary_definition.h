@@ -37,6 +37,9 @@ struct SummaryDefinition {
   METACOMM_FIELDS(statistics, thresholds, ranks, probabilities, return_periods, resolution, missing_as,
                   weight_column, group_column)
 
+  // ReadValue alone would add to the default statistics.
+  static SummaryDefinition Read(ByteReader& reader);
+
   bool HasStatistic(Statistic statistic) const { return statistics.contains(statistic); }
   bool IsWeighted() const { return !weight_column.empty(); }
   bool HasOrderStatistics() const { return !probabilities.empty() || !return_periods.empty(); }

@@ -83,7 +83,8 @@ SummaryMembers::SummaryMembers(const SummaryDefinition& definition, const Member
 
 void SummaryMembers::CheckTotalWeight(const SummaryDefinition& definition) const {
   if (weights_.empty() || std::ranges::max(weights_) > 0) return;
-  throw Error(ErrorCode::kInvalidArgument, fmt::format("--weight {}: all selected members have the weight 0", definition.weight_column));
+  throw Error(ErrorCode::kInvalidArgument,
+              fmt::format("--weight {}: all selected members have the weight 0", definition.weight_column));
 }
 
 std::span<const uint64_t> SummaryMembers::GetUnits(uint64_t member_index) const {

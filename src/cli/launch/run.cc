@@ -96,7 +96,8 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
   };
 }
 
-// The master has written them, unless it ran on another host or has stopped early. Returns the run's exit status.
+// The master has written them, unless it ran on another host or has stopped early. Returns the run's exit
+// status.
 int UpdateSummaryFiles(const Path& output_directory, int exit_status) {
   if (exit_status > 1) return exit_status;
   try {
@@ -122,7 +123,8 @@ CommandAction DefineRun(CLI::App& command) {
     if (*appended_row_count > 0)
       AppendRows(options, kFirstCallFile, *appended_row_count, [](const LaunchPlan&) {});
     if (options.join_live_run) options.join_live_run(options);
-    const int exit_status = HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
+    const int exit_status =
+        HasEmulatedHosts(options.config) ? RunJobOnEmulatedOrigin(options) : RunJob(options);
     return UpdateSummaryFiles(options.output_directory, exit_status);
   };
 }

@@ -1,5 +1,8 @@
 #include "cli/command.h"
+#include "launcher/stores/store_session.h"
+#ifndef METACOMM_GATEWAY_ONLY
 #include "study/summaries/site_folds.h"
+#endif
 
 namespace metacomm {
 namespace {
@@ -9,7 +12,12 @@ CommandAction DefineServeStore(CLI::App& command) {
   command.group("");
   command.add_option("store_directory", *path)->required();
   return [path] {
+#ifdef METACOMM_GATEWAY_ONLY
+    // This build has no folds. After an empty reply, the reader fetches the members.
+    ServeStore(*path, [](const auto&...) { return Bytes(); });
+#else
     ServeStore(*path, AnswerFoldRequest);
+#endif
     return 0;
   };
 }

@@ -24,7 +24,8 @@ struct SummarizeOptions {
 };
 
 // Afterwards, `results` has all the fields.
-std::vector<FieldSummary> SummarizeFields(RunResults& results, const SummaryUnits& units, const SummarizeOptions& options) {
+std::vector<FieldSummary> SummarizeFields(RunResults& results, const SummaryUnits& units,
+                                          const SummarizeOptions& options) {
   const std::vector<std::string>& names = options.field_names;
   const auto include_fields = [&](const std::vector<std::string>& included_names) {
     results.IncludeStoredFields(included_names);
@@ -32,7 +33,9 @@ std::vector<FieldSummary> SummarizeFields(RunResults& results, const SummaryUnit
     results.RestoreShapes();
   };
   const std::map<std::string, StorePolicy> stored_fields = results.ListStoredFields();
-  const auto is_folded_at_sites = [&](const std::string& name) { return stored_fields.contains(name) && !options.summary.is_by_position; };
+  const auto is_folded_at_sites = [&](const std::string& name) {
+    return stored_fields.contains(name) && !options.summary.is_by_position;
+  };
   std::vector<std::string> read_names = names;
   const bool has_folded_fields = std::erase_if(read_names, is_folded_at_sites) > 0;
   if (has_folded_fields) CheckSummaryDefinition(options.summary.definition, true);
@@ -43,18 +46,21 @@ std::vector<FieldSummary> SummarizeFields(RunResults& results, const SummaryUnit
   std::vector<FieldSummary> fields(names.size());
   for (size_t index = 0; index < names.size(); ++index) {
     if (!is_folded_at_sites(names[index]))
-      fields[index] = SummarizeField(results, units, FindNumericVariable(results, names[index]), options.summary);
+      fields[index] =
+          SummarizeField(results, units, FindNumericVariable(results, names[index]), options.summary);
   }
   if (!has_folded_fields) return fields;
   for (size_t index = 0; index < names.size(); ++index) {
-    if (is_folded_at_sites(names[index])) fields[index] = FoldStoredField(results, units, names[index], options.summary);
+    if (is_folded_at_sites(names[index]))
+      fields[index] = FoldStoredField(results, units, names[index], options.summary);
   }
   include_fields(names);
   for (size_t index = 0; index < names.size(); ++index) {
     FieldSummary& field = fields[index];
     field.variable_index = FindNumericVariable(results, names[index]);
     if (!is_folded_at_sites(names[index])) continue;
-    const FieldSummary grid = DescribeField(results, RangeSet::Of(field.longest_unit_id), field.variable_index, false);
+    const FieldSummary grid =
+        DescribeField(results, RangeSet::Of(field.longest_unit_id), field.variable_index, false);
     std::tie(field.shape, field.units) = std::tie(grid.shape, grid.units);
     METACOMM_CHECK(field.CountElements() == field.maps.element_count());
   }
@@ -87,7 +93,8 @@ int RunSummarize(SummarizeOptions options) {
   }
   const Completeness completeness = AssessSelection(results, options.filter);
   WriteFileAtomically(options.file.path, [&](const std::string& path) {
-    const SummarySet summaries{summary_units, options.summary, SummarizeFields(results, summary_units, options)};
+    const SummarySet summaries{summary_units, options.summary,
+                               SummarizeFields(results, summary_units, options)};
     if (format == OutputFormat::kGeotiff) return WriteGeotiffSummaries(results, summaries, path);
     WriteNetcdfSummaries(results, summaries, options.file.netcdf, path);
   });

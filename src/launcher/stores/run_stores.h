@@ -37,7 +37,8 @@ class RunStores {
 
 // Calls `use_session` for the site's locations in turn, until it returns true. Returns the error of the first
 // location that has failed, or an empty string.
-std::string VisitLocations(RunStores& stores, SiteIndex site, const std::function<bool(StoreSession&)>& use_session);
+std::string VisitLocations(RunStores& stores, SiteIndex site,
+                           const std::function<bool(StoreSession&)>& use_session);
 
 // The work of `metacomm fetch-blobs`.
 std::vector<FetchFailure> AnswerFetchRequest(RunStores& stores, const FetchRequest& request);

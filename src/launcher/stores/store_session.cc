@@ -47,17 +47,20 @@ Bytes FormatSizedRecord(const T& value) {
 }
 
 // Empty answers keep the session alive. The process ends if the reader is gone.
-Bytes RunRequestHandler(const StoreRequestHandler& handle_request, const BlobDirectory& directory, const SharedBytes& request) {
+Bytes RunRequestHandler(const StoreRequestHandler& handle_request, const BlobDirectory& directory,
+                        const SharedBytes& request) {
   std::mutex mutex;
   const auto send_part = [&](ByteView part) {
     const std::lock_guard lock(mutex);
-    if (!WriteAll(STDOUT_FILENO, AsText(FormatSizedRecord(StoreAnswer{.output_part = {nullptr, part}})))) _exit(1);
+    if (!WriteAll(STDOUT_FILENO, AsText(FormatSizedRecord(StoreAnswer{.output_part = {nullptr, part}}))))
+      _exit(1);
   };
   const auto write_output = [&](ByteView bytes) {
     for (size_t offset = 0; offset < bytes.size(); offset += kBlobChunkSize)
       send_part(bytes.subspan(offset, std::min<size_t>(kBlobChunkSize, bytes.size() - offset)));
   };
-  std::future<Bytes> reply = std::async(std::launch::async, [&] { return handle_request(directory, request, write_output); });
+  std::future<Bytes> reply =
+      std::async(std::launch::async, [&] { return handle_request(directory, request, write_output); });
   while (reply.wait_for(10s) != std::future_status::ready) send_part({});
   return reply.get();
 }
@@ -153,7 +156,8 @@ void ServeStore(const std::string& path, const StoreRequestHandler& handle_reque
     }
     StoreAnswer answer;
     if (query->kind == StoreQuery::kRunRequest) {
-      answer = {.is_found = true, .output_part = RunRequestHandler(handle_request, directory, std::exchange(request, {}))};
+      answer = {.is_found = true,
+                .output_part = RunRequestHandler(handle_request, directory, std::exchange(request, {}))};
     } else if (query->kind == StoreQuery::kVerifyBlob) {
       answer.is_found = VerifyBlob(directory, query->id);
     } else if (query->kind == StoreQuery::kRemoveStore) {

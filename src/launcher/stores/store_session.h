@@ -24,7 +24,8 @@ struct StoreAnswer {
   uint64_t size = 0;  // With kRemoveStore, of the blobs that were removed.
   uint64_t checksum = 0;
   SharedBytes contents;  // Compressed in transit.
-  // kRunRequest has answers with parts of its output, which may be empty, and then one with `is_found` and its reply.
+  // kRunRequest has answers with parts of its output, which may be empty, and then one with `is_found` and
+  // its reply.
   SharedBytes output_part;
   METACOMM_FIELDS(is_found, size, checksum, contents, output_part)
 };
@@ -47,7 +48,8 @@ class StoreSession {
 
   void SendQuery(const StoreQuery& query);
   StoreAnswer ReceiveAnswer();
-  // Runs the StoreRequestHandler, however long that takes. Passes its output to `consume`, and returns its reply.
+  // Runs the StoreRequestHandler, however long that takes. Passes its output to `consume`, and returns its
+  // reply.
   SharedBytes RunRequest(ByteView request, const std::function<void(ByteView)>& consume);
   // Whether ssh has failed in a way that, if repeated, may lock the account.
   bool is_rejected() const { return is_rejected_; }
@@ -65,7 +67,8 @@ class StoreSession {
 };
 
 // Computes something from the store's blobs. It passes its output to `write`, and returns a short reply.
-using StoreRequestHandler = std::function<Bytes(const BlobDirectory& directory, const SharedBytes& request, const std::function<void(ByteView)>& write)>;
+using StoreRequestHandler = std::function<Bytes(const BlobDirectory& directory, const SharedBytes& request,
+                                                const std::function<void(ByteView)>& write)>;
 
 // The other end, on standard input and output.
 void ServeStore(const std::string& path, const StoreRequestHandler& handle_request);

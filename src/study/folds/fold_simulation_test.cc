@@ -1,5 +1,5 @@
-// Runs the production planner and folds on seeded members, stores and a log, under faults. Whenever the planner
-// calls the summary complete, its partials must give the bytes of one fold of the current members.
+// Runs the production planner and folds on seeded members, stores and a log, under faults. Whenever the
+// planner calls the summary complete, its partials must give the bytes of one fold of the current members.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -9,7 +9,6 @@
 #include "datatype/field_attributes.h"
 #include "study/folds/fold_runner.h"
 #include "study/folds/study_folds.h"
-
 
 namespace metacomm {
 namespace {
@@ -29,11 +28,12 @@ class SimulatedStores : public BlobReader {
 
   UpstreamResult StoreResult(uint64_t unit_id, SiteIndex site, const TypePtr& type, Bytes packed) {
     if (!HasStoredFields(*type)) return {type, std::move(packed)};
-    const TypePtr logged_type = StoreFields(*type, packed, [&](BlobId id, const std::string&, const SharedBytes& contents) {
-      id.unit_id = unit_id;
-      blobs[{id, site}] = contents;
-      return BlobReference{id, site};
-    });
+    const TypePtr logged_type =
+        StoreFields(*type, packed, [&](BlobId id, const std::string&, const SharedBytes& contents) {
+          id.unit_id = unit_id;
+          blobs[{id, site}] = contents;
+          return BlobReference{id, site};
+        });
     return {logged_type, std::move(packed)};
   }
 
@@ -61,8 +61,12 @@ class FoldSimulation {
     StudySummary& summary = study_.summaries.emplace_back();
     summary.name = "hazard";
     summary.weight_column = 1;
-    summary.definition = {.thresholds = {0.5}, .ranks = {2}, .return_periods = {2}, .resolution = 0.1,
-                          .missing_as = {MissingAs::Kind::kReplace, 0}, .weight_column = "rate"};
+    summary.definition = {.thresholds = {0.5},
+                          .ranks = {2},
+                          .return_periods = {2},
+                          .resolution = 0.1,
+                          .missing_as = {MissingAs::Kind::kReplace, 0},
+                          .weight_column = "rate"};
     if (scenario.group_count > 0) summary.maximum_by_column = 0;
     while (members_.size() < scenario.member_count) AppendMember();
     RestartMaster();
@@ -83,7 +87,8 @@ class FoldSimulation {
     CheckSummary();
     Advance();
     for (const auto& [reference, contents] : stores_.blobs)
-      EXPECT_FALSE(folds_.contains(reference.id.unit_id) && folds_.at(reference.id.unit_id).outcome) << "a partial is not deleted";
+      EXPECT_FALSE(folds_.contains(reference.id.unit_id) && folds_.at(reference.id.unit_id).outcome)
+          << "a partial is not deleted";
     RestartMaster();
     EXPECT_TRUE(planner_->IsComplete(0));
     const FoldActions actions = planner_->PlanFolds(now_, next_unit_id_);
@@ -104,20 +109,28 @@ class FoldSimulation {
 
   uint64_t Draw(uint64_t count) { return random_() % count; }
 
-  void AppendMember() { members_.push_back({.group = scenario_.group_count > 0 ? Draw(scenario_.group_count) : members_.size()}); }
-  double GetWeight(uint64_t group) const { return 0.01 * static_cast<double>(1 + (group + weight_shift_) % 7); }
+  void AppendMember() {
+    members_.push_back({.group = scenario_.group_count > 0 ? Draw(scenario_.group_count) : members_.size()});
+  }
+  double GetWeight(uint64_t group) const {
+    return 0.01 * static_cast<double>(1 + (group + weight_shift_) % 7);
+  }
 
   // A series of variable length, with a coordinate.
-  UpstreamResult StoreMember(uint64_t member_index, uint64_t unit_id, SiteIndex site, SimulatedStores& stores) const {
+  UpstreamResult StoreMember(uint64_t member_index, uint64_t unit_id, SiteIndex site,
+                             SimulatedStores& stores) const {
     std::mt19937_64 random(member_index << 20 | members_[member_index].version);
     const uint64_t length = random() % 6;
     ByteWriter writer;
     writer.WriteFixed(static_cast<uint32_t>(length));
     for (uint64_t index = 0; index < length; ++index)
-      writer.WriteFixed(std::bit_cast<uint32_t>(random() % 4 == 0 ? NAN : static_cast<float>(random() % 3000) / 1000 - 1));
+      writer.WriteFixed(
+          std::bit_cast<uint32_t>(random() % 4 == 0 ? NAN : static_cast<float>(random() % 3000) / 1000 - 1));
     writer.WriteFixed(static_cast<uint32_t>(length));
-    for (uint32_t index = 0; index < length; ++index) writer.WriteFixed(std::bit_cast<uint32_t>(static_cast<float>(index)));
-    const TypePtr array = Type::MakeVariableArray(Type::MakeScalar(CType::kFloat, {Encoding::kBinary32, 4, ByteOrder::kBig}));
+    for (uint32_t index = 0; index < length; ++index)
+      writer.WriteFixed(std::bit_cast<uint32_t>(static_cast<float>(index)));
+    const TypePtr array =
+        Type::MakeVariableArray(Type::MakeScalar(CType::kFloat, {Encoding::kBinary32, 4, ByteOrder::kBig}));
     std::vector<Field> fields = {{"depth", array}, {"depth.time", array}};
     fields[1].attributes[kCoordinateOfAttribute] = "depth";
     SetStorePolicy(fields[0], StorePolicy::kTemporary);
@@ -135,13 +148,15 @@ class FoldSimulation {
     std::vector<LoggedFold> folds;
     for (const auto& [unit_id, fold] : folds_) folds.push_back(fold);
     planner_ = std::make_unique<FoldPlanner>(DescribeFoldedSummaries(study_), folds, scenario_.limits);
-    for (size_t index = 0; index < members_.size(); ++index) planner_->SetMember(0, index, members_[index].summary_member);
+    for (size_t index = 0; index < members_.size(); ++index)
+      planner_->SetMember(0, index, members_[index].summary_member);
     for (size_t index = 0; index < members_.size(); ++index) UpdateData(index);
   }
 
   void SetMember(uint64_t member_index, const SummaryMember& member) {
     SummaryMember& previous = members_[member_index].summary_member;
-    if (previous.state == SimulatedState::kCommitted && (member.state != SimulatedState::kCommitted || !member.has_data))
+    if (previous.state == SimulatedState::kCommitted &&
+        (member.state != SimulatedState::kCommitted || !member.has_data))
       stores_.ReleaseUnit(previous.unit_id);
     planner_->SetMember(0, member_index, previous = member);
   }
@@ -175,7 +190,8 @@ class FoldSimulation {
       const UpstreamResult& result = results_[unit_id] = StoreMember(index, unit_id, site, stores_);
       member.reference = ListStoredFields(*result.type, result.bytes).at(0).reference;
       ++execution_count_;
-      return SetMember(index, {SimulatedState::kCommitted, true, site, unit_id, member.reference.id.digest.low, 10'000});
+      return SetMember(
+          index, {SimulatedState::kCommitted, true, site, unit_id, member.reference.id.digest.low, 10'000});
     }
     if (early_at_master_count_ == 0) early_at_master_count_ = GetProgress().at_master_count;
   }
@@ -193,16 +209,19 @@ class FoldSimulation {
   // The result is delivered later. A fold may so run several times.
   void RunOpenFold() {
     if (open_units_.empty() || !has_planned_) return;
-    const uint64_t unit_id = *std::next(open_units_.begin(), static_cast<ptrdiff_t>(Draw(open_units_.size())));
+    const uint64_t unit_id =
+        *std::next(open_units_.begin(), static_cast<ptrdiff_t>(Draw(open_units_.size())));
     const FoldPlan& plan = folds_.at(unit_id).plan;
-    const Bytes input = BuildFoldInput(study_, plan, [&](uint64_t id) { return results_.at(id); },
-                                       [&](uint64_t id) { return folds_.at(id).plan; });
+    const Bytes input = BuildFoldInput(
+        study_, plan, [&](uint64_t id) { return results_.at(id); },
+        [&](uint64_t id) { return folds_.at(id).plan; });
     stores_.reading_site = has_faults_ && Draw(10) == 0 ? Draw(kSimulatedSiteCount) : plan.site;
     try {
       Bytes output;
       const ExecutionOutcome outcome = RunFold(input, stores_, output);
       ASSERT_EQ(outcome.kind, ExecutionOutcome::Kind::kSuccess) << outcome.message;
-      results_in_transit_.emplace_back(unit_id, stores_.StoreResult(unit_id, stores_.reading_site, outcome.result_type, std::move(output)));
+      results_in_transit_.emplace_back(unit_id, stores_.StoreResult(unit_id, stores_.reading_site,
+                                                                    outcome.result_type, std::move(output)));
     } catch (const BlobUnavailable& error) {
       ReportLoss(error.reference.id.unit_id);
     }
@@ -279,7 +298,8 @@ class FoldSimulation {
       case 4:
       case 5:  // Only a read notices it.
         if (!stores_.blobs.empty())
-          stores_.blobs.erase(std::next(stores_.blobs.begin(), static_cast<ptrdiff_t>(Draw(stores_.blobs.size()))));
+          stores_.blobs.erase(
+              std::next(stores_.blobs.begin(), static_cast<ptrdiff_t>(Draw(stores_.blobs.size()))));
         return;
       case 6:
         return RestartMaster();
@@ -351,7 +371,8 @@ TEST(FoldSimulationTest, EveryMemberCountsOnceUnderFaults) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     std::mt19937_64 random(seed);
     FoldScenario scenario{1 + random() % 60, std::array<uint64_t, 4>{0, 0, 3, 15}[seed % 4], true};
-    scenario.limits = {10'000 * (1 + random() % 8), 2 + random() % 8, 5s, 1 + random() % 8, uint64_t{200} << random() % 5};
+    scenario.limits = {10'000 * (1 + random() % 8), 2 + random() % 8, 5s, 1 + random() % 8,
+                       uint64_t{200} << random() % 5};
     FoldSimulation(seed, scenario).Run();
   }
 }

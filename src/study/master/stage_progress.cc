@@ -128,7 +128,8 @@ std::vector<StageProgress> ProgressMeter::Measure(const StudyPlanner& planner,
     const StudySummary& summary = graph.study().summaries[index];
     const SummaryProgress counts = planner.summaries().planner().GetProgress(*folded_index);
     progress[summary.field.stage_index].status.summaries.push_back(
-        {summary.name, counts.committed_count, counts.counted_count, counts.at_master_count, counts.transferred_size});
+        {summary.name, counts.committed_count, counts.counted_count, counts.at_master_count,
+         counts.transferred_size});
   }
   return progress;
 }

@@ -200,7 +200,8 @@ void StudySource::FinishStep(PlannerStepOutput output) {
   const bool is_current = output.plan.empty() && state.discard_position < step_position_ &&
                           state.steering.pending_retries.empty() && lost_blobs_.empty();
   const TimePoint now = master_.loop.GetTime();
-  stop_time_ = is_current && !output.stop_reason.empty() ? std::optional(stop_time_.value_or(now)) : std::nullopt;
+  stop_time_ =
+      is_current && !output.stop_reason.empty() ? std::optional(stop_time_.value_or(now)) : std::nullopt;
   if (stop_time_ && now >= *stop_time_ + kStopDelay)
     throw RunStopped(JobState::kFailed, ErrorCode::kSystem, output.stop_reason);
   is_closed_ =

@@ -35,7 +35,8 @@ class DirectoryBlobReader : public BlobReader {
   void ReadRange(const BlobReference& reference, uint64_t offset, uint64_t size,
                  const std::function<void(ByteView)>& consume) override {
     VisitChunkRange(reference.id, offset, size, consume, [&](uint64_t index, uint64_t) {
-      if (const std::optional<BlobChunk> chunk = directory_.ReadChunk(reference.id, index)) return chunk->contents;
+      if (const std::optional<BlobChunk> chunk = directory_.ReadChunk(reference.id, index))
+        return chunk->contents;
       throw BlobUnavailable(ErrorCode::kNotFound, reference, "a blob is damaged in " + directory_.path());
     });
   }
@@ -45,20 +46,23 @@ class DirectoryBlobReader : public BlobReader {
 };
 
 bool HasOriginals(const BlobDirectory& directory, const StoredMember& member) {
-  return std::ranges::all_of(member.arrays, [&](const StoredArray& array) { return directory.HasOriginal(array.reference.id); });
+  return std::ranges::all_of(
+      member.arrays, [&](const StoredArray& array) { return directory.HasOriginal(array.reference.id); });
 }
 
 std::string DescribeUnavailableField(std::span<const StoredMember> members, const BlobUnavailable& error) {
   for (const StoredMember& member : members) {
     const auto array = std::ranges::find(member.arrays, error.reference, &StoredArray::reference);
     if (array == member.arrays.end()) continue;
-    return fmt::format("cannot read the field of unit {}: {}. `metacomm retry --lost-fields` computes such members again", array->unit_id, error.what());
+    return fmt::format(
+        "cannot read the field of unit {}: {}. `metacomm retry --lost-fields` computes such members again",
+        array->unit_id, error.what());
   }
   return error.what();
 }
 
-std::vector<StoredMember> ListStoredMembers(RunResults& results, const RangeSet& saved_units, const SummaryMembers& members,
-                                            const std::string& field_name) {
+std::vector<StoredMember> ListStoredMembers(RunResults& results, const RangeSet& saved_units,
+                                            const SummaryMembers& members, const std::string& field_name) {
   std::map<uint64_t, BlobReference> references;
   results.VisitStoredFields(saved_units, [&](uint64_t unit_id, const StoredField& field) {
     if (field.name == field_name) references[unit_id] = field.reference;
@@ -69,7 +73,9 @@ std::vector<StoredMember> ListStoredMembers(RunResults& results, const RangeSet&
     for (const uint64_t unit_id : members.GetUnits(index)) {
       if (!references.contains(unit_id)) {
         throw Error(ErrorCode::kInvalidArgument,
-                    fmt::format("cannot summarize {}: unit {} has it at the master, but other units at their sites. Select members that agree", field_name, unit_id));
+                    fmt::format("cannot summarize {}: unit {} has it at the master, but other units at their "
+                                "sites. Select members that agree",
+                                field_name, unit_id));
       }
       member.arrays.push_back({unit_id, references.at(unit_id)});
     }
@@ -83,13 +89,15 @@ struct SiteFolds {
 };
 
 // A member that no host has folded remains. Fetching it then finds a copy, or gives the cause.
-SiteFolds FoldAtSite(RunStores& stores, SiteIndex site, SiteFoldRequest request, const std::string& temporary_directory) {
+SiteFolds FoldAtSite(RunStores& stores, SiteIndex site, SiteFoldRequest request,
+                     const std::string& temporary_directory) {
   SiteFolds folds;
   std::optional<Error> fold_error;
   const std::string connection_error = VisitLocations(stores, site, [&](StoreSession& session) {
     SiteFoldReply reply;
     const ByteSource partial = CollectBytes(temporary_directory, [&](const auto& write) {
-      reply = Deserialize<SiteFoldReply>(session.RunRequest(Serialize(request), write));
+      const SharedBytes bytes = session.RunRequest(Serialize(request), write);
+      if (!bytes.empty()) reply = Deserialize<SiteFoldReply>(bytes);
     });
     if (reply.error_code) fold_error.emplace(*reply.error_code, reply.error_message);
     if (fold_error || reply.folded_indices.empty()) return fold_error.has_value();
@@ -102,8 +110,9 @@ SiteFolds FoldAtSite(RunStores& stores, SiteIndex site, SiteFoldRequest request,
   });
   if (fold_error) throw Error(*fold_error);
   if (!connection_error.empty()) {
-    throw Error(ErrorCode::kSystem, fmt::format("site {} is out of reach ({}). Repeat the command when it is back",
-                                                stores.job().sites[site].name, connection_error));
+    throw Error(ErrorCode::kSystem,
+                fmt::format("site {} is out of reach ({}). Repeat the command when it is back",
+                            stores.job().sites[site].name, connection_error));
   }
   folds.remaining_members = std::move(request.members);
   return folds;
@@ -115,7 +124,8 @@ Bytes AnswerFoldRequest(const BlobDirectory& directory, const SharedBytes& seria
                         const std::function<void(ByteView)>& write) {
   const auto request = Deserialize<SiteFoldRequest>(serialized_request);
   DirectoryBlobReader reader(directory);
-  FieldFolder folder(request.definition, {std::min<unsigned>(GetProcessorCount(), kMaxSiteFoldThreadCount)}, directory.path());
+  FieldFolder folder(request.definition, {std::min<unsigned>(GetProcessorCount(), kMaxSiteFoldThreadCount)},
+                     directory.path());
   SiteFoldReply reply;
   try {
     for (size_t index = 0; index < request.members.size(); ++index) {
@@ -143,15 +153,20 @@ FieldSummary FoldStoredField(RunResults& results, const SummaryUnits& units, con
   std::map<SiteIndex, SiteFoldRequest> requests;
   for (StoredMember& member : ListStoredMembers(results, units.saved, members, field_name)) {
     const SiteIndex site = member.arrays[0].reference.site;
-    const bool is_local = std::ranges::any_of(member.arrays, [&](const StoredArray& array) { return array.reference.site != site; }) ||
-        std::ranges::any_of(stores.local_stores().sites.at(site), [&](const BlobDirectory& directory) { return HasOriginals(directory, member); });
-    (is_local ? local_members : requests.try_emplace(site, definition).first->second.members).push_back(std::move(member));
+    const bool is_local =
+        std::ranges::any_of(member.arrays,
+                            [&](const StoredArray& array) { return array.reference.site != site; }) ||
+        std::ranges::any_of(stores.local_stores().sites.at(site),
+                            [&](const BlobDirectory& directory) { return HasOriginals(directory, member); });
+    (is_local ? local_members : requests.try_emplace(site, definition).first->second.members)
+        .push_back(std::move(member));
   }
   const std::string& temporary_directory = options.resources.temporary_directory;
   std::vector<std::future<SiteFolds>> site_folds;
   site_folds.reserve(requests.size());
   for (auto& [site, request] : requests)
-    site_folds.push_back(std::async(std::launch::async, FoldAtSite, std::ref(stores), site, std::move(request), temporary_directory));
+    site_folds.push_back(std::async(std::launch::async, FoldAtSite, std::ref(stores), site,
+                                    std::move(request), temporary_directory));
   FieldFolder folder(definition, {options.resources.thread_count}, temporary_directory);
   for (std::future<SiteFolds>& future : site_folds) {
     SiteFolds folds = future.get();

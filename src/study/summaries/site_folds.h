@@ -1,5 +1,5 @@
-// Lets `metacomm summarize` fold a stored field on a host of each site that has some of it. It needs no running
-// job. Only partials cross the links, apart from groups of maximum_by that several stores share.
+// Lets `metacomm summarize` fold a stored field on a host of each site that has some of it. It needs no
+// running job. Only partials cross the links, apart from groups of maximum_by that several stores share.
 #pragma once
 
 #include "launcher/stores/store_session.h"
@@ -7,8 +7,8 @@
 
 namespace metacomm {
 
-// Returns the maps and longest_unit_id. Throws as SummarizeField does, and with the remedy if a member's field
-// is lost or out of reach.
+// Returns the maps and longest_unit_id. Throws as SummarizeField does, and with the remedy if a member's
+// field is lost or out of reach.
 FieldSummary FoldStoredField(RunResults& results, const SummaryUnits& units, const std::string& field_name,
                              const SummaryOptions& options);
 

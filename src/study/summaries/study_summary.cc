@@ -7,7 +7,8 @@
 namespace metacomm {
 namespace {
 
-// Lets `results` have the field, whose blobs may be deleted, for the one unit of the grid. Its values are zeros.
+// Lets `results` have the field, whose blobs may be deleted, for the one unit of the grid. Its values are
+// zeros.
 void IncludeGrid(RunResults& results, const std::string& field_name, const FieldGrid& grid) {
   const uint64_t type_id = results.logged_reader().ReadResult(grid.unit_id).type_id;
   const TypePtr type = RestoreType(ParseType(results.state().types.at(type_id)));
@@ -23,7 +24,8 @@ StudySummaryReader::StudySummaryReader(StudySnapshot& snapshot, size_t summary_i
   if (const auto entry = std::ranges::find(folded_summaries, summary_index); entry != folded_summaries.end())
     folded_index_ = entry - folded_summaries.begin();
   const StudyState& state = snapshot.state();
-  for (uint32_t index = 0; index < snapshot.study().stages[summary_.field.stage_index].unit_count(); ++index) {
+  for (uint32_t index = 0; index < snapshot.study().stages[summary_.field.stage_index].unit_count();
+       ++index) {
     const SummaryRole role = state.GetSummaryRole(summary_index, index);
     pending_count_ += role == SummaryRole::kPending ? 1 : 0;
     if (role == SummaryRole::kSkipped) units_.skipped.Insert(index);
@@ -47,7 +49,8 @@ uint64_t StudySummaryReader::ComputeChecksum() const {
   for (const RangeSet* units : {&units_.saved, &units_.skipped, &units_.omitted}) units->Write(writer);
   // A member that is computed again gets another unit.
   units_.saved.ForEach([&](uint64_t index) {
-    writer.WriteVarint(snapshot_.state().FindUnit({summary_.field.stage_index, static_cast<uint32_t>(index)}).value());
+    writer.WriteVarint(
+        snapshot_.state().FindUnit({summary_.field.stage_index, static_cast<uint32_t>(index)}).value());
   });
   const MemberTable& table = snapshot_.study().stages[summary_.field.stage_index].job.members;
   return metacomm::ComputeChecksum(writer.bytes(), table.ComputeRowChecksum(table.row_count()));
@@ -63,9 +66,11 @@ ByteSource StudySummaryReader::OpenPartial(const std::vector<uint64_t>& chunk_un
             while (bytes.size() < size) {
               const uint64_t position = offset + bytes.size();
               const size_t index = std::ranges::upper_bound(offsets, position) - offsets.begin() - 1;
-              if (latest_chunk->first != index) *latest_chunk = {index, reader.ReadResult(chunk_unit_ids[index]).bytes};
-              const ByteView part = latest_chunk->second.view().subspan(
-                  kArrayLengthSize + position - offsets[index], std::min(offset + size, offsets[index + 1]) - position);
+              if (latest_chunk->first != index)
+                *latest_chunk = {index, reader.ReadResult(chunk_unit_ids[index]).bytes};
+              const ByteView part =
+                  latest_chunk->second.view().subspan(kArrayLengthSize + position - offsets[index],
+                                                      std::min(offset + size, offsets[index + 1]) - position);
               bytes.insert(bytes.end(), part.begin(), part.end());
             }
             return SharedBytes(std::move(bytes));
@@ -74,15 +79,18 @@ ByteSource StudySummaryReader::OpenPartial(const std::vector<uint64_t>& chunk_un
 
 SummarySet StudySummaryReader::ComputeSummary(RunResults& results, const SummaryResources& resources) const {
   const std::string& field_name = snapshot_.study().GetField(summary_.field).name;
-  SummarySet summaries{units_, {.definition = summary_.definition, .resources = resources, .accepts_zero_weight = true}};
+  SummarySet summaries{
+      units_, {.definition = summary_.definition, .resources = resources, .accepts_zero_weight = true}};
   if (!folded_index_) {
     results.RestrictLayouts(units_.saved);
     results.RestoreShapes();
-    summaries.fields.push_back(SummarizeField(results, units_, FindNumericVariable(results, field_name), summaries.options));
+    summaries.fields.push_back(
+        SummarizeField(results, units_, FindNumericVariable(results, field_name), summaries.options));
     return summaries;
   }
   FieldFolder folder(summary_.definition, {resources.thread_count}, resources.temporary_directory);
-  for (const std::vector<uint64_t>& chunk_unit_ids : snapshot_.state().GetFoldPlanner().ListPartialsAtMaster(*folded_index_))
+  for (const std::vector<uint64_t>& chunk_unit_ids :
+       snapshot_.state().GetFoldPlanner().ListPartialsAtMaster(*folded_index_))
     folder.AddPartial(OpenPartial(chunk_unit_ids));
   folder.AddSkippedMembers(SummaryMembers(summary_.definition, results.GetMembers(), units_));
   SummaryMaps maps = folder.ComputeMaps();
@@ -90,7 +98,8 @@ SummarySet StudySummaryReader::ComputeSummary(RunResults& results, const Summary
   const RangeSet grid_units = RangeSet::Of(folder.grid().unit_id);
   results.RestrictLayouts(grid_units);
   results.RestoreShapes();
-  FieldSummary& field = summaries.fields.emplace_back(DescribeField(results, grid_units, FindNumericVariable(results, field_name), false));
+  FieldSummary& field = summaries.fields.emplace_back(
+      DescribeField(results, grid_units, FindNumericVariable(results, field_name), false));
   METACOMM_CHECK(field.CountElements() == maps.element_count());
   field.member_count = units_.saved.size();
   field.maps = std::move(maps);

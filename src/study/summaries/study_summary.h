@@ -2,6 +2,7 @@
 #pragma once
 
 #include "study/reader/stage_view.h"
+#include "summary/fold/fold.h"
 #include "summary/summary_export.h"
 
 namespace metacomm {

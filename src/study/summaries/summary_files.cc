@@ -13,8 +13,8 @@
 namespace metacomm {
 namespace {
 
-// Each line has the name of a file in summaries/, a space, and the checksum of what it was computed from. That
-// is empty while the file is replaced.
+// Each line has the name of a file in summaries/, a space, and the checksum of what it was computed from.
+// That is empty while the file is replaced.
 constexpr const char* kSummaryIndexFile = "/summaries.index";
 
 class SummaryDirectory {
@@ -35,7 +35,8 @@ class SummaryDirectory {
   void RemoveOutdatedFiles(const std::map<std::string, std::string>& checksums) {
     const auto remove_if_outdated = [&](const auto& entry) {
       const std::string path = path_ + '/' + entry.first;
-      if (checksums.contains(entry.first) && checksums.at(entry.first) == entry.second) return !std::filesystem::exists(path);
+      if (checksums.contains(entry.first) && checksums.at(entry.first) == entry.second)
+        return !std::filesystem::exists(path);
       GetPosixFileSystem().RemoveFile(path);
       return true;
     };
@@ -44,7 +45,8 @@ class SummaryDirectory {
 
   bool HasFile(const std::string& name) const { return checksums_.contains(name); }
 
-  void WriteFile(const std::string& name, const std::string& checksum, const std::function<void(const std::string&)>& write_file) {
+  void WriteFile(const std::string& name, const std::string& checksum,
+                 const std::function<void(const std::string&)>& write_file) {
     FileSystem& file_system = GetPosixFileSystem();
     file_system.CreateDirectories(path_);
     checksums_[name].clear();
@@ -74,7 +76,9 @@ class SummaryDirectory {
 void WriteStudySummaries(const std::string& output_directory) {
   if (!HasStoredStudy(output_directory)) return;
   // The replay of the log is not needed then.
-  if (const std::optional<StudyDefinition> study = LoadStudy(output_directory); !study || (study->summaries.empty() && !std::filesystem::exists(output_directory + kSummaryIndexFile))) return;
+  if (const std::optional<StudyDefinition> study = LoadStudy(output_directory);
+      !study || (study->summaries.empty() && !std::filesystem::exists(output_directory + kSummaryIndexFile)))
+    return;
   const std::unique_ptr<StudySnapshot> snapshot = StudySnapshot::Open(output_directory, "");
   if (!snapshot) return;
   const std::vector<StudySummary>& summaries = snapshot->study().summaries;

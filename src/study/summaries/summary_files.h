@@ -6,7 +6,8 @@ namespace metacomm {
 
 // Brings `output_directory`/summaries up to date with the log: it writes NAME.nc for each summary that counts
 // all its members, and removes the files that it has written for any other. Has no effect unless the run is a
-// study. If the members of a summary cannot be combined, it throws kInvalidArgument after the other summaries.
+// study. If the members of a summary cannot be combined, it throws kInvalidArgument after the other
+// summaries.
 void WriteStudySummaries(const std::string& output_directory);
 
 }  // namespace metacomm
