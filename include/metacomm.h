@@ -91,6 +91,14 @@ int mc_run_ensemble(const mc_ensemble* ensemble);
    master replays the outcomes, and the program must then add the same units, with the same inputs. */
 int mc_add_units(uint64_t count);
 
+/* In make_input: what the unit needs on each of its nodes, and its priority (docs/resources.md). An invalid
+   value also stops the run. */
+int mc_set_cores(int core_count);
+int mc_set_memory(int64_t byte_count);
+int mc_set_gpus(int gpu_count);
+int mc_set_nodes(int node_count);
+int mc_set_priority(int priority);
+
 /* In a callback: returns `size` zeroed bytes for the data of an mc_array, or NULL if memory is exhausted.
    They are freed once the callback's output has been packed. Thread-safe. */
 void* mc_allocate(size_t size);

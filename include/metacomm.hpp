@@ -52,6 +52,13 @@ const SharedInput& GetSharedInput() {
 // In handle_result or handle_error: adds `count` units with the next ids.
 inline void AddUnits(uint64_t count) { detail::Check(mc_add_units(count)); }
 
+// In make_input: as mc_set_cores and so on. They throw Error.
+inline void SetCores(int core_count) { detail::Check(mc_set_cores(core_count)); }
+inline void SetMemory(int64_t byte_count) { detail::Check(mc_set_memory(byte_count)); }
+inline void SetGpus(int gpu_count) { detail::Check(mc_set_gpus(gpu_count)); }
+inline void SetNodes(int node_count) { detail::Check(mc_set_nodes(node_count)); }
+inline void SetPriority(int priority) { detail::Check(mc_set_priority(priority)); }
+
 // In compute_result: as mc_save_checkpoint. Throws Error.
 template <typename State>
 void SaveCheckpoint(const State& state) {

@@ -5,7 +5,8 @@ import json
 
 # It appends a line at its start and at its end, and prints the first.
 RECORDING_MEMBER = """#!/bin/sh
-line="$METACOMM_UNIT_ID $METACOMM_HOST $METACOMM_CORES $OMP_NUM_THREADS ${METACOMM_MEMORY:-0} [$CUDA_VISIBLE_DEVICES]"
+line="$METACOMM_UNIT_ID $METACOMM_HOST $METACOMM_CORES $OMP_NUM_THREADS"
+line="$line ${METACOMM_MEMORY:-0} [$CUDA_VISIBLE_DEVICES]"
 echo "start $line" >> EVENTS
 if [ -e GATE ]; then flock --shared GATE true; fi
 sleep "$1"

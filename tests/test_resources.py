@@ -1,8 +1,10 @@
 """--cores, --memory, --gpus and --priority of table runs (docs/resources.md)."""
 
+import fcntl
 import sys
 
 import pytest
+from harness import wait_until
 from resource_support import (
     measure_peaks,
     read_events,
@@ -169,3 +171,68 @@ def test_resume_refuses_results_that_depend_on_the_thread_count(workspace):
         "1000",
         "1001",
     ]
+
+
+def test_prioritize_reorders_a_running_job_and_the_status_shows_why_members_wait(workspace):
+    write_rows(workspace, [{"year": 1990 + row} for row in range(12)])
+    write_recording_member(workspace)
+    configuration = write_host_configuration(workspace, {"count": 1, "cores": 2, "memory": "4GiB", "gpus": 1})
+    with workspace.write_file("gate", "").open() as gate:
+        fcntl.flock(gate, fcntl.LOCK_EX)
+        options = [*TABLE, "--gpus", "1", "--memory", "1GiB"]
+        job = workspace.start_job("./member.sh", "0.15", configuration=configuration, options=options)
+        status = job.wait_for_status(
+            lambda status: (
+                status["sites"]
+                and [units["unit_count"] for units in status["sites"][0]["waiting_classes"]] == [11]
+            )
+        )
+        used_amounts = {"used_core_count": 1, "used_memory_bytes": 1 << 30, "used_gpu_count": 1}
+        assert used_amounts.items() <= status["sites"][0]["resources"].items()
+        text = workspace.run_metacomm("status", "output").stdout
+        assert "site s0 uses 1 of 2 cores, 1.07 GB of 4.29 GB of memory, 1 of 1 GPUs" in text
+        assert "11 members with 1 core, 1 GiB and 1 GPU wait for a free GPU" in text
+        workspace.run_metacomm("prioritize", "output", "--units", "1-2", "--priority", "-1")
+        workspace.run_metacomm("prioritize", "output", "--units", "7", "--priority", "9")
+        workspace.run_metacomm("prioritize", "output", "--where", "year>=2000", "--priority", "5")
+        # The site has its new order once the master has had two further reports.
+        for _ in range(2):
+            contact_time = job.get_status()["sites"][0]["last_contact_at"]
+            job.wait_for_status(
+                lambda status, time=contact_time: status["sites"][0]["last_contact_at"] > time + 0.5
+            )
+    job.wait_for_exit()
+    order = [event.unit_id for event in read_events(workspace) if event.kind == "start"]
+    assert order == [0, 7, 10, 11, 3, 4, 5, 6, 8, 9, 1, 2]
+
+
+def test_prioritize_applies_to_a_stopped_job(workspace):
+    write_rows(workspace, [{"x": row} for row in range(5)])
+    write_recording_member(workspace)
+    options = [*TABLE, "--workers", "1"]
+    with workspace.write_file("gate", "").open() as gate:
+        fcntl.flock(gate, fcntl.LOCK_EX)
+        job = workspace.start_job("./member.sh", "0.15", options=options)
+        wait_until(lambda: read_events(workspace), description="the first member")
+        workspace.run_metacomm("cancel", "output")
+        job.process.wait(60)
+    workspace.run_metacomm("prioritize", "output", "--units", "3", "--priority", "1")
+    workspace.run_job("./member.sh", "0.15", options=options)
+    assert [event.unit_id for event in read_events(workspace) if event.kind == "end"] == [3, 0, 1, 2, 4]
+
+
+@pytest.mark.parametrize(
+    ("source", "compiler"),
+    [
+        ("declared_resources.c", "mpicc"),
+        ("declared_resources.cc", "mpicxx"),
+        ("declared_resources.f90", "mpifort"),
+    ],
+)
+def test_make_input_declares_resources(workspace, source, compiler):
+    program = workspace.compile_program(f"programs/{source}", "-fopenmp", compiler=f"{compiler}.metacomm")
+    configuration = write_host_configuration(
+        workspace, {"count": 1, "cores": 1}, {"count": 1, "cores": 4, "gpus": 1}
+    )
+    job = workspace.run_job(program, configuration=configuration)
+    assert [int(list(row.values())[-1]) for row in job.export_rows()] == [1 + row % 4 for row in range(20)]

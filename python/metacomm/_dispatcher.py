@@ -16,6 +16,7 @@ from ._function.packing import PackedFunction
 from ._futures import CompletionQueue, SubmittedFuture
 from ._library import library
 from ._pickling import PICKLED_SCHEMA, restore_exception
+from ._resources import ResourceTexts
 from ._session import PackedCall, Session, make_failure_error
 from ._values import BYTES, Decoder, make_decoder, make_encoder, parse_schema
 from .errors import RefusedError, StoppedError, warn_of_results
@@ -77,7 +78,9 @@ class Dispatcher:
         # The job's process ends with the thread that has started it.
         self.thread = threading.Thread(target=self.run_thread, name="metacomm.Pool", daemon=True)
         # Other threads write these.
-        self.new_calls: collections.deque[tuple[PackedFunction, CallKind, Any, Any]] = collections.deque()
+        self.new_calls: collections.deque[tuple[PackedFunction, CallKind, Any, Any, ResourceTexts]] = (
+            collections.deque()
+        )
         self.cancelled_futures: collections.deque[SubmittedFuture] = collections.deque()
         self.stop_events: collections.deque[threading.Event] = collections.deque()
         self.closing = Closing.OPEN
@@ -89,6 +92,7 @@ class Dispatcher:
         self.cancelled_ids: list[int] = []
         self.decoders: list[Decoder] = []
         self.next_call_id = 1
+        self.lowest_priority = math.inf
         self.submitted_count = self.worker_count = self.start_count = 0
         self.recent_count, self.recent_time = 0.0, 0.0
         self.must_start = False
@@ -96,12 +100,14 @@ class Dispatcher:
         self.has_warned = self.has_failed = self.is_stopped = False
         self.closing_error: Exception | None = None
 
-    def add_call(self, future: Any, function: PackedFunction, rows: Any, kind: CallKind) -> None:
+    def add_call(
+        self, future: Any, function: PackedFunction, rows: Any, kind: CallKind, resources: ResourceTexts
+    ) -> None:
         """`rows` is the pickled arguments of a submitted call, and otherwise a Column."""
         if not self.thread.ident:
             self.thread.start()
         self.completions.submitted_count += kind == CallKind.SUBMITTED
-        self.new_calls.append((function, kind, future, rows))
+        self.new_calls.append((function, kind, future, rows, resources))
         self.wake_thread()
 
     def open_pool(self, call: PackedCall, kind: CallKind) -> None:
@@ -221,7 +227,7 @@ class Dispatcher:
         calls = [self.new_calls.popleft() for _ in range(min(len(self.new_calls), MAX_BATCH_COUNT))]
         # The futures are registered first, so that an error reaches all of them.
         first_id = call_id = self.next_call_id
-        for _, kind, future, _ in calls:
+        for _, kind, future, _, _ in calls:
             self.futures[self.next_call_id] = future
             if kind == CallKind.SUBMITTED:
                 self.held_futures[self.next_call_id] = future
@@ -230,15 +236,18 @@ class Dispatcher:
                 if future.cancelled():
                     self.cancelled_futures.append(future)
             self.next_call_id += 1
-        for _, group in itertools.groupby(calls, lambda call: id(call[2] if call[1] else call[0])):
-            functions, kinds, _, rows = zip(*group, strict=True)
+        for _, group in itertools.groupby(calls, lambda call: (id(call[2] if call[1] else call[0]), call[4])):
+            functions, kinds, _, rows, resources = zip(*group, strict=True)
             column = make_argument_column(list(rows)) if kinds[0] == CallKind.SUBMITTED else rows[0]
             call = self.session.describe_call(functions[0], [column])
-            self.session.send_call("add_call", call, call_id=call_id, kind=kinds[0])
-            # Units run in their order, so a map releases the calls before it.
-            while kinds[0] != CallKind.SUBMITTED and next(iter(self.held_futures), call_id) < call_id:
-                self.release_future(next(iter(self.held_futures)))
+            self.session.send_call("add_call", call, call_id=call_id, kind=kinds[0], resources=resources[0])
             call_id += len(rows)
+            # Units are released in their order, so a map or a more urgent call releases those before it.
+            priority = float(resources[0].get("priority", 0))
+            is_urgent = kinds[0] != CallKind.SUBMITTED or priority > self.lowest_priority
+            while is_urgent and next(iter(self.held_futures), call_id) < call_id:
+                self.release_future(next(iter(self.held_futures)))
+            self.lowest_priority = min(self.lowest_priority, priority)
         return call_id > first_id
 
     def release_future(self, call_id: int) -> bool:

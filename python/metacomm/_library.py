@@ -37,6 +37,7 @@ def make_buffers(parts: Sequence[bytes]) -> ctypes.Array[Buffer]:
 
 PrepareFunction = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.POINTER(Buffer), ctypes.POINTER(Buffer))
 ReplaceFunction = ctypes.CFUNCTYPE(None)
+VariableFunction = ctypes.CFUNCTYPE(None, ctypes.c_char_p, ctypes.c_char_p)
 ComputeFunction = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t)
 
 # The symbols stay local, so another MPI library can be loaded beside this one.

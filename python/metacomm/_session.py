@@ -7,7 +7,7 @@ import sys
 import tempfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, TypedDict
+from typing import Any, NamedTuple
 
 from . import _worker
 from ._columns import Column
@@ -18,6 +18,7 @@ from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
 from ._library import Client
 from ._pickling import remove_exception_line, restore_exception
+from ._resources import ResourceOptions
 from ._upgrade.translation import open_translator, restore_stored_calls
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
@@ -44,7 +45,7 @@ def pack_shared_inputs(shared: Mapping[str, Any] | None) -> tuple[Any, bytes]:
     return schema, make_encoder(schema)(shared)
 
 
-class Options(TypedDict, total=False):
+class Options(ResourceOptions, total=False):
     """The docstring of Pool describes them."""
 
     output: str | os.PathLike[str] | None

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 from ._columns import pack_table, store_table_index
 from ._job import LaunchedJob
 from ._progress import ProgressBar
+from ._resources import classify_rows, store_row_classes
 from ._row_sampler import RowSampler
 from ._script_check import ScriptCheck
 from ._session import FIRST_CALL_FILE, Options, Session, make_failure_error
@@ -111,7 +112,8 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
 
     `table` is a dict of columns, a DataFrame, a structured array or a list of dicts. The function returns a
     number, a str, an array, or a dict of them. A repeated call resumes the run, and may add rows. The
-    other arguments are those of Pool.
+    other arguments are those of Pool. Here `cores`, `memory`, `gpus`, `nodes` and `priority` may also name a
+    column, as in `cores="threads"` or `memory="{size}GiB"`, or be a sequence with a value for each row.
 
     Raises:
         UnitsFailedError: Some units failed in every attempt. Its attribute `results` has the others.
@@ -126,9 +128,12 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
         raise ValueError(f"{min(repeated_names)!r} is both a column and a shared input")
 
     with closing(session):
+        column_names = [column.name for column in columns]
+        classes = classify_rows(session.client, options, table, column_names, columns[0].row_count)
         session.open()
         call = session.describe_call(session.functions.pack_function(function)[0], columns, is_table=True)
         is_replaced = session.store_first_call(call, is_sequential=True)
+        store_row_classes(session.output_directory, classes)
         store_table_index(session.output_directory, table)
         if is_replaced and session.is_detached and isinstance(session.job, LaunchedJob):
             session.job.options += ["--appended-row-count", str(columns[0].row_count)]

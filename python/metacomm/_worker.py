@@ -4,6 +4,7 @@ import ctypes
 import errno
 import importlib.machinery
 import json
+import os
 import sys
 import traceback
 from collections.abc import Callable
@@ -16,7 +17,14 @@ from ._function.class_attributes import record_class_attributes
 from ._function.modules import source_finder
 from ._function.process_version import ProcessVersion
 from ._function.unpacking import unpack_function
-from ._library import ComputeFunction, PrepareFunction, ReplaceFunction, check_status, library
+from ._library import (
+    ComputeFunction,
+    PrepareFunction,
+    ReplaceFunction,
+    VariableFunction,
+    check_status,
+    library,
+)
 from ._pickling import PICKLED_SCHEMA, format_exception_line, pickle_value, share_script_definitions
 from ._source_lines import exempt_source_lines
 from ._template import write_template_request
@@ -168,6 +176,14 @@ def mark_module_searches() -> None:
     vars(source_finder)["find_spec"] = mark_module_search(source_finder.find_spec)
 
 
+def set_variable(name: bytes, value: bytes | None) -> None:
+    """os.environ is a copy, which lacks what the library sets for a unit's resources."""
+    if value is None:
+        os.environb.pop(name, None)
+    else:
+        os.environb[name] = value
+
+
 def run_worker(runs_script: bool) -> NoReturn:
     global is_worker
     is_worker = True
@@ -181,6 +197,7 @@ def run_worker(runs_script: bool) -> NoReturn:
         PrepareFunction(worker.prepare_call),
         ComputeFunction(worker.compute_result),
         ReplaceFunction(write_template_request if not runs_script else lambda: None),
+        VariableFunction(set_variable),
     )
     check_status(library.mc_python_run_worker(*callbacks, runs_script))
     raise AssertionError("mc_python_run_worker returned")

@@ -21,6 +21,7 @@ from ._dispatcher import CallKind, Closing, Dispatcher, check_call_size, make_ar
 from ._futures import MapFuture, SubmittedFuture
 from ._pickling import pickle_arguments
 from ._progress import ProgressBar
+from ._resources import ResourceOptions, ResourceTexts, parse_constants
 from ._script_check import ScriptCheck
 from ._session import Options, Session
 
@@ -80,6 +81,11 @@ class Pool(concurrent.futures.Executor):
             one dimension of variable length. Default: each result has its own type.
         units: The physical units of result fields, for exports.
         precision: The step to which each of these result fields is rounded.
+        cores: The cores of each call. Default: the site's `cores_per_worker`.
+        memory: Its memory, in bytes or as a size such as "14GiB". A call that needs more is repeated.
+        gpus: The number of its own GPUs, which `CUDA_VISIBLE_DEVICES` names.
+        nodes: The number of its hosts, each with those resources, which `METACOMM_HOST_FILE` names.
+        priority: Calls with a higher one start first. Default: 0.
         unit_timeout: Seconds, or a duration such as "10m", after which an attempt counts as failed.
         accept_changes: Goes on as a new revision if the function or the shared inputs have changed.
         recompute: Does the same, and computes the saved results again too.
@@ -90,6 +96,7 @@ class Pool(concurrent.futures.Executor):
 
     def __init__(self, **options: Unpack[Options]) -> None:
         self._session = Session(options)
+        self._resources = parse_constants(self._session.client, options)
         self._dispatcher = Dispatcher(self._session)
         self._lock = threading.RLock()
         self._check_schedule = CheckSchedule()
@@ -109,11 +116,20 @@ class Pool(concurrent.futures.Executor):
         A repeated script gets the outcome of the earliest call with this function and these arguments that
         it has not repeated yet.
         """
+        return self._submit(self._resources, function, arguments, keywords)
+
+    def with_options(self, **options: Unpack[ResourceOptions]) -> PoolView:
+        """Returns an object whose calls have these resources or this priority in place of the pool's."""
+        return PoolView(self, self._resources).with_options(**options)
+
+    def _submit(
+        self, resources: ResourceTexts, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]
+    ) -> concurrent.futures.Future[Any]:
         self._open_session()
         row, definitions = pickle_arguments((arguments, keywords))
         future = SubmittedFuture(self._dispatcher.handle_cancellation)
         with self._lock:
-            self._add_call(future, function, definitions, row, CallKind.SUBMITTED)
+            self._add_call(future, function, definitions, row, CallKind.SUBMITTED, resources)
         return future
 
     def as_completed(self) -> Iterator[concurrent.futures.Future[Any]]:
@@ -135,6 +151,11 @@ class Pool(concurrent.futures.Executor):
 
         `chunksize` is ignored, since batches are sized by measurement.
         """
+        return self._map(self._resources, function, iterables, timeout)
+
+    def _map(
+        self, resources: ResourceTexts, function: Any, iterables: tuple[Any, ...], timeout: float | None
+    ) -> list[Any]:
         # multiprocessing.Pool.map has chunksize in this position.
         if len(iterables) == 2 and (iterables[1] is None or isinstance(iterables[1], numbers.Integral)):
             iterables = iterables[:1]
@@ -146,7 +167,7 @@ class Pool(concurrent.futures.Executor):
         future = MapFuture(column.row_count)
         with self._lock:
             kind = CallKind.SEQUENTIAL_MAP if is_main_thread else CallKind.MAP
-            self._add_call(future, function, definitions, column, kind)
+            self._add_call(future, function, definitions, column, kind, resources)
         try:
             if is_main_thread and self._session.shows_progress and timeout is None:
                 self._show_progress(future)
@@ -205,7 +226,13 @@ class Pool(concurrent.futures.Executor):
             raise ClosedPoolError("cannot schedule new futures after shutdown: the pool is closed")
 
     def _add_call(
-        self, future: Any, function: Any, definitions: tuple[Any, ...], rows: Any, kind: CallKind
+        self,
+        future: Any,
+        function: Any,
+        definitions: tuple[Any, ...],
+        rows: Any,
+        kind: CallKind,
+        resources: ResourceTexts,
     ) -> None:
         self._check_open()
         self._session.check_shared_inputs()
@@ -226,7 +253,7 @@ class Pool(concurrent.futures.Executor):
                 schedule.end_check(key, check)
 
             future.add_done_callback(end_check)
-        self._dispatcher.add_call(future, packed_function, rows, kind)
+        self._dispatcher.add_call(future, packed_function, rows, kind, resources)
 
     def _show_progress(self, future: MapFuture) -> None:
         progress_bar = ProgressBar(len(future.values))
@@ -236,3 +263,32 @@ class Pool(concurrent.futures.Executor):
             progress_bar.update(future.saved_count, len(future.failures), has_ended=True)
         finally:
             progress_bar.close()
+
+
+class PoolView:
+    """The result of Pool.with_options. Its methods are like those of the Pool."""
+
+    def __init__(self, pool: Pool, resources: ResourceTexts) -> None:
+        self._pool, self._resources = pool, resources
+
+    def with_options(self, **options: Unpack[ResourceOptions]) -> PoolView:
+        if unknown_names := options.keys() - ResourceOptions.__annotations__.keys():
+            raise TypeError(f"with_options() got an unexpected keyword argument {min(unknown_names)!r}")
+        return PoolView(self._pool, self._resources | parse_constants(self._pool._session.client, options))
+
+    def submit(
+        self, function: Callable[..., Result], /, *arguments: Any, **keywords: Any
+    ) -> concurrent.futures.Future[Result]:
+        return self._pool._submit(self._resources, function, arguments, keywords)
+
+    def map(
+        self,
+        function: Callable[..., Result],
+        *iterables: Iterable[Any],
+        timeout: float | None = None,
+        chunksize: int | None = None,
+    ) -> list[Result]:
+        return self._pool._map(self._resources, function, iterables, timeout)
+
+    def starmap(self, function: Callable[..., Result], iterable: Iterable[Iterable[Any]]) -> list[Result]:
+        return self.map(function, *zip(*iterable, strict=True))

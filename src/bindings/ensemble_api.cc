@@ -12,6 +12,7 @@
 #include "datatype/precision.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/protocol/resource_values.h"
 #include "mpi/datatype/byte_origin.h"
 #include "mpi/runtime/runtime.h"
 #include "wire/job_description.h"
@@ -99,6 +100,29 @@ std::atomic<const void*> shared_input_pointer = nullptr;
 // Set during handle_result.
 thread_local std::optional<uint64_t> added_unit_count;
 
+// What make_input has declared.
+struct InputDeclaration {
+  bool is_open = false;
+  std::optional<UnitClass> unit_class;
+  std::string error;
+};
+InputDeclaration input_declaration;
+
+int DeclareResource(const char* name, const std::string& text) {
+  return GuardApiCall([&] {
+    const std::string function_name = std::string("mc_set_") + name;
+    if (!input_declaration.is_open)
+      throw Error(ErrorCode::kInvalidArgument, function_name + " must be called in make_input");
+    std::optional<UnitClass>& unit_class = input_declaration.unit_class;
+    try {
+      SetResourceValue(unit_class ? *unit_class : unit_class.emplace(), name, text);
+    } catch (const Error& error) {
+      throw Error(error.code(), input_declaration.error = function_name + ": " + error.what());
+    }
+    return MC_SUCCESS;
+  });
+}
+
 // One value in user memory, with its conversions.
 class ValueBuffer {
  public:
@@ -182,6 +206,7 @@ class EnsembleAdapter {
     definition.input_type = input_.packed_type();
     definition.result_type = result_.packed_type();
     definition.make_input = std::bind_front(&EnsembleAdapter::MakeInput, this);
+    definition.take_input_classes = [this] { return std::exchange(classes_, {}); };
     definition.compute_result = std::bind_front(&EnsembleAdapter::ComputeResult, this);
     definition.get_conversion_refusal_count = [this] { return refusal_count_.load(); };
     if (ensemble_.handle_result != nullptr) {
@@ -231,9 +256,17 @@ class EnsembleAdapter {
 
   void MakeInput(uint64_t unit_id, Bytes& output) {
     if (ensemble_.make_input == nullptr) return;
-    CheckMasterCallback(
-        traps_.CallWithTraps(ensemble_.make_input, unit_id, input_.Clear(), ensemble_.context), "make_input",
-        unit_id);
+    input_declaration.is_open = true;
+    const int status = traps_.CallWithTraps(ensemble_.make_input, unit_id, input_.Clear(), ensemble_.context);
+    input_declaration.is_open = false;
+    if (input_declaration.unit_class) {
+      const InputDeclaration declaration = std::exchange(input_declaration, {});
+      if (!declaration.error.empty())
+        throw Error(ErrorCode::kSystem,
+                    "make_input for unit " + std::to_string(unit_id) + ": " + declaration.error);
+      classes_[*declaration.unit_class].Insert(unit_id);
+    }
+    CheckMasterCallback(status, "make_input", unit_id);
     input_.Pack(output);
     callback_state.Clear();
   }
@@ -314,6 +347,7 @@ class EnsembleAdapter {
   const bool is_result_annotated_ = result_.packed_type()->has_annotations();
   std::optional<ValueBuffer> shared_input_;
   std::atomic<uint64_t> refusal_count_ = 0;
+  UnitClasses classes_;
 };
 
 }  // namespace
@@ -363,6 +397,12 @@ int mc_add_units(uint64_t count) {
     return MC_SUCCESS;
   });
 }
+
+int mc_set_cores(int core_count) { return DeclareResource("cores", std::to_string(core_count)); }
+int mc_set_memory(int64_t byte_count) { return DeclareResource("memory", std::to_string(byte_count) + "B"); }
+int mc_set_gpus(int gpu_count) { return DeclareResource("gpus", std::to_string(gpu_count)); }
+int mc_set_nodes(int node_count) { return DeclareResource("nodes", std::to_string(node_count)); }
+int mc_set_priority(int priority) { return DeclareResource("priority", std::to_string(priority)); }
 
 void* mc_allocate(size_t size) {
   void* memory = nullptr;

@@ -116,8 +116,8 @@ struct EnsembleDefinition {
   std::function<void(uint64_t unit_id, Bytes& output)> make_input;  // Appends the packed input.
   // Optional. Returns the classes of the units [begin, end), before they are opened.
   std::function<UnitClasses(uint64_t begin, uint64_t end)> list_classes;
-  // Optional. Returns the class that the latest call of make_input has declared.
-  std::function<UnitClass()> get_input_class;
+  // Optional. Returns the classes that calls of make_input have declared since the previous call.
+  std::function<UnitClasses()> take_input_classes;
   // Optional. Appends the numbers from which a unit's duration is predicted, in place of those of its input.
   std::function<void(uint64_t unit_id, std::vector<float>& features)> list_features;
   // Whether a revision that has other inputs discards their outcomes. With rounds, it always does.

@@ -147,6 +147,7 @@ RangeSet SelectUnits(RunResults& results, const UnitFilter& filter) {
     if (filter.status == "blocked") units = stage->blocked_units;
     if (filter.status == "provisional") units = stage->provisional_units;
   }
+  if (filter.includes_waiting_units) units = {0, results.unit_count()};
   if (!filter.unit_list.empty())
     units = units.Intersect(ParseUnitList(filter.unit_list, results.unit_count()));
   for (const std::string& condition : filter.conditions)

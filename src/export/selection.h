@@ -14,6 +14,7 @@ struct UnitFilter {
   std::string ranking_field;
   uint64_t highest_count = 0;
   uint64_t lowest_count = 0;
+  bool includes_waiting_units = false;
 };
 
 // Returns units that have ended. A condition on a result field excludes those without a result. The status

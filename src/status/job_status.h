@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/serialization.h"
+#include "status/resource_status.h"
 #include "status/takeover_status.h"
 
 namespace metacomm {
@@ -112,14 +113,17 @@ struct SiteStatus {
   std::string store_refused_field;                    // If the store is full.
   // For how long a site other than the master's could compute after last_contact_at, if it was cut off then.
   std::optional<double> reserve_seconds;
-  std::string reserve_limit;  // What ends that time: "inputs", "space" or "site_autonomy".
-  std::string drain;          // Empty, "draining", "drained" or "abandoned".
-  METACOMM_JSON_FIELDS(SiteStatus, store_bytes, store_fetched_bytes, store_capacity_bytes,
-                       store_refused_field, worker_seconds, name, abi, state, saved_count, rate,
-                       last_contact_at, last_contact_seconds, worker_count, running_count, queued_count,
-                       backlog_count, backlog_bytes, shared_input_bytes, received_shared_input_bytes,
-                       startable_count, mean_unit_seconds, predicted_unit_seconds, links, queue_reason,
-                       slurm_reason, reserve_seconds, reserve_limit, drain)
+  std::string reserve_limit;                // What ends that time: "inputs", "space" or "site_autonomy".
+  std::string drain;                        // Empty, "draining", "drained" or "abandoned".
+  std::optional<ResourceStatus> resources;  // Once a unit of the job has a class.
+  std::vector<WaitingClassStatus> waiting_classes;
+  METACOMM_JSON_FIELDS(SiteStatus, resources, waiting_classes, store_bytes, store_fetched_bytes,
+                       store_capacity_bytes, store_refused_field, worker_seconds, name, abi, state,
+                       saved_count, rate, last_contact_at, last_contact_seconds, worker_count, running_count,
+                       queued_count, backlog_count, backlog_bytes, shared_input_bytes,
+                       received_shared_input_bytes, startable_count, mean_unit_seconds,
+                       predicted_unit_seconds, links, queue_reason, slurm_reason, reserve_seconds,
+                       reserve_limit, drain)
 };
 
 // A configured link, as the connected sites at its ends report it.

@@ -113,6 +113,22 @@ void AddSiteMetrics(const std::vector<SiteStatus>& sites, MetricWriter& writer) 
   add_metric("site_store_bytes", &SiteStatus::store_bytes, "Stored fields and their copies at the site.");
   add_metric("site_store_capacity_bytes", &SiteStatus::store_capacity_bytes,
              "The room of a store that is in use.");
+  for (const auto& [name, member, help] :
+       {std::tuple("site_cores", &ResourceStatus::core_count,
+                   "Cores of the site's hosts, in a job that declares resources."),
+        {"site_used_cores", &ResourceStatus::used_core_count, "Those that running units have."},
+        {"site_memory_bytes", &ResourceStatus::memory_bytes, "Memory of the site's hosts."},
+        {"site_used_memory_bytes", &ResourceStatus::used_memory_bytes,
+         "What running units have declared of it."},
+        {"site_gpus", &ResourceStatus::gpu_count, "GPUs of the site's hosts."},
+        {"site_used_gpus", &ResourceStatus::used_gpu_count, "Those that running units have."}}) {
+    add_metric(
+        name,
+        [field = member](const SiteStatus& site) {
+          return site.resources ? Json(*site.resources.*field) : Json();
+        },
+        help);
+  }
   add_metric("site_last_contact_seconds", &SiteStatus::last_contact_seconds,
              "Time since the master heard from the site.");
 }

@@ -41,6 +41,31 @@ std::string FormatSharedInputProgress(const SiteStatus& site) {
                      FormatSize(static_cast<double>(site.shared_input_bytes)));
 }
 
+std::string FormatResources(const SiteStatus& site) {
+  constexpr size_t kMaxListedClassCount = 4;
+  if (!site.resources || site.state != SiteState::kConnected) return "";
+  const ResourceStatus& use = *site.resources;
+  std::string text =
+      use.host_count == 0
+          ? ""
+          : fmt::format(
+                "site {} uses {} of {} cores, {} of {} of memory{}{}\n", site.name, use.used_core_count,
+                use.core_count, FormatSize(static_cast<double>(use.used_memory_bytes)),
+                FormatSize(static_cast<double>(use.memory_bytes)),
+                use.gpu_count > 0 ? fmt::format(", {} of {} GPUs", use.used_gpu_count, use.gpu_count) : "",
+                use.reserved_host_count > 0 ? fmt::format("; {} of {} hosts are reserved for larger members",
+                                                          use.reserved_host_count, use.host_count)
+                                            : "");
+  for (size_t index = 0;
+       index < std::min(site.waiting_classes.size(), kMaxListedClassCount) && use.host_count > 0; ++index) {
+    const WaitingClassStatus& units = site.waiting_classes[index];
+    text += fmt::format("  {} with {} {} {}\n",
+                        units.unit_count == 1 ? "1 member" : fmt::format("{} members", units.unit_count),
+                        units.needs, units.unit_count == 1 ? "waits" : "wait", units.reason);
+  }
+  return text;
+}
+
 std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
   constexpr std::string_view kRow = "{:<12} {:<12} {:>8} {:>8} {:>8} {:>11} {:>10} {:>10}\n";
   std::string text =
@@ -50,6 +75,7 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
     text += fmt::format(kRow, site.name, GetStatusName(site.state), site.worker_count, site.running_count,
                         site.queued_count, site.saved_count, FormatRate(site.rate),
                         FormatSize(static_cast<double>(site.backlog_bytes)));
+    notes += FormatResources(site);
     if (IsReceivingSharedInputs(site))
       notes += fmt::format("site {} has received {}\n", site.name, FormatSharedInputProgress(site));
     if (site.store_capacity_bytes) {

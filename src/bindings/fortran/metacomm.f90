@@ -49,6 +49,30 @@ module metacomm
     mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
     mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision
   public :: mc_save_checkpoint, mc_load_checkpoint, mc_is_checkpoint_due, mc_add_units
+  public :: mc_set_cores, mc_set_memory, mc_set_gpus, mc_set_nodes, mc_set_priority
+
+  interface
+    integer(c_int) function mc_set_cores(core_count) bind(C)
+      import
+      integer(c_int), value :: core_count
+    end function
+    integer(c_int) function mc_set_memory(byte_count) bind(C)
+      import
+      integer(c_int64_t), value :: byte_count
+    end function
+    integer(c_int) function mc_set_gpus(gpu_count) bind(C)
+      import
+      integer(c_int), value :: gpu_count
+    end function
+    integer(c_int) function mc_set_nodes(node_count) bind(C)
+      import
+      integer(c_int), value :: node_count
+    end function
+    integer(c_int) function mc_set_priority(priority) bind(C)
+      import
+      integer(c_int), value :: priority
+    end function
+  end interface
 
   interface mc_add_units
     integer(c_int) function add_units(count) bind(C, name="mc_add_units")

@@ -3,6 +3,7 @@
 #include "bindings/python/call_comparison.h"
 #include "bindings/python/call_features.h"
 #include "bindings/python/call_protocol.h"
+#include "bindings/python/call_resources.h"
 #include "bindings/python/call_server.h"
 #include "ensemble/ensemble.h"
 
@@ -85,6 +86,7 @@ class CallMaster {
     ensemble.unit_count = first_call_.row_count;
     ensemble.input_type = rows_.emplace(first_call_).type();
     ensemble.make_input = std::bind_front(&CallRows::AppendRow, &*rows_);
+    ensemble.list_classes = std::bind_front(ReadRowClasses, context_.output_directory);
     ensemble.selects_result_type = true;
     ensemble.load_extended_table = [this] {
       StoredCall call = ReadFirstCall(context_.output_directory);
@@ -106,6 +108,7 @@ class CallMaster {
   void DefinePool(EnsembleDefinition& ensemble) {
     ensemble.input_type = MakeBlobType();
     ensemble.allows_file_changes_between_rounds = true;
+    ensemble.take_input_classes = std::bind_front(&CallStore::TakeClasses, &store_);
     ensemble.make_input = std::bind_front(&CallStore::MakeInput, &store_);
     // The inputs of an earlier release's run lack PoolInput::end_unit, and must keep their hashes.
     if (first_call_.function_record.needs_translation) {

@@ -133,7 +133,7 @@ void CallMatcher::VisitOutcome(uint64_t unit_id, uint64_t type_id, ByteView valu
   parts_.erase({part.call_id, part.rows.first_unit});
 }
 
-void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind) {
+void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class) {
   is_sequential_ = is_sequential_ && kind == CallKind::kSequentialMap;
   if (kind == CallKind::kSequentialMap && !is_sequential_) kind = CallKind::kMap;
   bool uses_first_function = call.code_digests == first_call_.code_digests && !call.has_undigested_variables;
@@ -142,7 +142,7 @@ void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind) {
     if (!first_function_checksum_) first_function_checksum_ = checksum;
     uses_first_function = first_function_checksum_ == checksum;
   }
-  AddedCall added{call_id, std::move(call), kind, uses_first_function};
+  AddedCall added{call_id, std::move(call), kind, uses_first_function, unit_class};
   if (kind == CallKind::kSubmitted) return SplitCall(added);
   // Only the log shows whether it is in a file.
   added_calls_.push_back(std::move(added));
@@ -176,7 +176,8 @@ CallMatcher::Definition CallMatcher::MakeDefinition(const AddedCall& added) cons
 
 void CallMatcher::SplitCall(const AddedCall& added) {
   const StoredCall& call = added.call;
-  const auto definition = std::make_shared<const Definition>(MakeDefinition(added));
+  const auto definition = std::make_shared<Definition>(MakeDefinition(added));
+  definition->unit_class = added.unit_class;
   const auto add_rows = [&](uint64_t call_id, const InputBlock& rows) {
     AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, definition, rows,
              ComputeKey(definition->key, rows), ComputeKey(definition->alternative_key, rows),
@@ -234,6 +235,9 @@ bool CallMatcher::ClaimUnits(Part& part, const CallKey& key, RangeSet& claimed_u
     if (is_cancelled || cancelled_units_.Contains(units.front())) continue;
     restored_units_.Insert(withdrawn_units);
     claimed_units.Insert(units);
+    if (const RangeSet open_units = units.Subtract(state().saved_units);
+        part.definition && !open_units.empty())
+      claimed_classes_[part.definition->unit_class].Insert(open_units);
     part.rows.payload = {};
     part.key = key;
     AssignUnits(part, units.front());
@@ -386,10 +390,12 @@ PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
     if (is_new_definition || request.records.empty() ||
         request.records.back().definition_key != definition.key ||
         request.records.back().clearing_id != clearing_id ||
+        request.records.back().unit_class != definition.unit_class ||
         request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
       request.records.push_back({.sequence_number = part.sequence_number,
                                  .definition_key = definition.key,
-                                 .clearing_id = clearing_id});
+                                 .clearing_id = clearing_id,
+                                 .unit_class = definition.unit_class});
       record_size = 0;
       if (is_new_definition) {
         if (definition.has_variable_values) RestrictLogAccess();
@@ -412,6 +418,7 @@ PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
   // The script may have claimed a unit before the log showed its withdrawal.
   restored_units_.Insert(deferred_units_.Intersect(awaited_units_));
   request.restored_units = restored_units_ = restored_units_.Intersect(state().withdrawn_units);
+  request.claimed_classes = std::exchange(claimed_classes_, {});
   request.open_unit_count = open_unit_count_;
   return request;
 }

@@ -39,7 +39,7 @@ class CallMatcher {
   CallMatcher(std::string output_directory, StoredCall first_call, Options options, Visitor visitor);
 
   // Ids ascend. `call` owns its data.
-  void AddCall(uint64_t call_id, StoredCall call, CallKind kind);
+  void AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class);
   // The calls with lower ids may run.
   void ReleaseCalls(uint64_t end_call_id);
   // The call must not have been released.
@@ -75,12 +75,14 @@ class CallMatcher {
     uint64_t checksum = 0;  // Of `contents.changed_definition`.
     bool has_variable_values = false;
     LoggedDefinition contents;
+    UnitClass unit_class;  // It is no part of the keys.
   };
   struct AddedCall {
     uint64_t call_id = 0;
     StoredCall call;
     CallKind kind = CallKind::kMap;
     bool uses_first_function = false;
+    UnitClass unit_class;
   };
   // What the log stores as one call.
   struct Part {
@@ -141,6 +143,7 @@ class CallMatcher {
   RangeSet awaited_units_, cancelled_units_, unsent_cancelled_units_, restored_units_;
   // Withdrawn until the script claims them, so that they do not occupy the workers before its own calls.
   RangeSet deferred_units_;
+  UnitClasses claimed_classes_;                  // Of the claims that no request has had.
   std::map<uint64_t, uint64_t> sent_checksums_;  // Of the latest definition with each key.
   // Of the script's first pickle with the digests of the first call. The stored one stands for it.
   std::optional<uint64_t> first_function_checksum_;

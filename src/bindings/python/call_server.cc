@@ -70,6 +70,10 @@ void CallServer::HandleRequest(PoolRequest request) {
   request_time_ = GetMonotonicTime();
   if (!request.records.empty()) work_time_ = request_time_;
   for (CallRecord& record : request.records) AppendRecord(std::move(record));
+  for (const auto& [unit_class, units] : request.claimed_classes) {
+    store_.ReplaceClass(units);
+    master_.node.scheduler().SetUnitClass(units, unit_class);
+  }
   const LogState& state = master_.log.state();
   if (const RangeSet units = request.restored_units.Intersect(state.withdrawn_units); !units.empty())
     master_.node.RestoreUnits(units);
@@ -95,6 +99,7 @@ void CallServer::AppendRecord(CallRecord record) {
   }
   CheckUnitCount(addition.end_unit);
   master_.log.AppendAddition(addition);
+  master_.node.scheduler().SetUnitClass({addition.first_unit, addition.end_unit}, record.unit_class);
   // The copy keeps no other record of the request in memory.
   store_.AddRecord(position, addition.inputs.size(),
                    {addition.first_unit, addition.end_unit, Deserialize<CallRecord>(addition.inputs)});

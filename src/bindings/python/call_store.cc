@@ -29,6 +29,17 @@ void CallStore::AddRecord(uint64_t position, uint64_t size, LoggedCalls calls) {
   positions_.emplace_back(first_unit, position);
 }
 
+void CallStore::ReplaceClass(const RangeSet& units) {
+  const std::lock_guard lock(mutex_);
+  reclassified_units_.Insert(units);
+}
+
+UnitClasses CallStore::TakeClasses() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [unit_class, units] : classes_) units.Erase(reclassified_units_);
+  return std::exchange(classes_, {});
+}
+
 void CallStore::SetCommitPosition(uint64_t position) {
   const std::lock_guard lock(mutex_);
   commit_position_ = std::max(commit_position_, position);
@@ -81,7 +92,11 @@ void CallStore::MakeInput(uint64_t unit_id, Bytes& output) {
   if (unit_id < file_unit_count_) return MakeFileInput(unit_id, output);
   if (!record_ || unit_id < record_->calls.first_unit || unit_id >= record_->calls.end_unit) {
     const uint64_t previous_position = record_ ? record_->calls.record.definition_position : 0;
-    record_ = LoadRecord(FindPosition(unit_id));
+    const uint64_t record_position = FindPosition(unit_id);
+    record_ = LoadRecord(record_position);
+    if (const LoggedCalls& calls = record_->calls;
+        record_position <= start_position_ && !calls.record.unit_class.IsDefault())
+      classes_[calls.record.unit_class].Insert(calls.first_unit, calls.end_unit);
     if (const uint64_t position = record_->calls.record.definition_position; position != previous_position)
       definition_record_ = position == 0 ? nullptr : LoadRecord(position);
   }

@@ -21,6 +21,8 @@ class CallStore {
   // Precedes the other calls. The records of earlier masters are read when their units need inputs.
   void Start(const LogState& state);
   void AddRecord(uint64_t position, uint64_t size, LoggedCalls calls);
+  // The script has given these units a class in place of their records' own.
+  void ReplaceClass(const RangeSet& units);
   void SetCommitPosition(uint64_t position);
   // Calls `visit` with each logged definition, or with those of earlier masters. It reads all of their
   // records.
@@ -28,6 +30,8 @@ class CallStore {
 
   // ---- On the callback thread. ----
   void MakeInput(uint64_t unit_id, Bytes& output);
+  // Those of the earlier masters' records that MakeInput has read.
+  UnitClasses TakeClasses();
 
  private:
   struct CachedRecord {
@@ -52,10 +56,12 @@ class CallStore {
   std::deque<std::pair<uint64_t, uint64_t>> positions_;  // The first unit and the position of each record.
   std::map<uint64_t, CachedPointer> cache_;              // By position.
   std::deque<uint64_t> cache_order_;
+  RangeSet reclassified_units_;
   uint64_t cache_size_ = 0, commit_position_ = 0;
 
   // ---- The callback thread's. ----
   uint64_t unindexed_position_ = 0;  // Of the record that precedes positions_, or 0.
+  UnitClasses classes_;
   CachedPointer record_, definition_record_;
   // The call file that is in memory.
   RangeSet file_units_;

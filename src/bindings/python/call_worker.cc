@@ -12,6 +12,7 @@
 #include "ensemble/context/value_sample.h"
 #include "ensemble/ensemble.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "mpi/datatype/datatype.h"
 #include "wire/process_record.h"
 
@@ -27,12 +28,16 @@ using ComputeFunction = void (*)(const void* input, size_t size);
 // Precedes the end of a process that another one must replace.
 using ReplaceFunction = void (*)();
 
+// Precedes a unit for which the library has set or removed the variable. `value` is null in the latter case.
+using VariableFunction = void (*)(const char* name, const char* value);
+
 constexpr Duration kProcessStartTime = 500ms;
 
 class CallWorker {
  public:
-  CallWorker(PrepareFunction prepare, ComputeFunction compute, ReplaceFunction replace)
-      : prepare_(prepare), compute_(compute), replace_(replace) {}
+  CallWorker(PrepareFunction prepare, ComputeFunction compute, ReplaceFunction replace,
+             VariableFunction set_variable)
+      : prepare_(prepare), compute_(compute), replace_(replace), set_variable_(set_variable) {}
 
   EnsembleDefinition MakeDefinition() {
     EnsembleDefinition ensemble;
@@ -123,6 +128,8 @@ class CallWorker {
     if (!input_converter_ || !std::ranges::equal(input.definition.view(), changed_definition_.view()))
       PrepareCall(input.definition, is_table);
     const ByteView row = input_converter_->Convert(input.row);
+    for (const std::string& name : UnitResources::Find()->TakeChangedNames())
+      set_variable_(name.c_str(), std::getenv(name.c_str()));
     output_ = &output;
     outcome_.reset();
     const TimePoint start_time = is_table ? TimePoint() : GetMonotonicTime();
@@ -135,6 +142,7 @@ class CallWorker {
   const PrepareFunction prepare_;
   const ComputeFunction compute_;
   const ReplaceFunction replace_;
+  const VariableFunction set_variable_;
   CallDefinition first_definition_;
   SharedBytes shared_inputs_;
   SharedBytes changed_definition_;
@@ -154,9 +162,9 @@ extern "C" {
 
 // Exits the process at the end of the ensemble. Unless `runs_script`, its arguments are metacomm's own.
 int mc_python_run_worker(PrepareFunction prepare, ComputeFunction compute, ReplaceFunction replace,
-                         int runs_script) {
+                         VariableFunction set_variable, int runs_script) {
   return GuardApiCall([&] {
-    running_worker = new CallWorker(prepare, compute, replace);
+    running_worker = new CallWorker(prepare, compute, replace, set_variable);
     EnsembleDefinition ensemble = running_worker->MakeDefinition();
     // Those do not affect results, so they keep the value that the logs of earlier releases have.
     if (runs_script == 0)

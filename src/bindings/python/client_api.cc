@@ -6,6 +6,7 @@
 #include "bindings/api_error.h"
 #include "bindings/python/call_client.h"
 #include "bindings/python/call_listing.h"
+#include "bindings/python/call_resources.h"
 #include "bindings/python/call_revision.h"
 #include "bindings/python/pool_client.h"
 #include "bindings/python/script_check.h"
@@ -109,7 +110,10 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
   if (operation == "add_call") {
     call.definition.function = SharedBytes::Copy(call.definition.function);
     for (SharedBytes& column : call.columns) column = SharedBytes::Copy(column);
-    client.pool->matcher().AddCall(request.at("call_id"), std::move(call), request.at("kind"));
+    client.pool->matcher().AddCall(request.at("call_id"), std::move(call), request.at("kind"),
+                                   ParseCallClass(request.at("resources")));
+  } else if (operation == "check_resources") {
+    ParseCallClass(request.at("resources"));
   } else if (operation == "update_calls") {
     client.pool->UpdateCalls(request);
   } else if (operation == "send_heartbeat") {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "ensemble/protocol/input_store.h"
+#include "ensemble/protocol/unit_class.h"
 #include "result_log/storage/log_replay.h"
 
 namespace metacomm::python {
@@ -37,8 +38,9 @@ struct CallRecord {
   // From the script: it changes whenever that clears a cache, or RemoteFileWatch finds a change. Logs before
   // format 4 lack it.
   uint64_t clearing_id = 0;
+  UnitClass unit_class;  // Likewise.
   METACOMM_FIELDS(calls, sequence_number, definition_key, definition, definition_position, previous_position,
-                  endpoint, clearing_id)
+                  endpoint, clearing_id, unit_class)
 };
 
 // A CallRecord in the log.
@@ -64,7 +66,8 @@ struct PoolRequest {
   RangeSet withdrawn_units, restored_units;
   uint64_t open_unit_count = 0;  // Later units wait, so that the script can cancel them.
   bool is_closing = false;
-  METACOMM_FIELDS(records, withdrawn_units, restored_units, open_unit_count, is_closing)
+  UnitClasses claimed_classes;  // Of logged calls that the script has repeated.
+  METACOMM_FIELDS(records, withdrawn_units, restored_units, open_unit_count, is_closing, claimed_classes)
 };
 
 // From the master: at once, after each commit, and periodically.

@@ -18,6 +18,7 @@
 #include "study/preflight/trial_study.h"
 #include "study/worker/study_ensemble.h"
 #include "study/worker/study_worker.h"
+#include "table/input/resource_options.h"
 #include "table/member/live_files.h"
 #include "table/member/staging/stored_inputs.h"
 #include "table/member/table_rank.h"
@@ -34,7 +35,15 @@ CommandLine MakeStudyProgram(const StudyDefinition& study) {
   uint64_t checksum = ComputeChecksum(AsBytes(FormatStudyAttributes(study)));
   for (const StageDefinition& stage : study.stages)
     checksum = ComputeChecksum(AsBytes(FormatTableRankArgument(stage.job, stage.checkpoint)), checksum);
-  return {"metacomm", kStudyRankCommand, fmt::format("{:016x}", checksum)};
+  std::string thread_setting;
+  for (const StageDefinition& stage : study.stages) {
+    if (const std::string setting = DescribeThreadSetting(stage.job.resources); !setting.empty())
+      thread_setting += fmt::format("{}={};", stage.name, setting);
+  }
+  CommandLine program = {"metacomm", kStudyRankCommand, fmt::format("{:016x}", checksum)};
+  if (!thread_setting.empty())
+    program.push_back(fmt::format("{:016x}", ComputeChecksum(AsBytes(thread_setting))));
+  return program;
 }
 
 // A running job keeps its files, so a new one in a staged directory does not make the study another.
@@ -141,9 +150,11 @@ void ConfigureStudy(const std::string& path, bool may_append, bool is_trial, Run
 CommandAction DefineStudyRank(CLI::App& command) {
   command.group("");
   command.add_option("checksum")->required();
-  return [] {
+  const auto thread_setting = std::make_shared<std::string>();
+  command.add_option("threads", *thread_setting);
+  return [thread_setting] {
     const ProcessContext context = LoadProcessContext();
-    return context.rank == kMasterRank ? RunStudyMaster(context) : RunStudyWorker(context);
+    return context.rank == kMasterRank ? RunStudyMaster(context) : RunStudyWorker(context, *thread_setting);
   };
 }
 

@@ -18,7 +18,8 @@ constexpr Duration kAuditStepTime = 10ms;
 std::vector<InputBlock> MakeInputs(const EnsembleDefinition& ensemble, InputRequest& request) {
   const auto make_input = [&](uint64_t unit_id, Bytes& output) {
     const size_t offset = output.size();
-    if (!request.is_preview || !ensemble.list_features) ensemble.make_input(unit_id, output);
+    if (!request.is_preview || request.needs_classes || !ensemble.list_features)
+      ensemble.make_input(unit_id, output);
     if (!request.needs_features) return;
     Features& features = request.features.emplace_back(unit_id, Features()).second;
     if (ensemble.list_features) return ensemble.list_features(unit_id, features);
@@ -125,6 +126,7 @@ bool MasterCallbacks::ServeInputRequest(bool must_share_time) {
   is_interrupted_ = !input_requests_.empty();
   lock.unlock();
   std::vector<InputBlock> inputs = MakeInputs(ensemble_, request);
+  if (ensemble_.take_input_classes) request.classes = ensemble_.take_input_classes();
   if (ensemble_.get_withholding_reason) inputs = RemoveWithheldInputs(ensemble_, inputs, request);
   const Duration production_time = environment_.GetCallbackTime() - start_time;
   // Inputs catch up on the time for which a slow handle_result has kept them waiting.

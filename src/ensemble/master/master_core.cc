@@ -143,6 +143,7 @@ void MasterCore::ApplySteering() {
   const SteeringState& steering = log_->state().steering;
   applied_command_count_ = steering.command_ids.size();
   node_->scheduler().SetControl(steering.is_paused || log_->IsDiskFull(), steering.excluded_hosts);
+  if (steering.priorities.contains("")) node_->scheduler().SetPriorities(steering.priorities.at(""));
   if (is_round_open_) guard_->ApplyRetries();
   if (const LogState& state = log_->state(); callbacks_ && ensemble_.handle_result) {
     const RangeSet hidden_units =

@@ -8,6 +8,7 @@
 #include "base/files/file_system.h"
 #include "base/files/status_file.h"
 #include "ensemble/master/generations/retry_request.h"
+#include "ensemble/master/resource_report.h"
 #include "result_log/state/completeness.h"
 #include "status/status_derivation.h"
 #include "store/master_store.h"
@@ -97,6 +98,7 @@ SiteStatus MasterStatus::BuildSiteStatus(size_t index, const LeaseScheduler& sch
     status.store_fetched_bytes = usage.fetched_size;
     status.store_refused_field = usage.refused_field;
   }
+  DescribeSiteResources(scheduler, index, status);
   status.startable_count = scheduler.CountStartableUnits(index);
   status.drain = DescribeDrain(site);
   if (site.contact == SiteContact::kWaiting) {

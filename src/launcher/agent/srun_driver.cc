@@ -51,9 +51,10 @@ class SrunDriver : public AllocationDriver {
     options.error = errors.write_end.get();
     options.variables.emplace_back(kNoStepKillAssignment);
     AppendWords(options.variables, ListRequestableVariables(shares_[request.share_index].plan));
+    RequestResources(options.command, request.resources);
+    AppendWords(options.variables, ListMemoryVariables(options.command));
     ExportTaskVariables(options.command, options.variables);
     ExcludeNodes(options.command, request.excluded_nodes, options.working_directory);
-    RequestResources(options.command, request.resources);
     const pid_t pid = SpawnProcess(options);
     Srun& srun = sruns_[request.id];
     srun.share_index = request.share_index;

@@ -18,6 +18,9 @@ SiteDemand ComputeSiteDemand(const JobStatus& status, const std::string& site_na
     return {.startable_count = 0, .excluded_hosts = status.excluded_hosts};
   if (site == status.sites.end() || site->state != SiteState::kConnected) return demand;
   demand.startable_count = site->startable_count;
+  for (const WaitingClassStatus& units : site->waiting_classes)
+    demand.waiting_classes.push_back(
+        {units.core_count, units.memory_bytes, units.gpu_count, units.node_count, units.unit_count});
   demand.is_stalled = status.state == JobState::kStalled;
   for (const QuarantinedWorkerStatus& worker : status.quarantined_workers) {
     if (worker.site == site_name) demand.quarantined_ranks.insert(worker.rank);

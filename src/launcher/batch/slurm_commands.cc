@@ -180,6 +180,25 @@ void RequestResources(CommandLine& allocation_command, const NodeResources& reso
   allocation_command.insert(FindOptionsEnd(allocation_command), options.begin(), options.end());
 }
 
+std::vector<std::string> ListMemoryVariables(CommandLine allocation_command) {
+  allocation_command.erase(FindOptionsEnd(allocation_command), allocation_command.end());
+  std::vector<std::string> variables;
+  for (const auto& [option, name] : {std::pair("--mem", "MEMORY"), {"--mem-per-cpu", "MEMORY_PER_CPU"}}) {
+    // A short name is a prefix, so it must not match the other option.
+    std::string value = FindOption(allocation_command, std::string(option) + "=", option).value_or("0");
+    if (!value.empty() && std::toupper(value.back()) == 'B') value.pop_back();
+    const size_t unit_index =
+        value.empty() ? std::string::npos
+                      : std::string_view("KMGT").find(static_cast<char>(std::toupper(value.back())));
+    if (unit_index != std::string::npos) value.pop_back();
+    if (const uint64_t count = ParseNumber<uint64_t>(value).value_or(0))
+      variables.push_back(
+          fmt::format("METACOMM_ALLOCATED_{}={}", name,
+                      count << (unit_index == std::string::npos ? 20 : 10 + 10 * unit_index)));
+  }
+  return variables;
+}
+
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share) {
   return AddClusterOption(site, RemoveOptionVariables({"scancel", "--quiet", "--name=" + share.job_name}));
 }

@@ -28,6 +28,9 @@ void ExcludeNodes(CommandLine& allocation_command, const std::set<std::string>& 
                   const Path& working_directory);
 // Adds the options for `resources` to such a command.
 void RequestResources(CommandLine& allocation_command, const NodeResources& resources);
+// Returns "NAME=VALUE" for the variables that tell a task of such a command its node's memory. Unlike salloc
+// and sbatch, srun does not set them.
+std::vector<std::string> ListMemoryVariables(CommandLine allocation_command);
 // Releases the running and pending jobs of `share`.
 CommandLine MakeReleaseCommand(const SiteConfig& site, const AllocationShare& share);
 // ParsePendingReason returns why a job of `share` is pending, in Slurm's words, or an empty string.

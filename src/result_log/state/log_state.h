@@ -161,6 +161,7 @@ struct LogState {
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kGeneration, state.discard_position);
     visit(RecordType::kDrainedSites, state.steering.drained_sites);
+    visit(RecordType::kPriorities, state.steering.priorities);
     visit(RecordType::kEnvironment, state.environments);
     visit(RecordType::kFenceEpoch, state.fence_epochs);
     visit(RecordType::kLineage, state.takeover_count);

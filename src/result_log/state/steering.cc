@@ -5,6 +5,22 @@
 
 namespace metacomm {
 
+// A release has stored the fields of a command, so this kind uses those of the others.
+SteeringCommand MakePriorityCommand(const std::string& stage_name, const RangeSet& units, int32_t priority) {
+  return {.kind = SteeringCommand::Kind::kPrioritize,
+          .value = static_cast<uint32_t>(priority),
+          .hosts = {stage_name},
+          .retry = RetryRequest{.unit_ranges = units.ranges().ToMap()}};
+}
+
+std::optional<int32_t> SteeringState::FindPriority(const std::string& stage_name, uint64_t unit_id) const {
+  if (!priorities.contains(stage_name)) return std::nullopt;
+  for (const auto& [priority, units] : priorities.at(stage_name)) {
+    if (units.Contains(unit_id)) return priority;
+  }
+  return std::nullopt;
+}
+
 void SteeringState::Apply(const SteeringCommand& command) {
   using enum SteeringCommand::Kind;
   switch (command.kind) {
@@ -55,6 +71,16 @@ void SteeringState::Apply(const SteeringCommand& command) {
     case kUndrain:
       drained_sites.erase(static_cast<SiteIndex>(command.value));
       break;
+    case kPrioritize: {
+      if (command.hosts.empty() || !command.retry || !command.retry->unit_ranges) break;
+      RangeSet units;
+      for (const auto& [begin, end_unit] : *command.retry->unit_ranges) units.Insert(begin, end_unit);
+      std::map<int32_t, RangeSet>& stage_priorities = priorities[*command.hosts.begin()];
+      for (auto& [priority, other_units] : stage_priorities) other_units.Erase(units);
+      stage_priorities[static_cast<int32_t>(command.value)].Insert(units);
+      std::erase_if(stage_priorities, [](const auto& entry) { return entry.second.empty(); });
+      break;
+    }
     case kAdopt:
       break;
     default:

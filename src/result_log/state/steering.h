@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/range_set.h"
 #include "base/serialization.h"
 #include "wire/identity.h"
 
@@ -51,9 +52,10 @@ struct SteeringCommand {
     kLimit = 11,    // Only the units below `value` are needed, or all if it is 0.
     kAdopt = 12,    // While it is queued, a launch takes the latest log despite a conflict of lineages.
     // For these three, `value` is the index of a site.
-    kDrain = 20,    // It starts no unit. An abandoned site stays so.
-    kAbandon = 21,  // Likewise, and nothing waits for what only it has.
-    kUndrain = 22,  // Undoes either.
+    kDrain = 20,       // It starts no unit. An abandoned site stays so.
+    kAbandon = 21,     // Likewise, and nothing waits for what only it has.
+    kUndrain = 22,     // Undoes either.
+    kPrioritize = 30,  // See MakePriorityCommand.
   };
 
   Kind kind = Kind::kPause;
@@ -67,6 +69,9 @@ struct SteeringCommand {
   bool operator==(const SteeringCommand&) const = default;
   METACOMM_FIELDS(kind, id, value, hosts, retry, file_digests, end, recomputes)
 };
+
+// `stage_name` is empty outside a study.
+SteeringCommand MakePriorityCommand(const std::string& stage_name, const RangeSet& units, int32_t priority);
 
 enum class SiteDrain : uint8_t { kDraining, kAbandoned };
 
@@ -85,6 +90,8 @@ struct SteeringState {
   uint64_t appended_row_count = 0;  // In the latest launch.
   bool recomputes = false;          // The latest launch keeps no outcome of an earlier revision.
   std::map<SiteIndex, SiteDrain> drained_sites;
+  // Of `metacomm prioritize`: the units with each, by the name of their stage.
+  std::map<std::string, std::map<int32_t, RangeSet>> priorities;
   bool operator==(const SteeringState&) const = default;
 
   // Those that a snapshot stores by position. It has a tagged section for each later one.
@@ -94,14 +101,17 @@ struct SteeringState {
                     state.accepts_loss, state.file_digests, state.end, state.unit_limit,
                     state.appended_row_count, state.recomputes);
   }
-  auto GetFields() { return std::tuple_cat(TiePositionalFields(*this), std::tie(drained_sites)); }
-  auto GetFields() const { return std::tuple_cat(TiePositionalFields(*this), std::tie(drained_sites)); }
+  auto GetFields() { return std::tuple_cat(TiePositionalFields(*this), std::tie(priorities, drained_sites)); }
+  auto GetFields() const {
+    return std::tuple_cat(TiePositionalFields(*this), std::tie(priorities, drained_sites));
+  }
 
   // Also true for an abandoned site.
   bool IsSiteDraining(SiteIndex site) const { return drained_sites.contains(site); }
   bool IsSiteAbandoned(SiteIndex site) const {
     return IsSiteDraining(site) && drained_sites.at(site) == SiteDrain::kAbandoned;
   }
+  std::optional<int32_t> FindPriority(const std::string& stage_name, uint64_t unit_id) const;
   bool Contains(const SteeringCommand& command) const { return command_ids.contains(command.id); }
   uint64_t GetUnitLimit() const { return unit_limit == 0 ? INT64_MAX : unit_limit; }
   // Throws kProtocol for an unknown kind.

@@ -37,11 +37,12 @@ void ScaleStageInput(Bytes& packed, double factor) {
 
 }  // namespace
 
-int RunStudyWorker(const ProcessContext& context) {
+int RunStudyWorker(const ProcessContext& context, const std::string& thread_setting) {
   static MemberWorker worker(context);
   std::deque<StageRunner> stages;
   BlobReader* blobs = nullptr;
   EnsembleDefinition ensemble = worker.DefineEnsemble();
+  ensemble.thread_setting = thread_setting;
   ensemble.accept_blob_reader = [&](BlobReader& reader) { blobs = &reader; };
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     for (StageDescription& stage :

@@ -153,7 +153,7 @@ void LeasePlanner::RecordExecutions(SiteIndex site, uint64_t count, Duration tot
 
 void LeasePlanner::RecordInputs(uint64_t count, uint64_t total_size, Duration production_time) {
   input_size_.Add(count, total_size);
-  input_production_time_ = std::max<Duration>(production_time / count, 1ns);
+  RecordProductionTime(count, production_time);
 }
 
 void LeasePlanner::RecordReturn(const RangeSet& units) {

@@ -24,6 +24,9 @@ class LeasePlanner {
 
   void RecordExecutions(SiteIndex site, uint64_t count, Duration total_time);
   void RecordInputs(uint64_t count, uint64_t total_size, Duration production_time);
+  void RecordProductionTime(uint64_t count, Duration time) {
+    input_production_time_ = std::max<Duration>(time / count, 1ns);
+  }
   void RecordResults(uint64_t count, uint64_t total_size) { result_size_.Add(count, total_size); }
   // A site has given back `units`, so nothing is gained by waiting for its copies.
   void RecordReturn(const RangeSet& units);

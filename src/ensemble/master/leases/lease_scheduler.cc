@@ -72,6 +72,7 @@ void LeaseScheduler::OpenUnits(uint64_t unit_count) {
 
 void LeaseScheduler::SetUnitClass(const RangeSet& units, const UnitClass& unit_class) {
   classes_.DeclareClass(units, unit_class);
+  classified_units_.Insert(units);
   has_changed_ = true;
 }
 
@@ -332,6 +333,14 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
                                   Duration production_time, TimePoint now) {
   for (const auto& [unit_id, features] : request.features) predictor_.AddFeatures(unit_id, features);
   for (const auto& [unit_class, units] : request.classes) SetUnitClass(units, unit_class);
+  has_input_classes_ = has_input_classes_ || !request.classes.empty();
+  if (request.needs_classes) {
+    classified_units_.Insert(request.units);
+    planner_.RecordProductionTime(request.units.size(), production_time);
+    is_classifying_ = false;
+    has_changed_ = true;
+    return;
+  }
   if (request.is_preview) {
     previews_.RecordPreview(request.units.size(), production_time);
     for (SiteRecord& site : sites_)
@@ -559,6 +568,7 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
   }
   RangeSet leasable_units =
       round_.unleased_units.Subtract(restrictions_.SelectUnrunnableUnits(round_.unleased_units));
+  if (has_input_classes_) leasable_units = leasable_units.Intersect(classified_units_);
   if (job_.measures_links) {
     const RangeSet trial_units = SelectWithoutOutcome(log_, SelectTrialUnits(round_.end_unit));
     if (!trial_units.empty()) leasable_units = leasable_units.Intersect(trial_units);
@@ -581,6 +591,16 @@ std::vector<LeasePlanner::SitePlan> LeaseScheduler::PlanLeases(TimePoint now) {
     if (!health_check_units[index].empty()) plans[index] = {health_check_units[index]};
   }
   return plans;
+}
+
+void LeaseScheduler::RequestClasses() {
+  if (!has_input_classes_ || is_classifying_ || is_paused_) return;
+  RangeSet units =
+      round_.unleased_units.Subtract(classified_units_)
+          .TakeFirst(std::max<uint64_t>(timings_.queue_delay / planner_.input_production_time(), 1));
+  is_classifying_ = !units.empty();
+  if (is_classifying_)
+    environment_.MakeInputs({.units = std::move(units), .is_preview = true, .needs_classes = true});
 }
 
 void LeaseScheduler::AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, const RangeSet& leasable_units,
@@ -639,6 +659,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     for (const UnitFailure& failure : classes_.ListOversizedUnits(round_.unleased_units, now))
       FailUnit(failure);
   }
+  RequestClasses();
   ProvideCanaries(now);
   ResolveDeferredUnits(now);
   std::vector<LeasePlanner::SitePlan> plans(sites_.size());

@@ -14,7 +14,8 @@ struct InputRequest {
   uint64_t size_limit = 0;  // Inputs are made in ascending order until they have this many bytes.
   LeaseKind kind = LeaseKind::kOriginal;
   bool needs_features = false;
-  bool is_preview = false;  // Only the features are needed, and no site gets the inputs.
+  bool is_preview = false;     // Only the features are needed, and no site gets the inputs.
+  bool needs_classes = false;  // Only with is_preview, and instead of the features.
   // Set in the answer, by unit.
   std::vector<std::pair<uint64_t, Features>> features;
   // Likewise. These units have no input.
@@ -125,6 +126,7 @@ class LeaseScheduler {
   // Returns whether leases should wait for a preview.
   bool UpdatePredictions(TimePoint now);
   std::vector<LeasePlanner::SitePlan> PlanLeases(TimePoint now);
+  void RequestClasses();
   void AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, const RangeSet& leasable_units,
                      TimePoint now);
 
@@ -150,6 +152,9 @@ class LeaseScheduler {
   TimePoint prune_time_;  // Of predictor_.
   // Of all executions, and the units that they have ended.
   double success_seconds_ = 0, failure_seconds_ = 0, success_count_ = 0, failure_count_ = 0;
+  // Once make_input has declared a class, it is called for each unit before that is leased.
+  bool has_input_classes_ = false, is_classifying_ = false;
+  RangeSet classified_units_;
   bool has_side_effects_ = false;
   bool is_starting_ = true;
   bool is_paused_ = false;

@@ -76,6 +76,8 @@ void DetectMemory(const Variables& variables, const fs::path& root, HostResource
     return apply_limit(size);
   }
   apply_limit(GetNumberVariable(variables, "METACOMM_ALLOCATED_MEMORY"));
+  apply_limit(GetNumberVariable(variables, "METACOMM_ALLOCATED_MEMORY_PER_CPU") *
+              GetNumberVariable(variables, "SLURM_CPUS_ON_NODE"));
   apply_limit(GetNumberVariable(variables, "SLURM_MEM_PER_NODE") << 20);
   apply_limit(
       GetNumberVariable(variables, "SLURM_MEM_PER_CPU") * GetNumberVariable(variables, "SLURM_CPUS_ON_NODE")

@@ -24,6 +24,27 @@ bool HasOtherHolder(int descriptor, size_t index, off_t count) {
 
 }  // namespace
 
+std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_gpu_mask,
+                                 std::span<const ResourceClaim> other_claims, const ResourceAmounts& size) {
+  ResourceAmounts free = size;
+  uint64_t used_gpu_mask = 0, gpu_mask = 0;
+  bool has_declared_cores = claim.declares_cores != 0;
+  for (const ResourceClaim& other : other_claims) {
+    free.Subtract(other.amounts);
+    used_gpu_mask |= other.gpu_mask;
+    has_declared_cores = has_declared_cores || other.declares_cores != 0;
+  }
+  // As in HostPacker.
+  if (!has_declared_cores) free.core_count = claim.amounts.core_count;
+  if (!free.Covers(claim.amounts)) return std::nullopt;
+  for (const uint64_t candidate_mask : {preferred_gpu_mask, UINT64_MAX}) {
+    for (size_t index = 0;
+         index < size.gpu_count && std::cmp_less(std::popcount(gpu_mask), claim.amounts.gpu_count); ++index)
+      gpu_mask |= candidate_mask & ~used_gpu_mask & uint64_t{1} << index;
+  }
+  return gpu_mask;
+}
+
 std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
                                                          bool is_queued) {
   if (!file_) file_ = FileDescriptor(open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
@@ -38,29 +59,18 @@ std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, ui
   std::vector<ResourceClaim> claims(status.st_size / sizeof(ResourceClaim));
   if (pread(file_.get(), claims.data(), claims.size() * sizeof(ResourceClaim), 0) < 0)
     ThrowSystemError("cannot read " + path_);
-  ResourceAmounts free = size_;
-  uint64_t used_gpu_mask = 0;
-  bool has_declared_cores = claim.declares_cores != 0;
+  std::vector<ResourceClaim> other_claims;
   std::optional<size_t> free_index = slot_index_;
   for (size_t index = 0; index < claims.size(); ++index) {
-    if (index == slot_index_ || !HasOtherHolder(file_.get(), index, 1)) {
-      free_index = free_index.value_or(index);
-      continue;
-    }
-    free.Subtract(claims[index].amounts);
-    used_gpu_mask |= claims[index].gpu_mask;
-    has_declared_cores = has_declared_cores || claims[index].declares_cores != 0;
-  }
-  // As in HostPacker.
-  if (!has_declared_cores) free.core_count = claim.amounts.core_count;
-  const bool fits = free.Covers(claim.amounts);
-  for (const uint64_t candidate_mask : {preferred_gpu_mask, UINT64_MAX}) {
-    for (size_t index = 0; fits && index < size_.gpu_count; ++index) {
-      if (std::cmp_less(std::popcount(claim.gpu_mask), claim.amounts.gpu_count))
-        claim.gpu_mask |= candidate_mask & ~used_gpu_mask & uint64_t{1} << index;
+    if (index != slot_index_ && HasOtherHolder(file_.get(), index, 1)) {
+      other_claims.push_back(claims[index]);
+    } else if (!free_index) {
+      free_index = index;
     }
   }
-  if (fits || is_queued) {
+  const std::optional<uint64_t> gpu_mask = FitClaim(claim, preferred_gpu_mask, other_claims, size_);
+  claim.gpu_mask = gpu_mask.value_or(0);
+  if (gpu_mask || is_queued) {
     slot_index_ = free_index.value_or(claims.size());
     if (!LockLedgerByte(file_.get(), 1 + *slot_index_) ||
         pwrite(file_.get(), &claim, sizeof claim, static_cast<off_t>(*slot_index_ * sizeof claim)) !=
@@ -71,7 +81,7 @@ std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, ui
     }
   }
   LockLedgerByte(file_.get(), 0, F_UNLCK);
-  return fits ? std::optional(claim.gpu_mask) : std::nullopt;
+  return gpu_mask;
 }
 
 void ResourceLedger::ReleaseResources() {

@@ -12,6 +12,11 @@ struct ResourceClaim {
   uint64_t declares_cores = 0;
 };
 
+// Returns the GPUs for `claim`, with those of `preferred_gpu_mask` where they are free, or nullopt if it does
+// not fit beside `other_claims` into `size`.
+std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_gpu_mask,
+                                 std::span<const ResourceClaim> other_claims, const ResourceAmounts& size);
+
 // The host's own record of its resources, which holds even while two dispatchers assign units to it. It is a
 // file in memory with a claim for each worker, which counts while that process holds a lock on it. A process
 // has at most one ledger for each path.
@@ -21,8 +26,7 @@ class ResourceLedger {
   ResourceLedger(const ResourceLedger&) = delete;
   ~ResourceLedger() { ReleaseResources(); }
 
-  // Does not block. Returns the claim's gpu_mask, with the GPUs of `preferred_gpu_mask` where they are free,
-  // or nullopt if the host lacks the resources now. With `is_queued`, no other worker then gets them until
+  // Does not block. Returns what FitClaim does. With `is_queued`, no other worker then gets them until
   // ReleaseResources. Throws kSystem.
   std::optional<uint64_t> AcquireResources(ResourceClaim claim, uint64_t preferred_gpu_mask,
                                            bool is_queued = false);

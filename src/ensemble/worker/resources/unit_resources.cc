@@ -21,7 +21,7 @@ constexpr Duration kMaxAcquisitionInterval = 50ms;
 // A process that the kernel kills with less was not the cause.
 constexpr uint64_t kMinLearnedMemorySize = uint64_t{32} << 20;
 
-const UnitResources* worker_resources = nullptr;
+UnitResources* worker_resources = nullptr;
 
 std::string GetLedgerPath(const ProcessContext& context, const HostDescription& host) {
   return fmt::format("/dev/shm/metacomm-resources-{}-{:x}", geteuid(),
@@ -30,7 +30,7 @@ std::string GetLedgerPath(const ProcessContext& context, const HostDescription& 
 
 }  // namespace
 
-const UnitResources* UnitResources::Find() { return worker_resources; }
+UnitResources* UnitResources::Find() { return worker_resources; }
 
 UnitResources::UnitResources(EventLoop& loop, const ProcessContext& context, bool is_unit_in_process,
                              Callbacks callbacks)
@@ -111,6 +111,9 @@ void UnitResources::ApplyVariablesToProcess() {
   if (variables.contains("OMP_NUM_THREADS") || applied_variables_.contains("OMP_NUM_THREADS"))
     ResizeThreadPools(
         ParseNumber<uint32_t>(GetEnvironmentVariable("OMP_NUM_THREADS")).value_or(cores_per_worker_));
+  for (const Variables* changed : {&variables, &applied_variables_}) {
+    for (const auto& [name, value] : *changed) changed_names_.insert(name);
+  }
   applied_variables_ = std::move(variables);
 }
 

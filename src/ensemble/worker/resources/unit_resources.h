@@ -20,7 +20,7 @@ class UnitResources {
   };
 
   // Returns the worker's, or null in any other process.
-  static const UnitResources* Find();
+  static UnitResources* Find();
   // It must live until the process ends. The references must outlive it.
   UnitResources(EventLoop& loop, const ProcessContext& context, bool is_unit_in_process, Callbacks callbacks);
 
@@ -41,6 +41,9 @@ class UnitResources {
 
   // Of the running attempt. They replace those of this process.
   const Variables& variables() const { return variables_; }
+  // In a process that runs the units itself: the names of the variables that it has set or removed since the
+  // previous call.
+  std::set<std::string> TakeChangedNames() { return std::exchange(changed_names_, {}); }
   // To be put first in its PATH, unless it is empty.
   std::string GetCommandDirectory() const;
   size_t GetNodeCount() const { return needs_.GetHostCount(); }
@@ -72,6 +75,7 @@ class UnitResources {
   bool has_claim_ = false, is_running_ = false, needs_new_process_ = false;
   uint64_t gpu_mask_ = 0;
   Variables variables_, applied_variables_;
+  std::set<std::string> changed_names_;
   std::optional<ResourceNeeds> variable_needs_;  // For which variables_ are valid, with gpu_mask_.
   std::optional<std::string> used_gpus_;  // CUDA_VISIBLE_DEVICES of the earlier attempts in this process.
   std::optional<ExecutionOutcome> forced_outcome_;

@@ -4,7 +4,6 @@
 # Trigger: Slurm enforces --mem by polling (JobAcctGatherParams=OverMemoryKill), which cancels the whole step, and one
 # member is too large. Each new allocation starts that member again, beside the same others, and none of them ends.
 # Likely cause: the end of an allocation never counts as a failed attempt, and its members are queued again together.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/clusters.sh"
 settings='JobAcctGatherType=jobacct_gather/linux\nJobAcctGatherParams=OverMemoryKill\nJobAcctGatherFrequency=1'
 eval "$(declare -f start_slurm | sed "s|=CR_CPU$|=CR_CPU_Memory\n$settings|; s|DEFAULT CPUs=2|& RealMemory=1000|")"

@@ -1,0 +1,19 @@
+// As declared_resources.c, with the C++ interface.
+#include <omp.h>
+
+#include <metacomm.hpp>
+
+int main() {
+  metacomm::Ensemble<int, int> ensemble;
+  ensemble.unit_count = 20;
+  ensemble.make_input = [](uint64_t unit_id) {
+    metacomm::SetCores(1 + static_cast<int>(unit_id % 4));
+    metacomm::SetMemory(256 << 20);
+    metacomm::SetGpus(0);
+    metacomm::SetNodes(1);
+    metacomm::SetPriority(-1);
+    return 0;
+  };
+  ensemble.compute_result = [](int) { return omp_get_max_threads(); };
+  return ensemble.Run();
+}
