@@ -35,7 +35,7 @@ FAILING_STUDY = """
     name = "a"
     command = ["sh", "-c", 'test {x} != "$(cat $BROKEN)" && echo {x} | tee log.txt']
     output_column = ["y=-,shape=scalar,units=m"]
-    output_file = ["log=log.txt"]
+    output_file = ["log=log.txt,store=site"]
     [[stage]]
     name = "b"
     where = ["a.y>1"]

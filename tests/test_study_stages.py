@@ -1,5 +1,7 @@
 """What the members of a stage get from earlier stages, and the promises of a table run for each stage."""
 
+import hashlib
+import random
 import shutil
 import struct
 import sys
@@ -8,7 +10,10 @@ import pytest
 import xarray
 from checkpoint_support import wait_for_checkpoint, write_configuration
 from harness import SOURCE_DIRECTORY, wait_until
+from launcher_support import hold_unit
+from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts
 from study_file_support import list_cells, run_study, start_study, write_study
+from table_support import find_processes
 
 
 def test_members_get_scalars_files_and_their_row(workspace):
@@ -313,6 +318,94 @@ def test_member_of_a_later_stage_continues_from_its_checkpoint(workspace):
     job.kill_process("worker")
     job.wait_for_exit()
     assert list_cells(job, "b", "stdout") == ["restored 7\n"]
+
+
+def test_appended_study_outlives_the_only_host_with_its_input_files(workspace):
+    hold_path, terrain = hold_unit(workspace), random.Random(0).randbytes(3_500_000)
+    workspace.write_file("private/terrain.bin", terrain)
+    for x in range(12):
+        workspace.write_file(f"private/rain/{x}", f"rain {x}\n")
+        workspace.write_file(f"private/tide/{x}", f"tide {x}\n")
+    # The link leads to the files only in the working directory of the origin's processes.
+    (workspace.directory / "inputs").symlink_to("/proc/self/cwd/private")
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "while test -e {hold_path}; do sleep 0.1; done; cat rain"]
+        input = ["inputs/rain/{{x}}:rain"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", "cat {{a.stdout}} tide; sha256sum < terrain.bin"]
+        input = ["inputs/tide/{{x}}:tide"]
+        shared_input = ["inputs/terrain.bin:terrain.bin"]
+        """
+    study = write_study(workspace, text, "x\n" + "".join(f"{x}\n" for x in range(8)))
+    hosts = SimulatedHosts(workspace, "ssh", [], options=["--study", study, "--append"])
+    hosts.start()
+    hosts.wait_for_takeover_availability(ORIGIN)
+    write_study(workspace, text, "x\n" + "".join(f"{x}\n" for x in range(12)))
+    appending_job = hosts.start()
+    wait_until(lambda: "rows now" in appending_job.read_output())
+    hosts.wait_for_takeover_availability(ORIGIN)
+
+    hosts.kill_host(ORIGIN, loses_disk=True)
+    shutil.rmtree(workspace.directory / "private")
+    hosts.wait_for_takeover_availability(HOSTS[-1], [ORIGIN])
+    hold_path.unlink()
+    hosts.wait_for_exit(HOSTS[-1])
+    digest = hashlib.sha256(terrain).hexdigest()
+    expected = [f"rain {x}\ntide {x}\n{digest}  -\n" for x in range(12)]
+    assert list_cells(hosts.get_job(HOSTS[-1]), "b", "stdout") == expected
+
+
+def test_killed_worker_leaves_nothing_of_any_stage(workspace):
+    hold_path, scratch_root = hold_unit(workspace), workspace.directory / "scratch"
+    write_study(
+        workspace,
+        f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{{x}}"]
+        scratch_directory = "{scratch_root}"
+        [[stage]]
+        name = "b"
+        command = ["echo", "{{a.stdout}}"]
+        scratch_directory = "{scratch_root}"
+        [[stage]]
+        name = "c"
+        command = ["sh", "-c", "touch started; while test -e {hold_path}; do sleep 7531; done", "{{b.stdout}}"]
+        scratch_directory = "{scratch_root}"
+        """,
+        "x\n1\n",
+    )
+    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}]))
+    wait_until(lambda: find_processes(workspace, "7531"))
+    assert len(list(scratch_root.glob("*/*/started"))) == 1
+    hold_path.unlink()
+    job.kill_process("worker")
+    job.wait_for_exit()
+    wait_until(lambda: not workspace.find_live_processes() and not list(scratch_root.iterdir()))
+
+
+def test_changed_file_that_a_later_stage_has_read_is_refused(workspace):
+    path = workspace.write_file("elsewhere/levee.txt", "3\n")
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{{x}}"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", "cat {{a.stdout}} {path}"]
+        """
+    write_study(workspace, text)
+    run_study(workspace)
+    path.write_text("4\n")
+    write_study(workspace, text, "x\n1\n2\n3\n4\n")
+    assert "levee.txt" in run_study(workspace, "--append", expected_status=2).read_output()
+    assert list_cells(run_study(workspace, "--recompute"), "b", "stdout") == [f"{x}\n4\n" for x in range(1, 5)]
 
 
 def test_basin_example_ends_with_a_map(workspace):

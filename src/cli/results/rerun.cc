@@ -30,6 +30,7 @@ void ReportDifferences(RunResults& results, uint64_t unit_id, const TypePtr& typ
   const std::map<std::string, StorePolicy> stored_fields = results.ListStoredFields();
   std::string differences;
   for (const Field& field : type->fields()) {
+    if (field.name.starts_with(kKeptFilePrefix)) continue;
     const auto stored_field = stored_fields.find(field.name.substr(0, field.name.find('.')));
     if (stored_field != stored_fields.end() && stored_field->second == StorePolicy::kTemporary) continue;
     const bool is_saved = std::ranges::count(saved_type->fields(), field.name, &Field::name) > 0;

@@ -2,19 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "base/system/executable.h"
+#include "store/run_blob_reader.h"
 #include "study/worker/stage_runner.h"
 
 namespace metacomm {
-namespace {
-
-class MissingBlobReader : public BlobReader {
- public:
-  void ReadRange(const BlobReference&, uint64_t, uint64_t, const std::function<void(ByteView)>&) override {
-    throw Error(ErrorCode::kInvalidArgument, "rerun cannot fetch an input that is stored at a site");
-  }
-};
-
-}  // namespace
 
 ExecutionOutcome RerunStageMember(StudySnapshot& snapshot, MemberId member, const TableJob& job,
                                   MemberRunner& runner, Bytes& output) {
@@ -34,7 +26,7 @@ ExecutionOutcome RerunStageMember(StudySnapshot& snapshot, MemberId member, cons
   const StageInput input =
       StageInputBuilder(study, snapshot.output_directory())
           .BuildInput(member.stage_index, member.index, state.ListPassingRows(member), read_upstream);
-  MissingBlobReader blobs;
+  RunBlobReader blobs(snapshot.output_directory(), GetExecutablePath());
   return StageRunner(DescribeStageForWorkers(study, stage), runner)
       .RunMember(member.index, input, blobs, output);
 }
