@@ -101,7 +101,12 @@ class SimulatedHosts:
         else:
             arguments = ["run", "--config", self.configuration, *self.options]
         output_directory = output_directory or self.get_output_directory(host)
-        arguments += ["--output", output_directory, *options, *(["--", *self.program] if self.program else [])]
+        arguments += [
+            "--output",
+            output_directory,
+            *options,
+            *(["--", *self.program] if self.program else []),
+        ]
         self.commands[host] = self.workspace.start_command(
             "metacomm", *arguments, environment={HOST_VARIABLE: host}
         )

@@ -375,13 +375,15 @@ def test_killed_worker_leaves_nothing_of_any_stage(workspace):
         scratch_directory = "{scratch_root}"
         [[stage]]
         name = "c"
-        command = ["sh", "-c", "touch started; while test -e {hold_path}; do sleep 7531; done", "{{b.stdout}}"]
+        command = ["sh", "-c", "touch started; while test -e {hold_path}; do sleep 999; done", "{{b.stdout}}"]
         scratch_directory = "{scratch_root}"
         """,
         "x\n1\n",
     )
-    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}]))
-    wait_until(lambda: find_processes(workspace, "7531"))
+    job = start_study(
+        workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}])
+    )
+    wait_until(lambda: find_processes(workspace, "sleep"))
     assert len(list(scratch_root.glob("*/*/started"))) == 1
     hold_path.unlink()
     job.kill_process("worker")
@@ -405,7 +407,9 @@ def test_changed_file_that_a_later_stage_has_read_is_refused(workspace):
     path.write_text("4\n")
     write_study(workspace, text, "x\n1\n2\n3\n4\n")
     assert "levee.txt" in run_study(workspace, "--append", expected_status=2).read_output()
-    assert list_cells(run_study(workspace, "--recompute"), "b", "stdout") == [f"{x}\n4\n" for x in range(1, 5)]
+    assert list_cells(run_study(workspace, "--recompute"), "b", "stdout") == [
+        f"{x}\n4\n" for x in range(1, 5)
+    ]
 
 
 def test_basin_example_ends_with_a_map(workspace):

@@ -103,7 +103,8 @@ std::optional<RangeSet> SelectRetriedUnits(const RetryArguments& arguments, cons
   const RangeSet units = snapshot->state().SelectUnits(
       stage_index,
       arguments.unit_list ? ParseUnitList(*arguments.unit_list, row_count) : RangeSet(0, row_count));
-  const bool selects_saved_units = arguments.unit_list || arguments.site_name || arguments.request.revision || arguments.selects_lost_fields;
+  const bool selects_saved_units = arguments.unit_list || arguments.site_name || arguments.request.revision ||
+                                   arguments.selects_lost_fields;
   return selects_saved_units ? units : units.Intersect(results.state().failed_units);
 }
 

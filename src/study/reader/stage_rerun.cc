@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/system/executable.h"
+#include "launcher/config/host.h"
 #include "store/run_blob_reader.h"
 #include "study/worker/stage_runner.h"
 
