@@ -39,7 +39,7 @@ class Campaign:
         return self.workspace.write_configuration(
             [{"name": name} | hosts | (site_keys or {}).get(name, {}) for name in sites],
             links,
-            **(defaults | settings),
+            **{key: value for key, value in (defaults | settings).items() if value is not None},
         )
 
     def start_job(self, **configuration):
@@ -65,6 +65,9 @@ class Campaign:
 
     def wait_for_takeover_availability(self):
         return self.wait_for_status(lambda status: status["takeover"]["is_available"])
+
+    def open_gate(self):
+        fcntl.flock(self.gate, fcntl.LOCK_UN)
 
     def release_units(self):
         """Lets about one unit per worker finish."""
@@ -128,7 +131,7 @@ class Campaign:
 
     def finish_job(self):
         """Checks the results in the output directory itself."""
-        fcntl.flock(self.gate, fcntl.LOCK_UN)
+        self.open_gate()
         self.job.wait_for_exit(timeout=LONG_TIMEOUT)
         for name in list(self.injectors):
             self.end_fault(name)

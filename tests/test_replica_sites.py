@@ -4,6 +4,9 @@ import shutil
 
 import pytest
 from harness import SOURCE_DIRECTORY, Job, wait_until
+from launcher_support import reserve_ports
+from random_studies import RandomStudy, compare_with_reference, run_reference
+from simulated_hosts import HOSTS, MOCK_SSH
 from site_campaign import LONG_TIMEOUT, ROW_COUNT, SITES, Campaign, find_voter, read_results
 
 
@@ -70,6 +73,21 @@ def test_cut_off_master_saves_nothing_and_is_replaced(campaign):
     assert job.get_status()["saved_count"] == saved_count
     campaign.end_fault("cut")
     assert campaign.wait_for_takeover_availability()["master_site"] != "home"
+    campaign.finish_table_job()
+
+
+@pytest.mark.parametrize("had_master", [True, False])
+def test_job_ends_while_the_output_directorys_site_is_cut_off(campaign, had_master):
+    campaign.start_job()
+    other_view = campaign.observe_site("legacy")
+    if not had_master:
+        campaign.workspace.run_metacomm("drain", "output", "--site", "home")
+        campaign.wait_for_status(lambda status: status["master_site"] != "home")
+        campaign.wait_for_takeover_availability()
+    campaign.inject_fault("cut", action="cut", site="home")
+    campaign.open_gate()
+    other_view.wait_for_status(lambda status: status["exit_status"] == 0, LONG_TIMEOUT)
+    campaign.end_fault("cut")
     campaign.finish_table_job()
 
 
@@ -201,3 +219,98 @@ def test_status_names_a_slow_host(workspace):
     )
     assert [text.split()[1] for text in status["warnings"] if "times as long" in text] == ["home-1"]
     workspace.run_metacomm("cancel", "output")
+
+
+@pytest.mark.parametrize("store", ["master", "temporary"])
+def test_study_equals_the_reference_although_the_masters_site_is_erased(campaign, store):
+    workspace = campaign.workspace
+    RandomStudy(workspace, 3000, row_count=60, stores=[store], delay=0.3)
+    campaign.write_configuration(site_takeover_timeout="3s")
+    expected_status = run_reference(workspace)
+    arguments = ["run", "--study", "study.toml", "--config", "job.toml", "--output", "output"]
+    campaign.job = Job(
+        workspace, workspace.directory / "output", workspace.start_command("metacomm", *arguments)
+    )
+    campaign.wait_for_status(lambda status: status["saved_count"] >= 10)
+    workspace.run_metacomm("pause", "output")
+    campaign.wait_for_takeover_availability()
+    campaign.kill_site("home", erase=True)
+    status = campaign.wait_for_status(
+        lambda status: status["master_site"] != "home" and status["state"] == "paused"
+    )
+    workspace.run_metacomm("resume", "output")
+    campaign.wait_for_status(lambda later: later["saved_count"] > status["saved_count"])
+    campaign.end_fault("home")
+    campaign.job.wait_for_exit(expected_status, LONG_TIMEOUT)
+    compare_with_reference(campaign.job)
+
+
+def test_local_site_has_replica_sites_that_have_no_workers(workspace):
+    """They are reached with ssh, and have the only results once the output directory is lost."""
+    remote_sites = [
+        {
+            "name": name,
+            "launcher": "ssh",
+            "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
+            "hosts": [host],
+            "workers": 0,
+            "first_port": reserve_ports(),
+            "directory": str(workspace.directory / name),
+        }
+        for name, host in zip(SITES[1:], HOSTS, strict=False)
+    ]
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 2}, *remote_sites], replica_sites=list(SITES[1:])
+    )
+    rows = workspace.write_file("rows.csv", "row\n" + "".join(f"{row}\n" for row in range(20)))
+    command = ["sh", "-c", "echo {row} $$"]
+    job = workspace.run_job(*command, configuration=configuration, options=["--table", rows])
+    results = read_results(job)
+    assert len(results) == 20
+    shutil.rmtree(job.output_directory)
+    job = workspace.run_job(*command, configuration=configuration, options=["--table", rows, "--adopt"])
+    assert read_results(job) == results
+
+
+def test_replica_sites_are_added_to_a_run_and_removed_again(campaign):
+    def resume_job(**settings):
+        campaign.workspace.run_metacomm("cancel", "output", timeout=LONG_TIMEOUT)
+        campaign.job.wait_for_exit(3, LONG_TIMEOUT)
+        campaign.write_configuration(order="id", **settings)
+        campaign.job = campaign.repeat_command()
+        holders = campaign.wait_for_takeover_availability()["takeover"]["holders"]
+        campaign.save_and_record_results()
+        return {holder["host"] for holder in holders if holder["role"] == "voter"}
+
+    without_sites = {"replica_sites": None, "site_takeover_timeout": None}
+    campaign.start_job(**without_sites)
+    assert resume_job() == {"legacy-login0", "arm-login0"}
+    assert all(host.startswith("home-") for host in resume_job(**without_sites))
+    campaign.finish_table_job()
+
+
+def test_mpi_job_runs_with_replica_sites(campaign):
+    source = campaign.workspace.write_file(
+        "barrier.c",
+        "#include <mpi.h>\n"
+        "int main(void) { MPI_Init(0, 0); MPI_Barrier(MPI_COMM_WORLD); return MPI_Finalize(); }",
+    )
+    program = campaign.workspace.compile_program(source)
+    campaign.workspace.run_job(program, configuration=campaign.write_configuration())
+    wait_until(lambda: not campaign.workspace.find_live_processes(), description="the exit of all processes")
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"replica_sites": ["home"]}, "is the master's site"),
+        ({"replica_sites": ["legacy", "nowhere"]}, 'no site is named "nowhere"'),
+        ({"replica_sites": []}, "one or two sites"),
+        ({"replica_sites": None}, "site_takeover_timeout: needs replica_sites"),
+    ],
+)
+def test_invalid_replica_sites_are_refused(campaign, settings, message):
+    job = campaign.workspace.run_job(
+        "true", configuration=campaign.write_configuration(**settings), expected_status=2
+    )
+    assert message in job.read_output()

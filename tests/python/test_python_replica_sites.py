@@ -32,7 +32,7 @@ def test_python_map_moves(workspace, python):
         f"""
 if __name__ == "__main__":
     results = metacomm.map(multiply, {{"row": range({ROW_COUNT})}}, output="output", config="job.toml")
-    print("sum", sum(results["result"]))
+    print("sum", sum(results["value"]))
 """,
     )
     campaign.wait_for_takeover_availability()

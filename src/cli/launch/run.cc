@@ -139,11 +139,12 @@ CommandAction DefineRestoreCalls(CLI::App& command) {
   return [arguments] {
     const RunOptions& options = arguments->options;
     Config config = LoadConfig(arguments->config_path);
-    config.sites = {config.sites[std::exchange(config.master_site, 0)]};
-    const SiteConfig& site = config.sites.front();
-    if (site.launcher == LauncherKind::kLocal || site.launcher == LauncherKind::kManual || site.emulation ||
-        config.replica_hosts.empty())
-      return 0;
+    const bool has_replica_sites = config.settings.HasReplicaSites();
+    if (!has_replica_sites) config.sites = {config.sites[std::exchange(config.master_site, 0)]};
+    const SiteConfig& site = config.sites[config.master_site];
+    const bool has_replica_hosts = site.launcher != LauncherKind::kLocal &&
+                                   site.launcher != LauncherKind::kManual && !config.replica_hosts.empty();
+    if (HasEmulatedHosts(config) || !(has_replica_hosts || has_replica_sites)) return 0;
     DeployToSites(config, options.program);
     const OutputDirectoryLock directory(options.output_directory);
     RestoreRun(directory.path(), {},

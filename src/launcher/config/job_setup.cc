@@ -126,6 +126,9 @@ std::string InitializeJob(const Path& config_path, const Path& job_directory) {
     if (!job.replica_hosts[index].empty())
       report += fmt::format("  replica {} on {}\n", index, job.replica_hosts[index]);
   }
+  for (const RemoteReplica& replica : job.remote_replicas)
+    report +=
+        fmt::format("  replica {} on {}, at site {}\n", replica.holder_index - 1, replica.host, replica.site);
   return report + fmt::format("Start it with: metacomm run --job {} --output DIR -- PROGRAM\n",
                               job_directory.string());
 }

@@ -378,10 +378,11 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   const double seconds = unit_count / total_rate;
   const bool is_lower_bound = std::ranges::any_of(
       trials, [](const SiteTrial& trial) { return trial.has_timed_out && trial.unfinished_count > 0; });
-  return fmt::format("projection for {} units:\n  time: {}{} at {:.1f} units/s\n  disk: {} for the log{}\n{}",
-                     unit_count, is_lower_bound ? "at least " : "", FormatSeconds(seconds), total_rate,
-                     FormatSize(seconds * total_byte_rate),
-                     config.replica_count > 0 ? " and for each replica" : "", links);
+  return fmt::format(
+      "projection for {} units:\n  time: {}{} at {:.1f} units/s\n  disk: {} for the log{}\n{}", unit_count,
+      is_lower_bound ? "at least " : "", FormatSeconds(seconds), total_rate,
+      FormatSize(seconds * total_byte_rate),
+      config.replica_count > 0 || config.settings.HasReplicaSites() ? " and for each replica" : "", links);
 }
 
 int RunPreflight(const RunOptions& options, Duration timeout) {

@@ -48,6 +48,7 @@ Leadership::Leadership(HolderReport identity, size_t holder_count, Duration time
       start_time_(now),
       master_time_(now),
       serving_time_(now) {
+  own_.has_seen_master = site_rules_.previous_master_index.has_value();
   own_.last_master_index = site_rules_.previous_master_index.value_or(kOriginHolder);
   // The reports of other sites arrive only once the gateways run. A master that started before that would
   // displace theirs.
@@ -306,7 +307,8 @@ const HolderReport* Leadership::FindSuccessor() const {
   const auto is_better = [&](const HolderReport& holder) {
     if (!MayRunMaster(holder) || !holder.is_current || holder.was_refused) return false;
     // By then, the other holder has synced the same records.
-    const bool is_faster = slow_time > 2 * own_.sync_duration && holder.sync_duration * kSlowSyncFactor <= own_.sync_duration;
+    const bool is_faster =
+        slow_time > 2 * own_.sync_duration && holder.sync_duration * kSlowSyncFactor <= own_.sync_duration;
     if (sites().AreAtSameSite(holder.index, own_.index)) return is_faster && !IsDrained(own_.index);
     return !own_.needs_origin_site && !IsDrained(holder.index) &&
            (IsDrained(own_.index) || (is_faster && slow_time >= site_rules_.timeout));

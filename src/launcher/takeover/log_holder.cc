@@ -69,6 +69,8 @@ LogHolder::LogHolder(EventLoop& loop, LogHolderOptions options, Callbacks callba
     options_.master_command.origin_status_host = options_.context.host;
     mirror_.WriteFile(kMasterCommandFile, SerializeToText(options_.master_command));
   }
+  // Its supervisor must learn at once that it hears nobody, since the gateways may be down.
+  state_.master_index = MakeSiteRules(options_).previous_master_index;
   if (const std::optional<RunEnd> end = GetLogDirectory(options_.directory).ReadCommittedSteering().end)
     leadership_.SetCommittedEnd(*end);
   // The previous agent may have heard the outcome, and stopped before its replica heard of the commit.

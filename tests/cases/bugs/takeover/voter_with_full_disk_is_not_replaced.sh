@@ -12,7 +12,7 @@ write_table 20000
 mount -t tmpfs -o size=16m none disks/$replica_host/home || report_setup_error "cannot mount a tmpfs"
 start_run 127.0.0.1 "${table_options[@]}"
 wait_for_takeover_availability 127.0.0.1
-has_host_status 127.0.0.1 "{'index': 1, 'host': '$replica_host', 'role': 'voter'}.items() >= status['takeover']['holders'][1].items()" ||
+has_host_status 127.0.0.1 "{'index': 1, 'host': '$replica_host', 'role': 'voter', 'site': ''}.items() >= status['takeover']['holders'][1].items()" ||
   report_setup_error "$replica_host is no voter"
 fill_disk() { while :; do cat /dev/zero >> disks/$replica_host/home/filler; sleep 0.05; done 2> /dev/null; }
 if [ -n "${CONTROL:-}" ]; then kill_host $replica_host; else fill_disk & fi
