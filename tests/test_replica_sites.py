@@ -122,6 +122,25 @@ def test_program_moves_to_a_site_with_its_own_build_and_abi(campaign):
     assert f"sum {sum(7 * row + 1 for row in range(ROW_COUNT))} on {site}" in campaign.job.read_output()
 
 
+@pytest.mark.parametrize("other_factor", ["8", None])
+def test_site_whose_master_would_make_other_inputs_does_not_keep_it(campaign, other_factor):
+    workspace = campaign.workspace
+    workspace.write_file("factor.txt", "7")
+    directory = workspace.write_file("legacy/factor.txt" if other_factor else "legacy/other.txt", "8").parent
+    program = workspace.compile_program("programs/gated_ensemble.c")
+    site_keys = {"legacy": {"working_directory": str(directory)}}
+    campaign.start_program(program, campaign.gate.name, ROW_COUNT, site_keys=site_keys)
+    campaign.save_more_results()
+    # That makes the other site the first to be elected.
+    workspace.run_metacomm("drain", "output", "--site", "arm")
+    campaign.kill_site("home")
+    campaign.wait_for_status(lambda status: status["master_host"].startswith("arm-"))
+    campaign.end_fault("home")
+    campaign.finish_job()
+    values = [int(row["value"]) for row in campaign.job.export_rows()]
+    assert values == [7 * row + 1 for row in range(ROW_COUNT)]
+
+
 def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campaign):
     run_metacomm = campaign.workspace.run_metacomm
     job = campaign.start_job(sites=SITES[:2])
