@@ -64,14 +64,14 @@ requested beside what they have.
 `tests/batch_systems/measure_utilization.py` runs one table at a Slurm, a Grid Engine and an HTCondor site, each with two jobs of two
 cores, through three time limits and three evictions without warning. Members sleep for 4 to 12 s, and save a checkpoint each
 second. The allocated time is from the systems' records, in whole seconds. Everything but the first execution of a member's steps
-counts as idle or repeated, so the start of each member does too. Every result was exact. The machine had a load of 40 to 100 on 32
+counts as idle or repeated, so the start of each member does too. Every result was exact. The machine had a load of 40 to 160 on 32
 cores, and the build was at -O1.
 
 | Limit | Seed | Members | Idle | Repeated | Sum at Slurm, Grid Engine, HTCondor |
 |---|---|---|---|---|---|
 | 2 min | 1 | 593 | 3.26% | 0.19% | 3.74%, 3.24%, 3.36% |
 | 2 min | 2 | 584 | 2.66% | 0.11% | 3.33%, 1.98%, 2.97% |
-FIVE
+| 5 min | 5 | 1493 | 1.35% | 0.05% | 1.54%, 1.09%, 1.57% |
 
 The loss is about 3 s for each job, whatever its limit. In the second run, half of it was a worker that waited for its
 neighbour's last member at the limit. Ending the members at their final checkpoint would remove that, but it is under 0.01% of a job of 12 hours.

@@ -75,8 +75,7 @@ def write_jump_configuration(workspace, login, server, route):
 class SlurmCluster:
     """The nodes node1 to node3, with two processors and 1000 MiB each."""
 
-    def __init__(self, workspace, settings=""):
-        """`settings` are lines of slurm.conf that take precedence."""
+    def __init__(self, workspace):
         self.workspace = workspace
         directory = workspace.directory / "slurm"
         port = reserve_ports()
@@ -100,7 +99,7 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU
 SchedulerParameters=sched_interval=1,sched_min_interval=0
-{settings}NodeName=DEFAULT CPUs=2 RealMemory=1000
+NodeName=DEFAULT CPUs=2 RealMemory=1000
 """
             + "".join(
                 f"NodeName=node{number} NodeHostname={host} NodeAddr=127.0.0.1 Port={port + number}\n"

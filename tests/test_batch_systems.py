@@ -325,50 +325,59 @@ def test_automatic_workers_take_the_slots_of_the_node(workspace, cluster):
     finish_held_table(job, hold_path, cluster)
 
 
-def run_members_with_resources(workspace, site, table, expected_status=0):
-    options = ["--memory", "{mib}MiB", "--gpus", "{gpus}"]
-    configuration = write_configuration(workspace, site)
-    command = ["sh", "-c", "printf [$CUDA_VISIBLE_DEVICES]"]
-    settings = {"configuration": configuration, "options": options, "expected_status": expected_status}
-    return run_table(workspace, "mib,gpus\n" + table, *command, **settings)
-
-
 @select_systems(Pbs, Lsf)
 def test_allocation_without_a_gpu_is_replaced_for_a_member_that_needs_one(workspace, cluster):
-    site = cluster.describe_site(gpus=1, memory="2GiB")
-    job = run_members_with_resources(workspace, site, "100,0\n100,1\n3000,0\n", expected_status=1)
-    assert list_column(job, "stdout")[:2] == ["[]", "[0]"]
+    hold_path = workspace.write_file("hold", "")
+    script = (
+        f"test {{gpus}} = 1 || while test -e {hold_path}; do sleep 0.1; done; printf [$CUDA_VISIBLE_DEVICES]"
+    )
+    configuration = write_configuration(workspace, cluster.describe_site(gpus=1, memory="2GiB"))
+    options = ["--memory", "{mib}MiB", "--gpus", "{gpus}"]
+    table = "mib,gpus\n" + "100,0\n" * 6
+    job = start_table(workspace, table, "sh", "-c", script, configuration=configuration, options=options)
+    incarnation = wait_for_new_workers(job)
+    # A request that precedes the demand has all that the site allows.
+    while cluster.list_submitted_jobs()[-1]["gpus"]:
+        cluster.cancel_job(wait_for_only_job(cluster))
+        incarnation = wait_for_new_workers(job, incarnation)
+    assert [cluster.list_submitted_jobs()[-1][name] for name in ("gpus", "memory")] == [0, 200]
+
+    table += "1000,1\n3000,0\n"
+    run_table(
+        workspace, table, "sh", "-c", script, configuration=configuration, options=[*options, "--append"]
+    )
+    wait_until(lambda: cluster.list_submitted_jobs()[-1]["gpus"])
+    hold_path.unlink()
+    job.wait_for_exit(1)
+    assert list_column(job, "stdout") == ["[]"] * 6 + ["[0]", ""]
     assert "fits no host" in workspace.run_metacomm("failures", "output", expected_status=None).stdout
     assert all(entry["memory"] <= 2048 for entry in cluster.list_submitted_jobs())
 
 
-@select_systems(Pbs, HtCondor)
-def test_memory_request_shrinks_to_what_a_node_has(workspace, cluster):
-    # Two members need more than a node has. The first request precedes the demand, and must not run them.
-    size = 5000 if cluster.launcher == "pbs" else 3000
-    site = cluster.describe_site(*cluster.hold_options)
+@pytest.mark.parametrize(
+    ("system", "size", "attribute"),
+    [
+        (Slurm, 600, "MinMemoryNode=600M"),
+        (HtCondor, 3000, "RequestMemory = 3000"),
+        (Pbs, 5000, '"memory": 5000'),
+    ],
+    ids=["slurm", "htcondor", "pbs"],
+)
+def test_memory_request_shrinks_to_what_a_node_has(workspace, system, size, attribute):
+    """A node has the memory for one of these members, and the cores for two."""
+    cluster = system(workspace)
+    hold_path = workspace.write_file("hold", "")
+    script = f"test ! -e {hold_path} || sleep 1; printf {{x}}"
+    configuration = write_configuration(workspace, cluster.describe_site())
     options = ["--memory", f"{size}MiB"]
-    configuration = write_configuration(workspace, site)
-    command = ["sh", "-c", "printf $METACOMM_ALLOCATED_MEMORY"]
-    job = start_table(
-        workspace, format_numbered_table(4), *command, configuration=configuration, options=options
-    )
+    table = format_numbered_table(300)
+    job = start_table(workspace, table, "sh", "-c", script, configuration=configuration, options=options)
 
-    def release_later_jobs():
-        for job_id in set(cluster.list_jobs()) - {"1"} - released_ids:
-            released_ids.add(job_id)
-            with contextlib.suppress(AssertionError, FileNotFoundError):  # It was cancelled meanwhile.
-                cluster.release_job(job_id)
-        return job.process.poll() is not None
+    def has_only_expected_job():
+        with contextlib.suppress(AssertionError, FileNotFoundError):  # The job has ended meanwhile.
+            return attribute in cluster.describe_job(wait_for_only_job(cluster))
+        return False
 
-    released_ids = set()
-    wait_until(release_later_jobs)
-    job.wait_for_exit()
-    assert list_column(job, "stdout") == [str(size << 20)] * 4
-
-
-def test_slurm_allocation_grows_for_a_member_with_more_than_the_default_memory(workspace):
-    cluster = Slurm(workspace, "SelectTypeParameters=CR_CPU_Memory\nDefMemPerCPU=100\n")
-    job = run_members_with_resources(workspace, cluster.describe_site(), "50,0\n600,0\n600,0\n")
-    assert list_column(job, "status") == ["saved"] * 3
-    assert "--mem=600M" in cluster.list_submissions()[-1]
+    wait_until(has_only_expected_job)
+    job.wait_for_saved_count(job.get_status()["saved_count"] + 2)
+    finish_held_table(job, hold_path, cluster, 300)

@@ -99,9 +99,9 @@ class Slurm(BatchCluster):
     hold_options, hold_reason = ("--hold",), "JobHeldUser"
     refused_options, refusal = ("--partition=missing",), "Invalid partition name"
 
-    def __init__(self, workspace, settings=""):
+    def __init__(self, workspace):
         super().__init__(workspace)
-        self.list_jobs = SlurmCluster(workspace, settings).list_jobs
+        self.list_jobs = SlurmCluster(workspace).list_jobs
         for name in ("srun", "squeue", "scontrol", "scancel"):
             self.add_command(name, f"/usr/bin/{name}")
 
