@@ -343,7 +343,7 @@ def test_allocation_without_a_gpu_is_replaced_for_a_member_that_needs_one(worksp
     assert [cluster.list_submitted_jobs()[-1][name] for name in ("gpus", "memory")] == [0, 200]
 
     table += "1000,1\n3000,0\n"
-    run_table(
+    start_table(
         workspace, table, "sh", "-c", script, configuration=configuration, options=[*options, "--append"]
     )
     wait_until(lambda: cluster.list_submitted_jobs()[-1]["gpus"])
