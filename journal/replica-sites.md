@@ -30,7 +30,7 @@ for a median of 22 hours, and a destroyed site loses every result.
 
 ## Measurements
 
-`python3 -m benchmarks.site_outage`: three emulated sites of 16 workers, 20 Mb/s and 80 ms, and incompressible results. The machine was shared, so the times are noisy.
+`python3 -m benchmarks.replica_sites`: three emulated sites of 16 workers, 20 Mb/s and 80 ms, and incompressible results. The machine was shared, so the times are noisy.
 
 RESULTS
 

@@ -1,6 +1,6 @@
 """Measures replica_sites on emulated sites: its cost without faults, and the outage of each site in turn.
 
-Usage: python3 -m benchmarks.site_outage [--scenario NAME]..., with `metacomm` on PATH.
+Usage: python3 -m benchmarks.replica_sites [--scenario NAME]..., with `metacomm` on PATH.
 """
 
 import argparse
