@@ -1,0 +1,203 @@
+"""The master of a study: order, provisional results, full stores, lost data and the site check."""
+
+import fcntl
+import textwrap
+
+import pytest
+from harness import wait_until
+from study_file_support import list_cells, run_study, start_study, write_study
+
+FILE_SIZE = 100_000
+# The file of `make` differs in each execution. `read` prints its first line, and waits for the lock on `gate`
+# from the row GATE_ROW on.
+CHAIN = """
+    table = "rows.csv"
+    [[stage]]
+    name = "make"
+    command = ["sh", "-c", "VALUE | tee data; head -c 100000 /dev/zero >> data"]
+    output_column = ["value=-,shape=scalar"]
+    output_file = ["data=data,store=STORE"]
+    [[stage]]
+    name = "gate"
+    command = ["sh", "-c", "[ {x} -lt GATE_ROW ] || flock --shared GATE_PATH true; echo 0 # {make.value}"]
+    output_column = ["value=-,shape=scalar"]
+    [[stage]]
+    name = "read"
+    where = ["gate.value=0"]
+    command = ["head", "-n", "1", "{make.data}"]
+    output_column = ["value=-,shape=scalar"]
+    """
+RANDOM_VALUE = "od -An -N3 -tu4 /dev/urandom"
+LINKS = [{"sites": ["home", "away"], "emulate": {"delay": "1ms"}}]
+
+
+@pytest.fixture
+def gate(workspace):
+    with workspace.write_file("gate", "").open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield file
+
+
+def write_chain(workspace, gate, row_count, gate_row=0, store="temporary", value=RANDOM_VALUE):
+    text = CHAIN.replace("GATE_ROW", str(gate_row)).replace("GATE_PATH", gate.name)
+    table = "x\n" + "".join(f"{row}\n" for row in range(row_count))
+    write_study(workspace, text.replace("STORE", store).replace("VALUE", value), table)
+
+
+def list_blobs(workspace):
+    paths = workspace.directory.glob(f"**/*-????????????????/[0-9]*/*-{'?' * 32}-*")
+    return sorted(path for path in paths if path.suffix != ".copy")
+
+
+def count_rows(status, stage_name, *states):
+    stage = next((stage for stage in status["stages"] if stage["name"] == stage_name), None)
+    return sum(stage[f"{state}_count"] for state in states) if stage else None
+
+
+def finish_chain(job, gate, row_count):
+    fcntl.flock(gate, fcntl.LOCK_UN)
+    job.wait_for_exit()
+    assert list_cells(job, "make", "status") == list_cells(job, "read", "status") == ["saved"] * row_count
+    assert list_cells(job, "read", "value") == list_cells(job, "make", "value")
+
+
+def test_result_is_provisional_until_its_reader_is_saved(workspace, gate):
+    write_chain(workspace, gate, 3, gate_row=2)
+    job = start_study(workspace)
+    status = job.wait_for_status(
+        lambda status: count_rows(status, "make", "saved") == 2 and count_rows(status, "gate", "running") == 1
+    )
+    assert [stage["waits_for"] for stage in status["stages"]] == ["", "", "stage gate"]
+    assert (count_rows(status, "make", "provisional"), count_rows(status, "read", "waiting")) == (1, 1)
+    assert list_cells(job, "make", "status") == ["saved", "saved", "provisional"]
+    assert "stage read waits for stage gate" in workspace.run_metacomm("status", "output").stdout
+    status = job.wait_for_status(lambda status: status["running_units"])
+    assert [(unit["stage"], unit["unit_id"]) for unit in status["running_units"]] == [("gate", 2)]
+    wait_until(lambda: len(list_blobs(workspace)) == 1)
+    finish_chain(job, gate, 3)
+    assert list_blobs(workspace) == []
+
+
+@pytest.mark.parametrize("damage", ["remove", "overwrite"])
+def test_reader_of_damaged_data_gets_that_of_a_repetition(workspace, gate, damage):
+    write_chain(workspace, gate, 2)
+    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 4}]))
+    job.wait_for_status(lambda status: count_rows(status, "make", "provisional") == 2)
+    earlier_values = list_cells(job, "make", "value")
+    path = list_blobs(workspace)[0]
+    if damage == "remove":
+        path.unlink()
+    else:
+        path.chmod(0o644)
+        path.write_bytes(b"x" * path.stat().st_size)
+    finish_chain(job, gate, 2)
+    assert len(set(earlier_values) & set(list_cells(job, "make", "value"))) == 1
+
+
+@pytest.mark.parametrize("value", ["echo {x}", RANDOM_VALUE])
+def test_lost_site_data_is_restored_only_by_an_equal_result(workspace, gate, value):
+    write_chain(workspace, gate, 1, store="site", value=value)
+    job = start_study(workspace)
+    job.wait_for_status(lambda status: count_rows(status, "make", "saved") == 1)
+    saved_values = list_cells(job, "make", "value")
+    list_blobs(workspace)[0].unlink()
+    if value == RANDOM_VALUE:
+        fcntl.flock(gate, fcntl.LOCK_UN)
+        job.wait_for_exit(1)
+        assert "`metacomm retry DIR --stage make --units 0`" in job.read_output()
+        assert list_cells(job, "make", "value") == saved_values
+        workspace.run_metacomm("retry", "output", "--stage", "make", "--units", "0")
+        job = start_study(workspace)
+    finish_chain(job, gate, 1)
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_data_of_a_site_that_is_cut_off_is_computed_again(workspace, gate, is_abandoned):
+    write_chain(workspace, gate, 6)
+    sites = [{"name": "home", "workers": 4}, {"name": "away", "workers": 4}]
+    timeout = "1h" if is_abandoned else "3s"
+    configuration = workspace.write_configuration(sites, LINKS, reissue_timeout=timeout, result_tolerance=float("inf"))
+    job = start_study(workspace, configuration=configuration)
+    status = job.wait_for_status(lambda status: count_rows(status, "make", "provisional") == 6)
+    if status["sites"][1]["saved_count"] == 0:
+        pytest.skip("the workers of the second site have started too late")
+    workspace.run_metacomm("testbed", "cut", "output", "away")
+    if is_abandoned:
+        workspace.run_metacomm("drain", "output", "--site", "away", "--abandon")
+    finish_chain(job, gate, 6)
+
+
+def test_store_holds_a_fraction_of_the_data_of_scattered_groups(workspace):
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        command = ["sh", "-c", "head -c 100000 /dev/zero > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "year"
+        group_by = "year"
+        command = ["sh", "-c", 'cat "$@" | wc -c', "-", "{make.data}"]
+        output_column = ["size=-,shape=scalar,type=int32"]
+        """
+    write_study(workspace, text, "year\n" + "".join(f"{row % 8}\n" for row in range(48)))
+
+    def configure_store(file_count):
+        site = {"name": "here", "workers": 2, "store_size": f"{int((file_count + 0.5) * FILE_SIZE)}B"}
+        return workspace.write_configuration([site])
+
+    job = run_study(workspace, configuration=configure_store(4), expected_status=1)
+    assert "make.data" in job.read_output() and "store_size" in job.read_output()
+    job = run_study(workspace, configuration=configure_store(10))
+    assert list_cells(job, "year", "size") == [str(6 * FILE_SIZE)] * 8
+
+
+def test_resources_and_priorities_come_from_upstream_fields(workspace):
+    workspace.environment["ORDER"] = str(workspace.directory / "order")
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{x}"]
+        output_column = ["y=-,shape=scalar"]
+        [[stage]]
+        name = "b"
+        highest = { count = 4, by = ["a.y"] }
+        priority = "{a.y}"
+        cores = "{a.y}"
+        command = ["sh", "-c", 'echo $METACOMM_CORES; echo {x} >> "$ORDER"']
+        output_column = ["cores=-,shape=scalar"]
+        """
+    write_study(workspace, text, "x\n2\n0\n4\n3\n")
+    site = {"name": "here", "emulate_hosts": {"count": 1, "cores": 4}}
+    job = run_study(workspace, configuration=workspace.write_configuration([site]), expected_status=1)
+    assert list_cells(job, "b", "cores") == ["2", "", "4", "3"]
+    assert "cores" in workspace.run_metacomm("failures", "output", "--stage", "b").stdout
+    assert (workspace.directory / "order").read_text().split() == ["4", "3", "2"]
+
+
+@pytest.mark.parametrize("factor", [1, 2])
+def test_site_check_covers_a_later_stage(workspace, factor):
+    workspace.write_file("second", "#!/bin/sh\nsleep 0.1; cat $1\n", 0o755)
+    workspace.write_file("other", f"#!/bin/sh\nsleep 0.1; echo $(($(cat $1) * {factor}))\n", 0o755)
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "sleep 0.1; echo {x} > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "b"
+        command = ["./second", "{a.data}"]
+        program = { away = ["./other"] }
+        output_column = ["y=-,shape=scalar"]
+        """
+    write_study(workspace, textwrap.dedent(text), "x\n" + "".join(f"{row}\n" for row in range(1, 61)))
+    sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2}]
+    job = run_study(workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2 * (factor - 1))
+    if factor == 1:
+        assert "not checked" not in job.read_output()
+        assert list_cells(job, "b", "y") == [str(row) for row in range(1, 61)]
+        assert list_blobs(workspace) == []
+    else:
+        assert "site away" in job.read_output() and "of stage b" in job.read_output()
