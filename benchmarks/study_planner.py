@@ -96,7 +96,7 @@ def measure_delay(directory: Path) -> None:
     for index in range(CHAIN_LENGTH):
         previous = f"{{stage{index - 1}.time}}" if index > 0 else "0"
         text += f'[[stage]]\nname = "stage{index}"\noutput_column = ["time=-,shape=scalar"]\n'
-        text += f'command = ["sh", "-c", "date +%s.%N # {previous}"]\n'
+        text += f'command = ["sh", "-c", "date +%s.%4N # {previous}"]\n'
     (directory / "study.toml").write_text(text)
     (directory / "events.csv").write_text("x\n1\n")
     (directory / "sites.toml").write_text(LINKED_SITES)

@@ -73,7 +73,8 @@ def test_result_is_provisional_until_its_reader_is_saved(workspace, gate):
     assert "stage read waits for stage gate" in workspace.run_metacomm("status", "output").stdout
     status = job.wait_for_status(lambda status: status["running_units"])
     assert [(unit["stage"], unit["unit_id"]) for unit in status["running_units"]] == [("gate", 2)]
-    wait_until(lambda: len(list_blobs(workspace)) == 1)
+    # The first result is kept for the site check.
+    wait_until(lambda: len(list_blobs(workspace)) <= 2)
     finish_chain(job, gate, 3)
     assert list_blobs(workspace) == []
 
@@ -113,14 +114,17 @@ def test_lost_site_data_is_restored_only_by_an_equal_result(workspace, gate, val
 
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_data_of_a_site_that_is_cut_off_is_computed_again(workspace, gate, is_abandoned):
-    write_chain(workspace, gate, 6)
+    start_gate = workspace.write_file("start", "").open()
+    fcntl.flock(start_gate, fcntl.LOCK_EX)
+    write_chain(workspace, gate, 6, value=f"flock --shared {start_gate.name} true; {RANDOM_VALUE}")
     sites = [{"name": "home", "workers": 4}, {"name": "away", "workers": 4}]
     timeout = "1h" if is_abandoned else "3s"
     configuration = workspace.write_configuration(sites, LINKS, reissue_timeout=timeout, result_tolerance=float("inf"))
     job = start_study(workspace, configuration=configuration)
+    job.wait_for_status(lambda status: count_rows(status, "make", "running") == 6)
+    start_gate.close()
     status = job.wait_for_status(lambda status: count_rows(status, "make", "provisional") == 6)
-    if status["sites"][1]["saved_count"] == 0:
-        pytest.skip("the workers of the second site have started too late")
+    assert status["sites"][1]["saved_count"] > 0
     workspace.run_metacomm("testbed", "cut", "output", "away")
     if is_abandoned:
         workspace.run_metacomm("drain", "output", "--site", "away", "--abandon")
@@ -201,3 +205,25 @@ def test_site_check_covers_a_later_stage(workspace, factor):
         assert list_blobs(workspace) == []
     else:
         assert "site away" in job.read_output() and "of stage b" in job.read_output()
+
+
+def test_prioritize_orders_rows_that_have_no_unit_yet(workspace, gate):
+    workspace.environment["ORDER"] = str(workspace.directory / "order")
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "flock --shared {gate.name} echo {{x}}"]
+        output_column = ["y=-,shape=scalar"]
+        [[stage]]
+        name = "b"
+        highest = {{ count = 3, by = ["a.y"] }}
+        command = ["sh", "-c", 'echo {{x}} >> "$ORDER"']
+        """
+    write_study(workspace, text)
+    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}]))
+    job.wait_for_status(lambda status: count_rows(status, "a", "running") == 1)
+    workspace.run_metacomm("prioritize", "output", "--stage", "b", "--units", "2", "--priority", "5")
+    fcntl.flock(gate, fcntl.LOCK_UN)
+    job.wait_for_exit()
+    assert (workspace.directory / "order").read_text().split() == ["3", "1", "2"]

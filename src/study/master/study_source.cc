@@ -86,7 +86,11 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
   }
   if (has_silent_site && input.now >= next_deferral_time_) {
     next_deferral_time_ = input.now + kDeferralInterval;
-    input.unstarted_units = RangeSet(0, open_unit_count_).Subtract(input.stranded_units);
+    // A site that this master has not heard from may be running any unit that no other site has.
+    if (std::ranges::count(records, SiteContact::kWaiting, &SiteRecord::contact) == 0)
+      input.unstarted_units = {0, open_unit_count_};
+    for (const SiteRecord& record : records) input.unstarted_units.Insert(record.leases.units());
+    input.unstarted_units.Erase(input.stranded_units);
   }
   for (const SiteRecord& record : records) {
     if (record.contact != SiteContact::kConnected) continue;
