@@ -5,7 +5,7 @@ import os
 import shutil
 
 import pytest
-from harness import DEFAULT_TIMEOUT, Job
+from harness import DEFAULT_TIMEOUT, Job, wait_until
 from random_studies import REFERENCE_DIRECTORY, RandomStudy, compare_with_reference, format_table, run_reference
 
 # STUDY_SEEDS=100-140 runs other seeds.
@@ -78,9 +78,28 @@ def test_random_study_under_kills_and_cuts(workspace, seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS[:2])
-def test_random_study_while_a_site_is_erased(workspace, seed):
+@pytest.mark.parametrize("victim", [{"role": "site", "site": "far"}, {"role": "master_host"}], ids=["site", "master"])
+def test_random_study_while_hosts_are_erased(workspace, seed, victim):
     RandomStudy(workspace, 2000 + seed, row_count=40, stores=["temporary"], delay=0.2)
     sites = [{"name": name, "emulate_hosts": {"count": 1, "cores": 2}} for name in ("home", "near", "far")]
     workspace.write_configuration(sites, reissue_timeout="4s")
-    faults = [{"at": "25%", "action": "kill", "role": "site", "site": "far", "erase": True, "duration": "8s"}]
+    faults = [{"at": "25%", "action": "kill", "erase": True, "duration": "8s"} | victim]
     check_study(workspace, "--faults", write_faults(workspace, faults))
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_random_study_with_a_retry_and_an_append_while_it_runs(workspace, seed):
+    study = RandomStudy(workspace, 3000 + seed, row_count=30, delay=0.2)
+    workspace.write_three_site_configuration(emulate=LINK)
+    job = start_study(workspace)
+    job.wait_for_saved_count(15)
+    workspace.run_metacomm("pause", "output")
+    workspace.run_metacomm("retry", "output", "--stage", "stage0", "--units", "0-2")
+    study.append_rows(6)
+    appending_job = start_study(workspace, "--append")
+    wait_until(lambda: "rows now" in appending_job.read_output() or job.process.poll() is not None)
+    workspace.run_metacomm("resume", "output")
+    assert run_reference(workspace) == 0
+    for started_job in (job, appending_job):
+        started_job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    compare_with_reference(job)

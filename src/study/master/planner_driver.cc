@@ -58,6 +58,10 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
             member ? log_reader_.FindBlobField(member->stage_index, blob.field_index) : 0)
       planner_.HandleLostField(blob.unit_id, *field_index);
   }
+  if (input.priorities) {
+    priorities_ = std::move(*input.priorities);
+    planner_.ResetPriorities();
+  }
   UpdateSites(input);
   planner_.DeferUnits(input.unstarted_units);
   check_references_.Update(input.expects_checks,
@@ -68,6 +72,8 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   if (input.stored_state) {
     output.plan.withdrawn_units.Insert(log_reader_.discarded_units());
     output.releases = log_reader_.TakeLoggedReleases();
+  }
+  if (input.stored_state || input.priorities) {
     opened_units.Insert(planner_.summaries().open_units());
     for (uint32_t index = 0; index < graph_.stage_count(); ++index)
       opened_units.Insert(planner_.GetOpenUnits(index));
@@ -110,12 +116,18 @@ UnitClass PlannerDriver::ResolveClass(MemberId member) {
 }
 
 UnitClass PlannerDriver::ComputeDeclaredClass(MemberId member) {
+  UnitClass unit_class;
   try {
-    return ResolveClass(member);
+    unit_class = ResolveClass(member);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kInvalidArgument) throw;
-    return {};
   }
+  if (const auto stage = priorities_.find(study_.stages[member.stage_index].name); stage != priorities_.end()) {
+    for (const auto& [priority, rows] : stage->second) {
+      if (rows.Contains(member.index)) unit_class.priority = priority;
+    }
+  }
+  return unit_class;
 }
 
 void PlannerDriver::ClassifyUnits(const RangeSet& units, UnitClasses& classes) {

@@ -11,6 +11,9 @@
 
 namespace metacomm {
 
+// Of `metacomm prioritize`: by stage name, the rows with each priority.
+using RowPriorities = std::map<std::string, std::map<int32_t, RangeSet>>;
+
 // What has happened at the master since the previous step.
 struct PlannerStepInput {
   std::shared_ptr<const LogState> stored_state;  // Only in the first step: the state at the master's start.
@@ -22,12 +25,13 @@ struct PlannerStepInput {
   RangeSet stranded_units;            // See StudyPlanner::SetSites.
   RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
   std::vector<BlobId> lost_blobs;
+  std::optional<RowPriorities> priorities;  // If they have changed.
   bool expects_checks = false;  // A context may have to reproduce results.
 };
 
 struct PlannerStepOutput {
   StudyPlan plan;
-  UnitClasses classes;  // Of the added units, and in the first step of all open ones.
+  UnitClasses classes;  // Of the added units, and of all open ones if those are new or have changed.
   // The members of the units that earlier steps have not named, up to the last added one.
   std::vector<std::optional<MemberId>> new_members;
   BlobReleases releases;
@@ -73,6 +77,7 @@ class PlannerDriver {
   StudyPlanner planner_;
   StudyLogReader log_reader_;
   CheckReferences check_references_;
+  RowPriorities priorities_;
   std::set<SiteIndex> lost_sites_;
   uint64_t named_unit_count_ = 0;
   ProgressMeter progress_meter_;

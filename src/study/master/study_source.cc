@@ -110,6 +110,10 @@ void StudySource::StartStep() {
                          .commit_position = step_position_ = position,
                          .now = master_.loop.GetTime(),
                          .lost_blobs = std::exchange(lost_blobs_, {})};
+  if (const SteeringState& steering = master_.log.state().steering;
+      std::exchange(command_count_, steering.command_ids.size()) != steering.command_ids.size() &&
+      steering.priorities != priorities_)
+    input.priorities = priorities_ = steering.priorities;
   DescribeSites(input);
   thread_.Submit([this, input = std::move(input)]() mutable {
     try {

@@ -52,6 +52,8 @@ class StudySource final : public UnitSource {
   bool is_step_running_ = false, needs_step_ = false;
   uint64_t step_position_ = 0;  // The commit position of the latest step.
   std::vector<BlobId> lost_blobs_;
+  size_t command_count_ = 0;
+  RowPriorities priorities_;
   TimePoint next_deferral_time_;
   std::vector<TimePoint> contact_times_;  // By site: when it was last seen connected.
   std::deque<PendingOpening> pending_openings_;

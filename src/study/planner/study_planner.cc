@@ -352,6 +352,12 @@ void StudyPlanner::EnqueueMember(MemberId member) {
   stage.new_members.push_back(member.index);
 }
 
+void StudyPlanner::ResetPriorities() {
+  for (Stage& stage : stages_) {
+    for (; !stage.queue.empty(); stage.queue.pop()) stage.new_members.push_back(stage.queue.top().member_index);
+  }
+}
+
 void StudyPlanner::UnparkMembers(MemberId source) {
   const auto entry = parked_members_.find(source);
   if (entry == parked_members_.end()) return;

@@ -49,6 +49,8 @@ class StudyPlanner {
   void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
   // Withdraws those of `units` that are open and read data at a silent site, so that they occupy no worker.
   void DeferUnits(const RangeSet& units);
+  // PlannerOptions::get_priority returns other values now.
+  void ResetPriorities();
 
   // Derives the members' states, which is all that a reader needs.
   void UpdateStates();
