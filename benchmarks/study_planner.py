@@ -83,7 +83,9 @@ def measure_size(directory: Path, row_count: int, saved_count: int, worker_count
     print(f"peak memory of the master: {read_peak_mebibytes(find_master(directory))} MiB")
     start_time = time.monotonic()
     os.kill(find_master(directory), signal.SIGKILL)
-    wait_for_status(directory, lambda later: later["incarnation"] != status["incarnation"] and bool(later["stages"]))
+    wait_for_status(
+        directory, lambda later: later["incarnation"] != status["incarnation"] and bool(later["stages"])
+    )
     print(f"restart with {status['saved_count']} results: {time.monotonic() - start_time:.1f} s")
     time.sleep(2)
     print(f"peak memory of the restarted master: {read_peak_mebibytes(find_master(directory))} MiB")

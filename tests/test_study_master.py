@@ -82,7 +82,9 @@ def test_result_is_provisional_until_its_reader_is_saved(workspace, gate):
 @pytest.mark.parametrize("damage", ["remove", "overwrite"])
 def test_reader_of_damaged_data_gets_that_of_a_repetition(workspace, gate, damage):
     write_chain(workspace, gate, 2)
-    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 4}]))
+    job = start_study(
+        workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 4}])
+    )
     job.wait_for_status(lambda status: count_rows(status, "make", "provisional") == 2)
     earlier_values = list_cells(job, "make", "value")
     path = list_blobs(workspace)[0]
@@ -119,7 +121,9 @@ def test_data_of_a_site_that_is_cut_off_is_computed_again(workspace, gate, is_ab
     write_chain(workspace, gate, 6, value=f"flock --shared {start_gate.name} true; {RANDOM_VALUE}")
     sites = [{"name": "home", "workers": 4}, {"name": "away", "workers": 4}]
     timeout = "1h" if is_abandoned else "3s"
-    configuration = workspace.write_configuration(sites, LINKS, reissue_timeout=timeout, result_tolerance=float("inf"))
+    configuration = workspace.write_configuration(
+        sites, LINKS, reissue_timeout=timeout, result_tolerance=float("inf")
+    )
     job = start_study(workspace, configuration=configuration)
     job.wait_for_status(lambda status: count_rows(status, "make", "running") == 6)
     start_gate.close()
@@ -198,7 +202,9 @@ def test_site_check_covers_a_later_stage(workspace, factor):
         """
     write_study(workspace, textwrap.dedent(text), "x\n" + "".join(f"{row}\n" for row in range(1, 61)))
     sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2}]
-    job = run_study(workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2 * (factor - 1))
+    job = run_study(
+        workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2 * (factor - 1)
+    )
     if factor == 1:
         assert "not checked" not in job.read_output()
         assert list_cells(job, "b", "y") == [str(row) for row in range(1, 61)]
@@ -221,7 +227,9 @@ def test_prioritize_orders_rows_that_have_no_unit_yet(workspace, gate):
         command = ["sh", "-c", 'echo {{x}} >> "$ORDER"']
         """
     write_study(workspace, text)
-    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}]))
+    job = start_study(
+        workspace, configuration=workspace.write_configuration([{"name": "here", "workers": 1}])
+    )
     job.wait_for_status(lambda status: count_rows(status, "a", "running") == 1)
     workspace.run_metacomm("prioritize", "output", "--stage", "b", "--units", "2", "--priority", "5")
     fcntl.flock(gate, fcntl.LOCK_UN)

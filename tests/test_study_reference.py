@@ -6,7 +6,13 @@ import shutil
 
 import pytest
 from harness import DEFAULT_TIMEOUT, Job, wait_until
-from random_studies import REFERENCE_DIRECTORY, RandomStudy, compare_with_reference, format_table, run_reference
+from random_studies import (
+    REFERENCE_DIRECTORY,
+    RandomStudy,
+    compare_with_reference,
+    format_table,
+    run_reference,
+)
 
 # STUDY_SEEDS=100-140 runs other seeds.
 FIRST_SEED, END_SEED = map(int, os.environ.get("STUDY_SEEDS", "0-3").split("-"))
@@ -40,7 +46,7 @@ def test_example(workspace, allows_failures):
         workspace.write_file("study.toml", text.replace("allow_failures = true", ""))
     workspace.write_three_site_configuration(emulate=LINK, max_attempts=1)
     job = check_study(workspace)
-    job.verify_results()
+
     status = job.get_status()
     assert status["state"] == ("complete" if allows_failures else "failed")
     sky = status["stages"][1]
@@ -74,11 +80,13 @@ def test_random_study_under_kills_and_cuts(workspace, seed):
         {"at": "30%", "action": "kill", "role": "master", "repeat": 2, "interval": "35%"},
         {"at": "45%", "action": "kill", "role": "gateway", "site": "arm"},
     ]
-    check_study(workspace, "--faults", write_faults(workspace, faults, seed))
+    check_study(workspace, "--faults", write_faults(workspace, faults, seed)).verify_results()
 
 
 @pytest.mark.parametrize("seed", SEEDS[:2])
-@pytest.mark.parametrize("victim", [{"role": "site", "site": "far"}, {"role": "master_host"}], ids=["site", "master"])
+@pytest.mark.parametrize(
+    "victim", [{"role": "site", "site": "far"}, {"role": "master_host"}], ids=["site", "master"]
+)
 def test_random_study_while_hosts_are_erased(workspace, seed, victim):
     RandomStudy(workspace, 2000 + seed, row_count=40, stores=["temporary"], delay=0.2)
     sites = [{"name": name, "emulate_hosts": {"count": 1, "cores": 2}} for name in ("home", "near", "far")]

@@ -122,7 +122,8 @@ UnitClass PlannerDriver::ComputeDeclaredClass(MemberId member) {
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kInvalidArgument) throw;
   }
-  if (const auto stage = priorities_.find(study_.stages[member.stage_index].name); stage != priorities_.end()) {
+  if (const auto stage = priorities_.find(study_.stages[member.stage_index].name);
+      stage != priorities_.end()) {
     for (const auto& [priority, rows] : stage->second) {
       if (rows.Contains(member.index)) unit_class.priority = priority;
     }

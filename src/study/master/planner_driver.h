@@ -26,7 +26,7 @@ struct PlannerStepInput {
   RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
   std::vector<BlobId> lost_blobs;
   std::optional<RowPriorities> priorities;  // If they have changed.
-  bool expects_checks = false;  // A context may have to reproduce results.
+  bool expects_checks = false;              // A context may have to reproduce results.
 };
 
 struct PlannerStepOutput {

@@ -354,7 +354,8 @@ void StudyPlanner::EnqueueMember(MemberId member) {
 
 void StudyPlanner::ResetPriorities() {
   for (Stage& stage : stages_) {
-    for (; !stage.queue.empty(); stage.queue.pop()) stage.new_members.push_back(stage.queue.top().member_index);
+    for (; !stage.queue.empty(); stage.queue.pop())
+      stage.new_members.push_back(stage.queue.top().member_index);
   }
 }
 
