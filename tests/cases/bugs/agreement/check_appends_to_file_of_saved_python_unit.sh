@@ -27,7 +27,7 @@ wait_until 90 has_status out "status['saved_count'] == 10" || report_setup_error
 metacomm cancel out > /dev/null || report_setup_error "the job was not cancelled"
 wait $!
 touch barrier
-LICENSE_SERVER=$(is_control && echo first || echo second) script_timeout=120 run_script
+LICENSE_SERVER=$([ -n "${CONTROL:-}" ] && echo first || echo second) script_timeout=120 run_script
 ((exit_status == 0)) || report_failure "exit status $exit_status: $(tail -n 1 stderr)"
 line_count=$(cat series/* | wc -l)
 ((line_count == 24)) && report_pass "each file has one line"

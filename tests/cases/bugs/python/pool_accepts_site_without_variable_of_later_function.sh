@@ -5,7 +5,7 @@
 source "$(dirname "$0")/../../lib/python.sh"
 
 export RAIN_SCALE=10
-write_ssh_site "command_prefix = [\"env\", \"RAIN_SCALE=$(is_control && echo 10 || echo 20)\"]"
+write_ssh_site "command_prefix = [\"env\", \"RAIN_SCALE=$([ -n "${CONTROL:-}" ] && echo 10 || echo 20)\"]"
 cat > script.py <<'PYTHON'
 import json, os, subprocess, time
 import metacomm
