@@ -18,7 +18,7 @@ from typing import Any, NoReturn
 from . import _worker
 from ._function.modules import compute_digest
 from ._job import find_unbound_processors
-from ._library import Client
+from ._library import Client, check_status, library
 from ._processes import execute_in_children, fork_process
 from ._session import PackedCall, Session
 from .errors import Error, RefusedError, warn_of_results
@@ -85,13 +85,13 @@ def count_written_bytes() -> float:
     return math.nan
 
 
-def serve_executions(connection: Any, header: Any, function: Any, shared_inputs: bytes) -> NoReturn:
+def serve_executions(connection: Any, header: Any, function: Any, session: Session) -> NoReturn:
     """Answers each row with the result's type and bytes and whether it has written anything, or with None."""
 
     def execute() -> tuple[Any, bytes, bool]:
         written_size = count_written_bytes()
         return *_worker.execute_row(
-            header, function, shared_inputs, row
+            header, function, session.shared_inputs, row
         ), count_written_bytes() != written_size
 
     try:
@@ -100,6 +100,8 @@ def serve_executions(connection: Any, header: Any, function: Any, shared_inputs:
         _worker.is_worker = sys.dont_write_bytecode = True
         sys.stdout = sys.stderr = open(os.devnull, "w", buffering=MAX_PRINTED_SIZE, errors="replace")  # noqa: SIM115
         repetitions: list[Any] = []
+        connection.poll(None)  # Most copies never get a row.
+        check_status(library.mc_python_redirect_appends(os.fsencode(session.output_directory)))
         while True:
             row, repetition_count = connection.recv()
             if repetition_count > 0 and not repetitions:
@@ -150,7 +152,7 @@ class ScriptCheck:
             # Without the memory for a copy, the call goes on unchecked.
             with child_connection, contextlib.suppress(OSError), defer_signals():
                 if (child_id := fork_process()) == 0:
-                    serve_executions(child_connection, call.header, function, session.shared_inputs)
+                    serve_executions(child_connection, call.header, function, session)
                 self.child_id = child_id
                 if processors := find_unbound_processors():
                     os.sched_setaffinity(child_id, processors)

@@ -4,16 +4,22 @@
 #include <cmath>
 #include <ranges>
 
+#include "bindings/api_error.h"
 #include "bindings/python/call_files.h"
 #include "bindings/python/schema.h"
 #include "datatype/precision.h"
 #include "ensemble/master/contexts/context_service.h"
 #include "ensemble/master/contexts/reference_units.h"
+#include "ensemble/observer/observer.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm::python {
 namespace {
+
+JobDescription ReadJobOfRun(const std::string& output_directory) {
+  return ParseJobDescription(ReadFile(output_directory + "/" + kJobDirectory + "/" + kJobFile));
+}
 
 bool AreUnitsRepeatable(const std::string& output_directory, const LogState& state) {
   LoggedInputs inputs(LogDirectory(GetPosixFileSystem(), output_directory + "/" + kResultLogDirectory), {});
@@ -35,8 +41,7 @@ bool IsReorderedText(const FieldSample& reference, const FieldSample& sample) {
 
 Reply ScriptCheck::Begin(const std::string& output_directory, const StoredCall& call,
                          std::optional<uint64_t> unit_id, uint64_t row_index) {
-  const double tolerance =
-      ParseJobDescription(ReadFile(output_directory + "/" + kJobDirectory + "/" + kJobFile)).result_tolerance;
+  const double tolerance = ReadJobOfRun(output_directory).result_tolerance;
   ResultReader reader(output_directory);
   const LogState& state = reader.state();
   RangeSet units =
@@ -97,6 +102,19 @@ Reply ScriptCheck::RequestExecution() {
            {"unit_id", unit_id_},
            {"is_refused", outcome.difference > 0 && !has_changed_files_()},
            {"changed_numbers", outcome.is_inconclusive ? "" : outcome.description}}};
+}
+
+// For the copy of the script, before it repeats a unit. A tracer would break the programs for which a site
+// declares its files.
+extern "C" int mc_python_redirect_appends(const char* output_directory) {
+  return GuardApiCall([&] {
+    const JobDescription job = ReadJobOfRun(output_directory);
+    const LogDirectory log(GetPosixFileSystem(), std::string(output_directory) + "/" + kResultLogDirectory);
+    if (job.observes_units && !job.sites.at(job.origin_site).unobserved.is_declared)
+      RedirectRepeatedAppends(GetFileTableDirectory(log.path(), true),
+                              log.ReadPromise().value_or(Promise()).run_id, job.sites.size() > 1);
+    return MC_SUCCESS;
+  });
 }
 
 }  // namespace metacomm::python

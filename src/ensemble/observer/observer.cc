@@ -16,6 +16,7 @@
 #include "ensemble/identity/code_pin.h"
 #include "ensemble/observer/declared_files.h"
 #include "ensemble/observer/host_files.h"
+#include "ensemble/observer/repetition_tracer.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer.h"
 #include "ensemble/observer/tracer_process.h"
@@ -108,6 +109,12 @@ void RaiseRequestSignal(ObserverPage& page) {
 std::string GetFileTableDirectory(const std::string& data_directory, bool is_master) {
   const fs::path parent = fs::absolute(data_directory).parent_path();
   return is_master ? parent / "workers" : parent;
+}
+
+void RedirectRepeatedAppends(const std::string& table_directory, uint64_t run_id, bool has_other_sites) {
+  RuleDirectories directories = ListRuleDirectories(fs::current_path(), table_directory);
+  directories.has_other_sites = has_other_sites;
+  StartRepetitionTracer(table_directory, run_id, directories);
 }
 
 std::string DescribeOutsideSignal(int signal_number) {

@@ -21,6 +21,9 @@ struct TracerOptions;
 
 // The directory of the tables of HostFiles for the rank with `data_directory`.
 std::string GetFileTableDirectory(const std::string& data_directory, bool is_master);
+// For a process that is no rank, and repeats saved units of the run whose local workers have
+// `table_directory`. See StartRepetitionTracer.
+void RedirectRepeatedAppends(const std::string& table_directory, uint64_t run_id, bool has_other_sites);
 
 // Used on the thread that runs the ensemble's callbacks, apart from the const methods. While it is not
 // active, it reports only the inputs that its site declares.

@@ -196,6 +196,14 @@ const FilteredCall* FindFilteredCall(const SystemCallStop& stop) {
   return call != std::end(kFilteredCalls) ? call : nullptr;
 }
 
+std::optional<int> ReadOpenFlags(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call) {
+  if (call.operation > kOpenWithStructure) return std::nullopt;
+  uint64_t flags = stop.arguments.at(call.argument_index + 1);
+  if (call.operation == kOpenWithStructure && !ReadTraceeMemory(thread_id, flags, &flags, sizeof flags))
+    return std::nullopt;
+  return static_cast<int>(flags);
+}
+
 bool FollowsLink(const SystemCallStop& stop) {
   switch (stop.number_or_result) {
 #ifdef SYS_lstat64

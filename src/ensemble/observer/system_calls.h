@@ -71,6 +71,8 @@ struct FilteredCall {
 };
 // For a native call that has not begun. Returns null unless the filter stops at it.
 const FilteredCall* FindFilteredCall(const SystemCallStop& stop);
+// Returns nullopt unless the call is an open(2) whose flags can be read.
+std::optional<int> ReadOpenFlags(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call);
 // Whether a kReadStatus call follows a link at the end of its path.
 bool FollowsLink(const SystemCallStop& stop);
 

@@ -781,13 +781,9 @@ class Tracer {
   // Whether the call opens a file for appending that another execution may use.
   bool NeedsTruncationFilter(pid_t thread_id, const SystemCallStop& stop) {
     const FilteredCall* call = stop.architecture == page_.architecture ? FindFilteredCall(stop) : nullptr;
-    if (!HasSeparateTruncationFilter() || call == nullptr || call->operation > Operation::kOpenWithStructure)
+    if (!HasSeparateTruncationFilter() || call == nullptr ||
+        (ReadOpenFlags(thread_id, stop, *call).value_or(0) & O_APPEND) == 0)
       return false;
-    uint64_t flags = stop.arguments[call->argument_index + 1];
-    if (call->operation == Operation::kOpenWithStructure &&
-        !ReadTraceeMemory(thread_id, flags, &flags, sizeof flags))
-      return false;
-    if ((flags & O_APPEND) == 0) return false;
     const std::string path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, *call, 0));
     return !path.empty() && rules_.FindOutputPath(path, true);
   }
