@@ -32,7 +32,16 @@ for a median of 22 hours, and a destroyed site loses every result.
 
 `python3 -m benchmarks.replica_sites`: three emulated sites of 16 workers, 20 Mb/s and 80 ms, and incompressible results. The machine was shared, so the times are noisy.
 
-RESULTS
+| Case | Without `replica_sites` | With |
+|---|---|---|
+| 1.9 Mb/s of results, 60 s of work | 64.1, 66.2 and 64.5 s | 67.9, 67.9 and 68.2 s |
+| The same, 240 s of work, once | 244.3 s | 248.0 s |
+| Full links: 288 MB, 30 s of work | 38.9 and 39.3 s | 129.0 and 129.0 s |
+| Each site erased for 45 s in turn, 180 s of work, once | | 240.7 s, 93.5% of the limit |
+
+At the lab's pace, the cost is about 3.7 s for either length, so it is no share of the run. With full links, every result crosses
+each of the master's two links, which takes 115 s. Without the option, the master's site computes most of the units itself. With
+`site_takeover_timeout = "20s"`, saving paused for 22.8 s and 22.2 s when the master's site went.
 
 ## Open
 
