@@ -57,6 +57,7 @@ MISTAKES = [
     (ECHO + 'where = ["a.log>1"] #', "a.log is a file"),
     (ECHO + 'where = ["a.series>1"] #', "is not one number"),
     (ECHO + 'where = ["basin=1"] #', "the column has no numbers"),
+    (ECHO + 'table = "levees.csv"\nwhere = ["height>1"] #', "'n/a' in row 1 of the column height"),
     (ECHO + 'highest = { count = 0, by = ["x"] } #', "stage.highest.count: expected an integer from 1"),
     (ECHO + 'highest = { count = 1, by = ["basin"] } #', "'east' in row 0"),
     (ECHO + "highest = { count = 1 } #", "stage.highest.by"),
@@ -77,6 +78,7 @@ def test_mistake_is_refused_with_its_line(workspace, text, expected_message):
     text = FIRST_STAGE + text + "\n"
     write_study(workspace, text, TABLE)
     workspace.write_file("basins.csv", "basin,x,area\neast,9,120\n")
+    workspace.write_file("levees.csv", "name,height\na,2\nb,n/a\nc,3\n")
     workspace.write_file("model.tpl", "{a.volume}\n")
     completed = workspace.run_metacomm(
         "run", "--study", "study.toml", "--output", "output", expected_status=2

@@ -33,6 +33,15 @@ uint32_t ResolveTableColumn(const MemberTable& table, std::string_view name) {
                                            fmt::join(table.column_names(), ", "))));
 }
 
+void CheckNumericColumn(const MemberTable& table, size_t column_index) {
+  for (uint64_t row = 0; row < table.row_count(); ++row) {
+    const std::string_view cell = table.GetCell(row, column_index);
+    if (cell.empty() || ParseIntegerOrDouble(cell)) continue;
+    RefuseName(fmt::format("{} in row {} of the column {} is no number", QuoteText(cell), row,
+                           table.column_names()[column_index]));
+  }
+}
+
 bool NameResolver::IsFieldName(std::string_view name) const {
   const size_t period = name.find('.');
   return period != std::string_view::npos && std::ranges::count(stage_names_, name.substr(0, period)) > 0;
@@ -136,6 +145,9 @@ StudyCondition NameResolver::ResolveCondition(const std::string& text) const {
     comparison.CheckNumber();
   } else {
     comparison.CheckColumn(stage_.rows, operand.column_index);
+    // Otherwise a mistyped number would skip its row unnoticed.
+    if (text.find_first_of("<>") == text.find_first_of("<>=!"))
+      CheckNumericColumn(stage_.rows, operand.column_index);
   }
   return {std::move(operand), comparison};
 }

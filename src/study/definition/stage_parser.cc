@@ -331,12 +331,8 @@ class StageParser {
     for (const std::string& name : keys.GetStrings("by")) {
       const StudyOperand& operand =
           selection.by.emplace_back(keys.AttributeErrors("by", [&] { return names_.ResolveOperand(name); }));
-      for (uint64_t row = 0; row < stage_.row_count() && !operand.field; ++row) {
-        const std::string_view cell = stage_.rows.GetCell(row, operand.column_index);
-        if (!cell.empty() && !ParseIntegerOrDouble(cell))
-          keys.RejectKey(
-              "by", fmt::format("{} in row {} of the column {} is no number", QuoteText(cell), row, name));
-      }
+      if (!operand.field)
+        keys.AttributeErrors("by", [&] { CheckNumericColumn(stage_.rows, operand.column_index); });
     }
     if (selection.by.empty()) keys.RejectKey("by", R"(expected columns or fields, such as ["runoff.peak"])");
     if (keys.Contains("group_by"))
