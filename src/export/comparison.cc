@@ -54,9 +54,9 @@ void Comparison::CheckColumn(const MemberTable& table, size_t column_index) cons
   for (uint64_t row = 0; row < table.row_count(); ++row) {
     if (ParseIntegerOrDouble(table.GetCell(row, column_index)).has_value() == number_.has_value()) return;
   }
-  throw Error(ErrorCode::kInvalidArgument,
-              fmt::format("--where '{}': the column has {}, such as '{}'", text_,
-                          number_ ? "no numbers, only text" : "only numbers", table.GetCell(0, column_index)));
+  throw Error(ErrorCode::kInvalidArgument, fmt::format("--where '{}': the column has {}, such as '{}'", text_,
+                                                       number_ ? "no numbers, only text" : "only numbers",
+                                                       table.GetCell(0, column_index)));
 }
 
 bool Comparison::AcceptsCell(const MemberTable& table, uint64_t row_index, size_t column_index) const {

@@ -93,7 +93,7 @@ class TrialEvaluator {
         ResourceOptions(job.resources, job.definition.column_names)
             .ResolveClass(member.index, std::vector<std::string_view>(cells.begin(), cells.end()));
     const double cores_per_worker = std::max<uint32_t>(config_.sites[site].cores_per_worker, 1);
-    return unit_class.needs.node_count *
+    return unit_class.needs.GetHostCount() *
            (unit_class.needs.core_count > 0 ? unit_class.needs.core_count / cores_per_worker : 1);
   }
 
