@@ -190,7 +190,7 @@ def test_prioritize_reorders_a_running_job_and_the_status_shows_why_members_wait
         used_amounts = {"used_core_count": 1, "used_memory_bytes": 1 << 30, "used_gpu_count": 1}
         assert used_amounts.items() <= status["sites"][0]["resources"].items()
         text = workspace.run_metacomm("status", "output").stdout
-        assert "site s0 uses 1 of 2 cores, 1.07 GB of 4.29 GB of memory, 1 of 1 GPUs" in text
+        assert "site s0 uses 1 of 2 cores, 1.1 GB of 4.3 GB of memory, 1 of 1 GPUs" in text
         assert "11 members with 1 core, 1 GiB and 1 GPU wait for a free GPU" in text
         workspace.run_metacomm("prioritize", "output", "--units", "1-2", "--priority", "-1")
         workspace.run_metacomm("prioritize", "output", "--units", "7", "--priority", "9")
@@ -235,4 +235,4 @@ def test_make_input_declares_resources(workspace, source, compiler):
         workspace, {"count": 1, "cores": 1}, {"count": 1, "cores": 4, "gpus": 1}
     )
     job = workspace.run_job(program, configuration=configuration)
-    assert [int(list(row.values())[-1]) for row in job.export_rows()] == [1 + row % 4 for row in range(20)]
+    assert [int(list(row.values())[2]) for row in job.export_rows()] == [1 + row % 4 for row in range(20)]

@@ -4,14 +4,14 @@
 #include <metacomm.hpp>
 
 int main() {
-  metacomm::Ensemble<int, int> ensemble;
+  mc::Ensemble<int, int> ensemble;
   ensemble.unit_count = 20;
   ensemble.make_input = [](uint64_t unit_id) {
-    metacomm::SetCores(1 + static_cast<int>(unit_id % 4));
-    metacomm::SetMemory(256 << 20);
-    metacomm::SetGpus(0);
-    metacomm::SetNodes(1);
-    metacomm::SetPriority(-1);
+    mc::SetCores(1 + static_cast<int>(unit_id % 4));
+    mc::SetMemory(256 << 20);
+    mc::SetGpus(0);
+    mc::SetNodes(1);
+    mc::SetPriority(-1);
     return 0;
   };
   ensemble.compute_result = [](int) { return omp_get_max_threads(); };

@@ -1,4 +1,4 @@
-add_library(scheduling_model STATIC job_model.cc job_shape.cc makespan_bound.cc site_model.cc)
+add_library(scheduling_model STATIC job_model.cc job_shape.cc makespan_bound.cc resource_mix.cc site_model.cc)
 target_link_libraries(scheduling_model PUBLIC metacomm_testing)
 
 add_executable(shape_sweep shape_sweep.cc)
@@ -7,6 +7,9 @@ add_test(NAME shape_sweep COMMAND shape_sweep --shape-count 100 --min-median 0.9
 
 add_executable(skew_sweep skew_sweep.cc)
 target_link_libraries(skew_sweep PRIVATE scheduling_model)
+
+add_executable(resource_sweep resource_sweep.cc)
+target_link_libraries(resource_sweep PRIVATE scheduling_model)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 find_package(GTest REQUIRED)

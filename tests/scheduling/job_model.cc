@@ -59,6 +59,8 @@ void JobModel::RestartMaster(Duration replay_time) {
   log.epochs.emplace_back();
   scheduler_.emplace(job, log, EnsembleDescription{.hash = 1, .tail = GetZeroBytes(shape.shared_input_size)},
                      static_cast<LeaseScheduler::Environment&>(*this), events.now(), timings);
+  for (uint64_t unit_id = 0; unit_id < shape.classes.size(); ++unit_id)
+    scheduler_->SetUnitClass(RangeSet::Of(unit_id), shape.classes[unit_id]);
   scheduler_->OpenUnits(shape.GetRoundSize());
   events.Schedule(replay_time, [this, end = open_unit_count_] {
     for (uint64_t count = 2 * shape.GetRoundSize(); count <= end; count += shape.GetRoundSize())

@@ -22,7 +22,18 @@ struct Execution {
   std::optional<double> end_time;
 };
 
-enum class Ending : uint8_t { kSuccess, kFailure, kRefusal, kHostFault, kCrash, kKill, kFreeze, kHang };
+enum class Ending : uint8_t {
+  kSuccess,
+  kFailure,
+  kRefusal,
+  kHostFault,
+  kCrash,
+  kKill,
+  kFreeze,
+  kHang,
+  kUnstarted,
+  kPreemption
+};
 
 struct Behaviour {
   Ending ending = Ending::kSuccess;

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "ensemble/protocol/unit_class.h"
+
 namespace metacomm::scheduling {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -30,6 +32,8 @@ struct SiteShape {
   // Each worker is preempted this long after its allocation began, and at once gets another.
   double allocation_seconds = kNever;
   bool is_time_limit_known = true;
+  // Each host has one worker for each core. Without cores, the workers know no resources.
+  ResourceAmounts host_size;
 };
 
 struct UnitShape {
@@ -44,6 +48,7 @@ struct JobShape {
   uint64_t round_count = 1;  // Divides the number of units.
   uint64_t shared_input_size = 0;
   std::vector<std::vector<float>> features;  // By unit, or empty.
+  std::vector<UnitClass> classes;            // Likewise.
 
   uint64_t GetRoundSize() const { return units.size() / round_count; }
   bool HasEqualUnits() const;

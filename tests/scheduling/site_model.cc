@@ -38,7 +38,7 @@ class SiteModel::Worker : private WorkerEnvironment {
         connection(site.processes_.size()),
         identity{ClientRole::kWorker, execution.site,
                  site.model_.job.sites[execution.site].first_rank + worker_index, restart_count + 1,
-                 "host" + std::to_string(worker_index / 4)},
+                 "host" + std::to_string(site.GetHostIndex(worker_index))},
         site_(site),
         model_(site.model_),
         node_({.job = model_.job, .site = execution.site, .rank = identity.rank, .host = identity.host},
@@ -46,17 +46,41 @@ class SiteModel::Worker : private WorkerEnvironment {
     node_.HandleConnected(0);
     Deliver(GatewayState{.is_dispatcher = true, .term = site.term_});
     if (site.shape_.allocation_seconds == kNever) return;
-    const Duration limit = FromSeconds(site.shape_.allocation_seconds);
+    Duration limit = FromSeconds(site.shape_.allocation_seconds);
+    if (site.shape_.host_size.core_count > 0) {
+      TimePoint& deadline = site.host_deadlines_[site.GetHostIndex(worker_index)];
+      if (deadline <= GetTime()) deadline = GetTime() + limit;
+      limit = (deadline_ = deadline) - GetTime();
+    }
     if (site.shape_.is_time_limit_known) node_.SetHostDeadline(GetTime() + limit);
     Post(limit, [this] {
       node_.FailUnit(ReturnReason::kPreemption, "");
+      if (node_.invitation()) node_.EndInvitation();
       node_.BeginDrain();
     });
+  }
+
+  // The attempt ends on all of its nodes.
+  void ReleaseResources() {
+    claim_.reset();
+    if (Worker* leader = std::exchange(leader_, nullptr);
+        leader != nullptr && leader->is_computing && leader->attempt_count_ == leader_attempt_count_) {
+      leader->Post(kSiteDelay, [leader, count = leader_attempt_count_] {
+        if (leader->is_computing && leader->attempt_count_ == count) leader->EndUnit(Ending::kPreemption);
+      });
+    }
+    for (Worker* helper : std::exchange(helpers_, {})) {
+      if (helper->leader_ != this) continue;
+      helper->leader_ = nullptr;
+      helper->claim_.reset();
+      helper->Post(kSiteDelay, [helper] { helper->node_.EndInvitation(); });
+    }
   }
 
   void Deliver(const Message& message) {
     Post(kSiteDelay, [this, message] {
       node_.HandleMessage(0, message);
+      if (std::holds_alternative<NodeInvitation>(message)) JoinAttempt(std::get<NodeInvitation>(message));
       const auto* stop = std::get_if<WorkerStop>(&message);
       if (stop != nullptr) ScheduleTicks();
       if (stop != nullptr && stop->idle_timeout > 0s)
@@ -75,6 +99,46 @@ class SiteModel::Worker : private WorkerEnvironment {
     model_.events.Schedule(kSiteDelay, [this, message] { site_.HandleWorkerMessage(*this, message); });
   }
 
+  HostDescription DescribeHost() const override {
+    const ResourceAmounts& size = site_.shape_.host_size;
+    return {size.core_count > 0 ? 1 + site_.GetHostIndex(execution.worker_index) : 0, size};
+  }
+
+  // As a ResourceLedger does. Aborts if the host is then oversubscribed.
+  bool AcquireResources() {
+    const ResourceAmounts& size = site_.shape_.host_size;
+    if (size.core_count == 0) return true;
+    std::vector<ResourceClaim> claims;
+    for (const Worker* other :
+         std::span(site_.workers_)
+             .subspan(site_.GetHostIndex(execution.worker_index) * size.core_count, size.core_count)) {
+      if (other->claim_) claims.push_back(*other->claim_);
+    }
+    const ResourceNeeds needs = node_.needs().value_or(ResourceNeeds());
+    ResourceClaim claim{needs.GetAmounts(1), 0, needs.core_count > 0};
+    const std::optional<uint64_t> gpu_mask = FitClaim(claim, 0, claims, size);
+    site_.host_refusal_count_ += !gpu_mask;
+    if (!gpu_mask) return false;
+    claim.gpu_mask = *gpu_mask;
+    ResourceAmounts used = claim_.emplace(claim).amounts;
+    for (const ResourceClaim& other : claims) {
+      METACOMM_CHECK((other.gpu_mask & claim.gpu_mask) == 0);
+      used.Add(other.amounts);
+    }
+    METACOMM_CHECK(size.Covers(used));
+    return true;
+  }
+
+  // The token is the connection of the first worker.
+  void JoinAttempt(const NodeInvitation& invitation) {
+    if (!node_.invitation()) return;
+    Worker& leader = *site_.processes_[std::stoul(invitation.token)];
+    if (!leader.is_alive || !leader.is_computing || !AcquireResources()) return node_.EndInvitation();
+    leader_ = &leader;
+    leader_attempt_count_ = leader.attempt_count_;
+    leader.helpers_.push_back(this);
+  }
+
   TimePoint GetTime() const override { return model_.events.now(); }
   Duration MeasureProcessorTime() const override { return is_hung_ ? 0s : GetTime().time_since_epoch(); }
 
@@ -83,8 +147,12 @@ class SiteModel::Worker : private WorkerEnvironment {
       if (is_alive) action();
       if (is_alive && !is_computing) StartUnit();
       if (is_alive) node_.Flush();
-      if (is_alive && node_.IsDrained())
-        site_.EndWorker(execution.worker_index, ExitNotice{.is_requested = true});
+      if (!is_alive || !node_.IsDrained()) return;
+      // A released host gets its next allocation at once.
+      if (const auto deadline = site_.host_deadlines_.find(site_.GetHostIndex(execution.worker_index));
+          node_.is_released() && deadline != site_.host_deadlines_.end() && deadline->second == deadline_)
+        site_.host_deadlines_.erase(deadline);
+      site_.EndWorker(execution.worker_index, ExitNotice{.is_requested = true});
     });
   }
 
@@ -103,6 +171,17 @@ class SiteModel::Worker : private WorkerEnvironment {
     const std::optional<WorkerNode::Unit> unit = node_.StartUnit(model_.events.now());
     if (!unit) return;
     is_computing = true;
+    const uint64_t attempt_count = ++attempt_count_;
+    const auto return_unit = [this, attempt_count] {
+      if (is_computing && attempt_count == attempt_count_) EndUnit(Ending::kUnstarted);
+    };
+    if (!AcquireResources()) return Post(1s, return_unit);
+    if (const uint32_t node_count = node_.needs().value_or(ResourceNeeds()).node_count; node_count > 1) {
+      node_.SendInvitation({.needs = *node_.needs(), .token = std::to_string(connection)});
+      Post(10 * kSiteDelay, [=, this] {
+        if (helpers_.size() + 1 < node_count) Post(1s, return_unit);
+      });
+    }
     execution.unit_id = unit->id;
     ScheduleTicks();
     execution_index = model_.executions.size();
@@ -113,7 +192,8 @@ class SiteModel::Worker : private WorkerEnvironment {
     if (progress > 0) node_.ReportCheckpoint({CheckpointReport::kLoaded, FromSeconds(progress)});
     if (is_hung_) return;
     if (model_.options.checkpoint_seconds) ScheduleCheckpoint(progress, *behaviour.seconds);
-    Post(FromSeconds(std::max(*behaviour.seconds - progress, 0.0)), [this, behaviour] {
+    Post(FromSeconds(std::max(*behaviour.seconds - progress, 0.0)), [this, behaviour, attempt_count] {
+      if (!is_computing || attempt_count != attempt_count_) return;
       if (behaviour.ending == Ending::kSuccess && !model_.computed_units.Contains(execution.unit_id)) {
         model_.computed_units.Insert(execution.unit_id);
         model_.saved_seconds += *behaviour.seconds;
@@ -138,7 +218,12 @@ class SiteModel::Worker : private WorkerEnvironment {
       return site_.EndWorker(execution.worker_index,
                              ExitNotice{.signal = ending == Ending::kCrash ? SIGSEGV : SIGKILL});
     is_computing = false;
-    model_.executions[execution_index].end_time = model_.GetTime();
+    if (claim_ || site_.shape_.host_size.core_count == 0)
+      model_.executions[execution_index].end_time = model_.GetTime();
+    ReleaseResources();
+    if (ending == Ending::kUnstarted || ending == Ending::kPreemption)
+      return node_.FailUnit(
+          ending == Ending::kUnstarted ? ReturnReason::kUnstarted : ReturnReason::kPreemption, "");
     Bytes result(1);
     if (ending == Ending::kSuccess) return node_.FinishUnit(result, model_.events.now());
     node_.FailUnit(ending == Ending::kFailure   ? ReturnReason::kFailure
@@ -152,6 +237,11 @@ class SiteModel::Worker : private WorkerEnvironment {
   WorkerNode node_;
   int remaining_tick_count_ = 0;
   bool is_hung_ = false;
+  TimePoint deadline_;
+  std::optional<ResourceClaim> claim_;
+  uint64_t attempt_count_ = 0, leader_attempt_count_ = 0;
+  Worker* leader_ = nullptr;
+  std::vector<Worker*> helpers_;
 };
 
 SiteModel::SiteModel(JobModel& model, SiteIndex index)
@@ -174,6 +264,7 @@ SiteModel::SiteModel(JobModel& model, SiteIndex index)
 SiteModel::~SiteModel() = default;
 
 void SiteModel::ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot) {
+  rival_.reset();
   for (const LeaseMirror& mirror : snapshot) state_.ApplyMirror(mirror);
   const auto send_to_master = [this](const SessionId& session, const Message& message) {
     uplink_.Send(TrafficClass::kControl, GetEncodedSize(message),
@@ -183,6 +274,22 @@ void SiteModel::ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot) {
                       model_.events.now(), model_.timings);
   for (const auto& worker : processes_) worker->Deliver(GatewayState{.is_dispatcher = true, .term = term_});
   ResetSession();
+}
+
+void SiteModel::AddRivalDispatcher() {
+  rival_state_ = state_;
+  rival_.emplace(
+      context_, ++term_, rival_state_, static_cast<DispatcherEnvironment&>(*this),
+      [](const SessionId&, const Message&) {}, model_.events.now(), model_.timings);
+  for (Worker* worker : workers_) {
+    if (&GetDispatcher(*worker) != &*rival_) continue;
+    dispatcher_->HandleWorkerDisconnected(worker->connection, model_.events.now());
+    worker->Deliver(GatewayState{.is_dispatcher = true, .term = term_});
+  }
+}
+
+SiteDispatcher& SiteModel::GetDispatcher(const Worker& worker) {
+  return rival_ && worker.execution.worker_index % 2 == 1 ? *rival_ : *dispatcher_;
 }
 
 void SiteModel::RestartGateway() {
@@ -211,11 +318,12 @@ void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notic
   Worker& worker = *workers_[worker_index];
   if (!std::exchange(worker.is_alive, false)) return;
   if (worker.is_computing) model_.executions[worker.execution_index].end_time = model_.GetTime();
+  worker.ReleaseResources();
   if (notice && !notice->is_requested && worker.is_computing) notice->running_unit = worker.execution.unit_id;
   model_.events.Schedule(notice ? 1ms : model_.job.reissue_timeout * 2 / 3, [this, &worker, notice] {
-    dispatcher_->HandleWorkerDisconnected(worker.connection, model_.events.now());
-    dispatcher_->HandleWorkerDeath({worker.identity.rank, worker.identity.incarnation}, notice,
-                                   model_.events.now());
+    GetDispatcher(worker).HandleWorkerDisconnected(worker.connection, model_.events.now());
+    GetDispatcher(worker).HandleWorkerDeath({worker.identity.rank, worker.identity.incarnation}, notice,
+                                            model_.events.now());
     DispatchUnits();
   });
   if (!notice) return;
@@ -244,7 +352,7 @@ void SiteModel::HandleWorkerMessage(Worker& worker, const Message& message) {
     progress->requested_count = std::min<uint64_t>(
         progress->requested_count, std::max<uint64_t>(kMaxRequestedResultSize / result_size, 1));
   }
-  dispatcher_->HandleWorkerMessage(worker.connection, worker.identity, limited, model_.events.now());
+  GetDispatcher(worker).HandleWorkerMessage(worker.connection, worker.identity, limited, model_.events.now());
   DispatchUnits();
 }
 
@@ -281,6 +389,7 @@ void SiteModel::UpdateBacklog(BacklogUpdate update) {
 void SiteModel::DispatchUnits() {
   const TimePoint now = model_.events.now();
   alarm_.RequestAt(dispatcher_->DispatchUnits(now));
+  if (rival_) alarm_.RequestAt(rival_->DispatchUnits(now));
   if (now < prune_time_) return;
   prune_time_ = now + model_.timings.heartbeat_interval;
   state_.TakeMirrorUpdate();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/site/site_dispatcher.h"
+#include "ensemble/worker/resources/resource_ledger.h"
 #include "ensemble/worker/worker_node.h"
 #include "job_model.h"
 
@@ -32,6 +33,8 @@ class SiteModel : private DispatcherEnvironment {
   std::vector<LeaseMirror> GetMirrorSnapshot() const { return state_.GetMirrorSnapshot(); }
   // Starts a dispatcher of the next term from `snapshot`.
   void ReplaceDispatcher(const std::vector<LeaseMirror>& snapshot);
+  // Until the next ReplaceDispatcher, every second worker follows a dispatcher with a copy of the leases.
+  void AddRivalDispatcher();
   // Loses the leases and inputs, but keeps the results, as a spool does.
   void RestartGateway();
   // Without a notice, the worker's death is noticed by its silence, and it does not restart.
@@ -39,12 +42,18 @@ class SiteModel : private DispatcherEnvironment {
 
   const LinkModel& uplink() const { return uplink_; }
 
+  // Of the units and invitations for which a host lacked the resources.
+  uint64_t host_refusal_count() const { return host_refusal_count_; }
   uint64_t backlog_size() const { return backlog_size_; }
   uint64_t max_backlog_size() const { return max_backlog_size_; }
 
  private:
   class Worker;
 
+  uint32_t GetHostIndex(uint32_t worker_index) const {
+    return worker_index / (shape_.host_size.core_count > 0 ? shape_.host_size.core_count : 4);
+  }
+  SiteDispatcher& GetDispatcher(const Worker& worker);
   void StartWorker(uint32_t worker_index, uint32_t restart_count);
   void HandleWorkerMessage(Worker& worker, const Message& message);
   void RelayResults(Worker& worker, const Results& results);
@@ -61,6 +70,10 @@ class SiteModel : private DispatcherEnvironment {
   SiteState state_;
   uint64_t term_ = 0;
   std::optional<SiteDispatcher> dispatcher_;
+  SiteState rival_state_;
+  std::optional<SiteDispatcher> rival_;
+  std::map<uint32_t, TimePoint> host_deadlines_;  // Only of hosts with resources.
+  uint64_t host_refusal_count_ = 0;
   Alarm alarm_;
   std::vector<std::unique_ptr<Worker>> processes_;  // By connection. Dead ones stay.
   std::vector<Worker*> workers_;                    // By worker index.

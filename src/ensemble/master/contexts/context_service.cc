@@ -45,7 +45,19 @@ CheckEnvironment::SiteView ContextService::GetSiteView(SiteIndex site) const {
           node_.scheduler().GetUnitTime(site), files_.has_side_effects(), record.contact_time};
 }
 
-void ContextService::LoadReference(const RangeSet& units) {
+void ContextService::LoadReference(const RangeSet& candidates) {
+  // Any site may have to compute it, and a GPU that it lacks cannot be shared like its cores.
+  RangeSet units = candidates;
+  if (const ClassRegistry& classes = node_.scheduler().classes(); classes.is_used()) {
+    for (const auto& [unit_class, class_units] : classes.SplitUnits(candidates)) {
+      for (size_t site = 0; site < context_.job.sites.size(); ++site) {
+        if (!node_.scheduler().sites()[site].known_hosts.empty() &&
+            !classes.FitsSite({unit_class.needs}, site))
+          units.Erase(class_units);
+      }
+    }
+    if (units.empty()) units = candidates;
+  }
   if (!reader_thread_) reader_thread_.emplace();
   const auto read_reference = [this, units] {
     try {
@@ -68,7 +80,8 @@ void ContextService::MakeInput(CheckedUnit reference) {
 }
 
 bool ContextService::HandleInputs(const InputRequest& request, const std::vector<InputBlock>& inputs) {
-  if (request.session != SessionId()) return false;
+  if (request.session != SessionId() || request.is_preview) return false;
+  for (const auto& [unit_class, units] : request.classes) node_.scheduler().SetUnitClass(units, unit_class);
   const bool has_input = GetUnits(inputs).Contains(reference_.unit_id);
   if (has_input) reference_.input = inputs.front().payload;
   checker_.HandleReference(has_input ? std::optional(std::move(reference_)) : std::nullopt);

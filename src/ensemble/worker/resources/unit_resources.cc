@@ -50,11 +50,14 @@ UnitResources::UnitResources(EventLoop& loop, const ProcessContext& context, boo
 bool UnitResources::AcquireResources(bool is_check, std::unique_lock<std::mutex>& lock) {
   const uint64_t previous_mask = gpu_mask_;
   const TimePoint deadline = GetMonotonicTime() + kAcquisitionTimeout;
+  ResourceAmounts amounts = GetAmounts();
+  // A check keeps its number of threads, on which its result may depend.
+  if (is_check) amounts.core_count = std::min<uint64_t>(amounts.core_count, host_.core_count);
   lock.unlock();
   std::optional<uint64_t> gpu_mask;
   try {
     for (Duration interval = 100us;; interval = std::min(2 * interval, kMaxAcquisitionInterval)) {
-      gpu_mask = ledger_.AcquireResources({GetAmounts(), 0, needs_.core_count > 0}, previous_mask, is_check);
+      gpu_mask = ledger_.AcquireResources({amounts, 0, needs_.core_count > 0}, previous_mask, is_check);
       if (gpu_mask || (!is_check && GetMonotonicTime() > deadline)) break;
       std::this_thread::sleep_for(interval);
     }
@@ -122,7 +125,6 @@ void UnitResources::ApplyVariablesToProcess() {
   static constexpr ResourceNeeds kDefaultNeeds;
   ResourceNeeds new_needs = needs ? *needs : kDefaultNeeds;
   if (is_check) {
-    new_needs.core_count = std::min(new_needs.core_count, host_.core_count);
     new_needs.memory_size = std::min(new_needs.memory_size, host_.memory_size);
     if (new_needs.gpu_count)
       new_needs.gpu_count = std::min<size_t>(*new_needs.gpu_count, host_.gpu_names.size());
