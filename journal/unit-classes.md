@@ -22,8 +22,8 @@ Only the adopted design was built and measured. The alternatives were rejected b
 
 | | |
 |---|---|
-| The mix of 95 and 5, with members of 2 s and 1.7 s, on a loaded machine | 16.2 to 16.6 s, with launch. Its core-seconds fill 14.0 s, but whole members need about 15.7 s. |
-| 30 simulated mixes against a list schedule that knows the durations | Mean 92.4%, worst 75.9%. The eight mixes below 88% all have several sites. |
+| The mix of 95 and 5, with members of 2 s and 1.7 s, on a loaded machine | 16.2 to 16.6 s, with launch. Its core-seconds fill 14.0 s, and a list schedule with the largest first takes 15.4 s. |
+| 30 simulated mixes against a list schedule that knows the durations | Mean 92.4%, worst 75.9%. The seven mixes below 88% all have several sites. |
 
 The planner divides a class by its count and mean duration, and ignores the predictions of single units. That is the likely
 cause of the worst mixes, and has not been tested.
