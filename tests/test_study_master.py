@@ -3,6 +3,7 @@
 import fcntl
 import textwrap
 
+import netCDF4
 import pytest
 from harness import wait_until
 from study_file_support import list_cells, run_study, start_study, write_study
@@ -235,3 +236,46 @@ def test_prioritize_orders_rows_that_have_no_unit_yet(workspace, gate):
     fcntl.flock(gate, fcntl.LOCK_UN)
     job.wait_for_exit()
     assert (workspace.directory / "order").read_text().split() == ["3", "1", "2"]
+
+
+def test_site_that_is_cut_off_keeps_computing(workspace, gate):
+    execution_path = workspace.write_file("executions", "")
+    command = f"[ {{x}} -lt 20 ] || flock --shared {gate.name} true; echo $METACOMM_SITE >> {execution_path}; echo {{x}}"
+    write_chain(workspace, gate, 150, gate_row=1000, value=command)
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
+    job = start_study(workspace, configuration=workspace.write_configuration(sites, LINKS))
+    job.wait_for_status(
+        lambda status: status["saved_count"] >= 20 and status["sites"][1]["queued_count"] >= 40
+    )
+    workspace.run_metacomm("testbed", "cut", "output", "away")
+    fcntl.flock(gate, fcntl.LOCK_UN)
+    wait_until(lambda: len(execution_path.read_text().split()) >= 50)
+    workspace.run_metacomm("testbed", "heal", "output", "away")
+    finish_chain(job, gate, 150)
+
+
+def test_unlike_small_stores_finish_a_summary(workspace):
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "make"
+        command = ["sh", "-c", "head -c 100000 /dev/zero > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "map"
+        command = ["cp", "{make.data}", "depth"]
+        output_array = ["depth=depth,format=raw,type=float,shape=25000,store=temporary"]
+        [[summary]]
+        name = "count"
+        field = "map.depth"
+        maximum_by = "year"
+        statistics = ["count"]
+        """
+    write_study(workspace, text, "year\n" + "".join(f"{row % 30}\n" for row in range(150)))
+    sizes = {"home": 12, "near": 20, "far": 30}
+    sites = [
+        {"name": name, "workers": 2, "store_size": f"{count * FILE_SIZE}B"} for name, count in sizes.items()
+    ]
+    job = run_study(workspace, configuration=workspace.write_configuration(sites))
+    with netCDF4.Dataset(job.output_directory / "summaries/count.nc") as dataset:
+        assert set(dataset["depth_count"][:].tolist()) == {30}
