@@ -11,8 +11,8 @@ from harness import SOURCE_DIRECTORY, format_toml_value
 
 REFERENCE_DIRECTORY = SOURCE_DIRECTORY / "tests/study_reference"
 BASINS = ["north", "south", "east"]
-# Each output depends on every argument, and on the contents of those that are files. While the file FAILURES is
-# locked, one row in nine fails.
+# Each output depends on every argument, and on the contents of those that are files. While the file
+# FAILURES is locked, one row in nine fails.
 MODEL = """#!/bin/sh
 for word; do if [ -f "$word" ]; then cat "$word"; else echo "=$word"; fi; done > inputs.txt
 set -- $(cksum < inputs.txt)
@@ -41,7 +41,9 @@ class RandomStudy:
         self.failure_lock = workspace.write_file("failures", "").open()
         model = MODEL.replace("FAILURES", self.failure_lock.name).replace("DELAY", str(delay))
         workspace.write_file("model", model, 0o755)
-        workspace.write_file("basins.csv", "basin,value\n" + "".join(f"{name},{len(name)}\n" for name in BASINS))
+        workspace.write_file(
+            "basins.csv", "basin,value\n" + "".join(f"{name},{len(name)}\n" for name in BASINS)
+        )
         self.write_files()
 
     def generate_row(self):
@@ -49,7 +51,11 @@ class RandomStudy:
 
     def add_stage(self):
         chance, name = self.random.random, f"stage{len(self.stages)}"
-        stage = {"name": name, "command": ["./model", name, "{unit_id}", "{value}"], "shared_input": ["model"]}
+        stage = {
+            "name": name,
+            "command": ["./model", name, "{unit_id}", "{value}"],
+            "shared_input": ["model"],
+        }
         has_own_table = not self.stages and chance() < 0.4
         if has_own_table:
             stage["table"] = "basins.csv"
@@ -116,11 +122,17 @@ def run_reference(workspace):
 def compare_summaries(actual_path, expected_path):
     with netCDF4.Dataset(actual_path) as actual, netCDF4.Dataset(expected_path) as expected:
         for name, variable in expected.variables.items():
-            expected_values, values = (np.ma.filled(item[...].astype(float), np.nan) for item in (variable, actual[name]))
+            expected_values, values = (
+                np.ma.filled(item[...].astype(float), np.nan) for item in (variable, actual[name])
+            )
             is_rounded = name.endswith(("_sum", "_mean", "_standard_deviation", "_exceedance", "_weight"))
             tolerance = 0.01 if name.endswith("_quantile") else 1e-9 if is_rounded else 0
             np.testing.assert_allclose(
-                values, expected_values, rtol=min(tolerance, 1e-9), atol=tolerance, err_msg=f"{actual_path.name}: {name}"
+                values,
+                expected_values,
+                rtol=min(tolerance, 1e-9),
+                atol=tolerance,
+                err_msg=f"{actual_path.name}: {name}",
             )
         assert ("omitted_row" in actual.variables) == ("omitted_row" in expected.variables)
 
@@ -131,7 +143,9 @@ def compare_with_reference(job):
     for path in sorted(expected_directory.glob("*.csv")):
         with path.open(newline="") as file:
             expected_rows = list(csv.DictReader(file))
-        rows = [{name: row[name] for name in expected_rows[0]} for row in job.export_rows("--stage", path.stem)]
+        rows = [
+            {name: row[name] for name in expected_rows[0]} for row in job.export_rows("--stage", path.stem)
+        ]
         assert rows == expected_rows, path.stem
     expected_paths = sorted(expected_directory.glob("summaries/*.nc"))
     actual_paths = sorted(job.output_directory.glob("summaries/*.nc"))

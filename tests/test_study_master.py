@@ -240,7 +240,7 @@ def test_prioritize_orders_rows_that_have_no_unit_yet(workspace, gate):
 
 def test_site_that_is_cut_off_keeps_computing(workspace, gate):
     execution_path = workspace.write_file("executions", "")
-    command = f"[ {{x}} -lt 20 ] || flock --shared {gate.name} true; echo $METACOMM_SITE >> {execution_path}; echo {{x}}"
+    command = f"[ {{x}} -lt 20 ] || flock --shared {gate.name} true; echo 1 >> {execution_path}; echo {{x}}"
     write_chain(workspace, gate, 150, gate_row=1000, value=command)
     sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
     job = start_study(workspace, configuration=workspace.write_configuration(sites, LINKS))

@@ -1,5 +1,7 @@
 #include "launcher/supervisor/status_reader.h"
 
+#include <fmt/format.h>
+
 #include <csignal>
 #include <numeric>
 

@@ -68,7 +68,8 @@ void CheckReferences::AddReference(uint64_t unit_id, SiteIndex site, uint64_t ma
     reference.pinned_units.Insert(owner_unit_id);
   };
   if (node.reads_temporary_data) {
-    for (const auto& [source, location] : reference.inputs.upstream_results) pin_unit(source, location.unit_id);
+    for (const auto& [source, location] : reference.inputs.upstream_results)
+      pin_unit(source, location.unit_id);
   }
   if (pinned_size > max_pinned_size) return;
   // Without its own temporary fields, the others are compared.

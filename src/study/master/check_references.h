@@ -21,7 +21,8 @@ class CheckReferences {
                   std::function<bool(MemberId)> is_repeatable);
 
   // Call it between the derivation of states and the plan that may release the new results' inputs. Temporary
-  // data is kept only if `may_pin_data`, and only if it takes a small part of a store of `min_capacity` bytes.
+  // data is kept only if `may_pin_data`, and only if it takes a small part of a store of `min_capacity`
+  // bytes.
   void Update(bool may_pin_data, uint64_t min_capacity);
 
   // Returns null unless the unit is a reference.

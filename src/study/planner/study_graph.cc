@@ -1,5 +1,6 @@
 #include "study/planner/study_graph.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace metacomm {

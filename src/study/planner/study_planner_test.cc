@@ -518,6 +518,7 @@ class StudySimulation {
   bool RunFold(uint64_t unit_id, SiteIndex site) {
     const FoldPlan& plan = fold_plans_.at(unit_id);
     std::vector<BlobKey> keys;
+    keys.reserve(plan.member_unit_ids.size() + plan.input_unit_ids.size());
     for (const uint64_t member_unit_id : plan.member_unit_ids) keys.emplace_back(member_unit_id, 1);
     for (const uint64_t input_unit_id : plan.input_unit_ids) keys.emplace_back(input_unit_id, 0);
     if (!FetchBlobs(keys)) return false;

@@ -8,8 +8,8 @@
 
 namespace metacomm {
 
-// A stage of a study. Each has its own program, so a context reproduces one result of each stage that its site
-// runs.
+// A stage of a study. Each has its own program, so a context reproduces one result of each stage that its
+// site runs.
 struct CheckedStage {
   std::string name;
   std::set<SiteIndex> sites;  // That have saved a result of it.

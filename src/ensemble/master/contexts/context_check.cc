@@ -140,7 +140,8 @@ bool ContextCheck::BeginStageAttempt(size_t stage_index) {
 void ContextCheck::SkipStage(const std::string& reason) {
   ContextRecord record = context().record;
   record.message = DescribeContext(
-      record, fmt::format("was not checked in stage {}, because {}", (*services_.stages)[*stage_index_].name, reason),
+      record,
+      fmt::format("was not checked in stage {}, because {}", (*services_.stages)[*stage_index_].name, reason),
       comparison_.differences);
   EndAttempt();
   comparison_ = {};
@@ -160,7 +161,8 @@ bool ContextCheck::AdvanceStages() {
     if (reproduction.stage() != ReproductionStage::kEnded) {
       if (!attempt_->task.IsAwaitingResult())
         attempt_->task.SetStage(reproduction.stage(), reproduction.GetScaleFactor());
-      if (attempt_->task.Advance({.has_doubtful_results = services_.was_job_finished || !context().units.empty()}))
+      if (attempt_->task.Advance(
+              {.has_doubtful_results = services_.was_job_finished || !context().units.empty()}))
         return true;
       SkipStage(kSilenceReason);
     } else if (reproduction.outcome().is_compared) {
@@ -179,7 +181,8 @@ bool ContextCheck::AdvanceStages() {
         BeginStageAttempt(index))
       return true;
   }
-  const bool has_ended = registry_.progress().has_round_ended || finished_stages_.size() == services_.stages->size();
+  const bool has_ended =
+      registry_.progress().has_round_ended || finished_stages_.size() == services_.stages->size();
   if (has_ended && (comparison_.differences.empty() || !finished_stages_.empty())) {
     if (HasResults() || !finished_stages_.empty()) RecordAgreement(std::move(record));
   } else {

@@ -19,8 +19,8 @@ class ContextCheck {
     HeldUnitTracker& held_units;
     ReferenceLoader& loader;
     const SiteFileComparator& site_files;
-    std::function<bool(uint32_t context_id)> is_busy;  // Whether Occupies holds for any check.
-    bool was_job_finished = false;                     // When this master started.
+    std::function<bool(uint32_t context_id)> is_busy;   // Whether Occupies holds for any check.
+    bool was_job_finished = false;                      // When this master started.
     const std::vector<CheckedStage>* stages = nullptr;  // Of a study.
   };
 
