@@ -16,7 +16,7 @@ from launcher_support import finish_job, hold_unit, wait_for_workers
 from prometheus_client.parser import text_string_to_metric_families
 from selenium.webdriver import ActionChains
 from selenium.webdriver.support.ui import Select
-from study_file_support import prepare_failing_study, run_study
+from study_file_support import prepare_failing_study, run_study, write_study
 from table_support import format_numbered_table, run_copies, run_table, start_table
 
 MARKUP = "<img src=x onerror=\"document.title='injected'\"><b>bold</b>"
@@ -369,6 +369,26 @@ def test_map_with_dry_cells_needs_their_meaning(workspace, browser):
     Select(browser.find_element("id", "ensemble-missing")).select_by_value("0")
     wait_for_text(browser, "#ensemble figcaption", "Share of members above 0.1")
     assert point_at_plot(browser).endswith(": 25% of the members")
+    assert browser.get_log("browser") == []
+
+
+def test_summary_of_a_stored_field_is_a_map(workspace, browser):
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "flood"
+        command = ["sh", "-c", "echo 0; echo {x}; echo 9"]
+        output_column = ["depth=-,units=m,store=temporary"]
+        [[summary]]
+        name = "hazard"
+        field = "flood.depth"
+        statistics = ["mean"]
+        """
+    write_study(workspace, text)
+    open_page(browser, start_server(workspace, run_study(workspace).output_directory)[1])
+    wait_for_text(browser, "#ensemble figcaption", "mean. From 3 of 3 results.")
+    assert point_at_plot(browser).endswith("column 1: 2 m")
+    assert get_texts(browser, "#ensemble-legend > span")[-2:] == ["9 m", "no value"]
     assert browser.get_log("browser") == []
 
 

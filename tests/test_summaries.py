@@ -7,10 +7,12 @@ import urllib.request
 import netCDF4
 import numpy
 import pytest
+import xarray
 from harness import DEFAULT_TIMEOUT, Job, wait_until
 from osgeo import gdal
 from random_studies import compare_with_reference, format_table, run_reference
 from simulated_hosts import HOSTS, MOCK_SSH
+from study_file_support import run_study, write_study
 
 gdal.UseExceptions()
 
@@ -331,3 +333,44 @@ def test_summarize_has_every_key_for_a_field_at_the_master(study, workspace):
     for name in ("depth_sum", "depth_largest"):
         numpy.testing.assert_array_equal(actual[name], expected[name])
     check_return_levels(study, actual["depth_return_level"], 0)
+
+
+def test_summary_survives_the_loss_of_the_masters_host(study, workspace):
+    study.write_events(40, delay=0.2)
+    study.write_study([EVENTS])
+    sites = [{"name": name, "emulate_hosts": {"count": 1, "cores": 2}} for name in ("home", "far")]
+    workspace.write_configuration(sites, reissue_timeout="4s")
+    fault = {"at": "50%", "action": "kill", "role": "master_host"}
+    workspace.write_file("faults.toml", format_table("fault", fault))
+    study.check_job(study.run_job("--faults", "faults.toml"))
+
+
+def test_series_of_different_lengths_keep_their_times(workspace):
+    """The longest is in a group with others. The flows are integers, one of which is missing."""
+    flows = numpy.full((6, 5), numpy.nan)
+    for row, length in enumerate([2, 3, 1, 5, 4, 0]):
+        flows[row, :length] = numpy.arange(length) * (row - 2)
+        flows[1, 1] = numpy.nan
+        times = ("time", numpy.arange(max(length, 1)), {"units": "hours since 2024-06-01"})
+        series = xarray.DataArray(
+            flows[row, : max(length, 1)], {"time": times}, name="flow", attrs={"units": "m3 s-1"}
+        )
+        series.to_netcdf(
+            workspace.directory / f"{row}.nc", encoding={"flow": {"dtype": "int16", "_FillValue": -999}}
+        )
+    stage = {"name": "runoff", "command": ["cp", "in.nc", "flow.nc"], "input": ["{row}.nc:in.nc"]}
+    stage["output_array"] = ["flow=flow.nc,store=site", "copy=flow.nc"]
+    summary = {"name": "peaks", "field": "runoff.flow", "maximum_by": "year", "missing_as": "omit"}
+    write_study(
+        workspace,
+        'table = "rows.csv"\n' + format_table("stage", stage) + format_table("summary", summary),
+        "row,year\n" + "".join(f"{row},{row % 2}\n" for row in range(6)),
+    )
+    run_study(workspace, configuration=workspace.write_three_site_configuration(1))
+    options = ["--field=copy,flow", "--maximum-by=year", "--missing-as=omit", "--output=summary.nc"]
+    workspace.run_metacomm("summarize", "output", *options)
+    expected = numpy.nanmean([numpy.fmax.reduce(flows[year::2]) for year in (0, 1)], 0)
+    for path, name in [("output/summaries/peaks.nc", "flow"), ("summary.nc", "flow"), ("summary.nc", "copy")]:
+        means = xarray.load_dataset(workspace.directory / path)[f"{name}_mean"]
+        numpy.testing.assert_array_equal(means, expected)
+        assert (means.units, means.time.dt.hour.values.tolist()) == ("m3 s-1", [0, 1, 2, 3, 4])

@@ -55,7 +55,7 @@ SummaryMaps::SummaryMaps(const SummaryDefinition& definition, uint64_t element_c
   }
   auto* values = static_cast<double*>(storage_.get());
   for (SummaryVariable& variable : variables_) {
-    variable.values = {values, CountVariableMaps(variable) * element_count};
+    variable.values = std::span(values, CountVariableMaps(variable) * element_count);
     values += variable.values.size();
   }
 }

@@ -22,6 +22,8 @@ constexpr int kTransferPauseFactor = 3;
 // A partial is sent earlier than this only if its members' fields are twice as large.
 constexpr Duration kMaxTransferDelay = 60s;
 
+}  // namespace
+
 // Fields and maxima of one site.
 struct FoldBatch {
   RangeSet members;
@@ -36,8 +38,6 @@ struct FoldBatch {
     size += other.size;
   }
 };
-
-}  // namespace
 
 struct FoldPlanner::SharedState {
   struct Site {
