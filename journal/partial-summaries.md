@@ -32,6 +32,10 @@ A study on real processes had grids of 3,000 cells, six statistics and four thre
 The longer run used spare capacity, 3% of the link, to send about ten partials. Only the last was needed. The number stops growing at about 32; the simulation
 checks that 6,000 members leave at most twice as many as 600.
 
+At first a fold always merged the site's partials, so the old and the new one had to fit together. A study of yearly maxima with quantiles then ended at a store of
+700 kB. Sending the partials first when an estimate showed no room did not help: partials grow, and members finish while a fold waits. Now the store's refusal of a write withdraws
+the folds that merge partials, and that study completes. A store of 300 kB with partials of about 110 kB still ends the run with a message, because members had taken three quarters of it.
+
 Five bugs were seeded into the ledger. The simulation found four: a checksum without the digest, one without the weight, a group that gains a member, and a
 transfer of which a dying master had logged only some chunks. The fifth only delays a discard that the checksum then causes.
 

@@ -221,6 +221,14 @@ def test_running_summary_reaches_the_master_and_the_page(study, workspace):
     assert get_summary_status(job.get_status())["transferred_bytes"] < study.depths.nbytes / 4
 
 
+def test_store_of_four_partials_suffices(study, workspace):
+    study.write_events(60)
+    study.write_study([EVENTS])
+    workspace.write_configuration([{"name": "home", "workers": 3, "store_size": "520kB"}])
+    study.check_job(study.run_job())
+    assert study.count_executions() == numpy.count_nonzero(study.rains)
+
+
 def test_damaged_partials_and_fields_are_computed_again(study, workspace):
     study.write_events(40, gate_row=39)
     study.write_study([YEARS])

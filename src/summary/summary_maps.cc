@@ -14,6 +14,7 @@ constexpr uint64_t kMaxResidentMapsSize = 256 << 20;
 std::vector<SummaryVariable> ListSummaryVariables(const SummaryDefinition& definition) {
   using enum VariableKind;
   std::vector<SummaryVariable> variables;
+  variables.reserve(static_cast<size_t>(kLargest) + 1);
   for (const Statistic statistic : definition.statistics) {
     variables.push_back({static_cast<VariableKind>(statistic),
                          std::string(kStatisticNames.at(static_cast<size_t>(statistic)))});

@@ -42,7 +42,11 @@ struct FoldBatch {
 struct FoldPlanner::SharedState {
   struct Site {
     uint64_t store_size = UINT64_MAX;
+    uint64_t used_size = 0;
     bool is_nearly_full = false;
+    // During PlanFolds, of all summaries: the partials in the store, and those that running folds will write.
+    uint64_t partial_size = 0, maximum_size = 0;
+    bool has_blocked_fold = false, had_blocked_fold = false;  // In this call, and in the previous one.
     TimePoint next_transfer_time;
   };
 
@@ -64,6 +68,7 @@ class FoldPlanner::SummaryPlanner {
     ledger.VerifyPartials();
     ledger.VerifyRunningFolds();
     if (!refusal.empty()) return;
+    ReleaseOverfullInputs();
     RangeSet groups = ledger.TakeChangedGroups();
     const bool needs_space =
         std::ranges::any_of(shared_.sites, [](const auto& entry) { return entry.second.is_nearly_full; });
@@ -90,6 +95,23 @@ class FoldPlanner::SummaryPlanner {
     ledger.HandleResult(unit_id, outcome);
   }
 
+  // A partial grows with its members.
+  uint64_t EstimatePartialSize() const {
+    return partial_size_ > 0 ? partial_size_ + partial_size_ / 4 : kAssumedPartialSizeRatio * member_size_;
+  }
+
+  void AddStoreUse() {
+    for (const auto& [partial_id, partial] : ledger.partials()) {
+      if (partial.IsAtMaster()) continue;
+      SharedState::Site& site = shared_.sites[partial.site];
+      (partial.kind == FoldPlan::Kind::kStatistics ? site.partial_size : site.maximum_size) += partial.size;
+    }
+    for (const auto& [unit_id, plan] : ledger.running_folds()) {
+      if (plan.kind == FoldPlan::Kind::kStatistics)
+        shared_.sites[plan.site].partial_size += EstimatePartialSize();
+    }
+  }
+
   PartialLedger ledger;
   std::string refusal;
 
@@ -109,8 +131,32 @@ class FoldPlanner::SummaryPlanner {
     plan.summary_key = ledger.summary().key;
     if (plan.kind != FoldPlan::Kind::kTransfer) ledger.StartFold(unit_id, plan);
     const SiteIndex site = plan.site;
+    if (plan.kind == FoldPlan::Kind::kStatistics) shared_.sites[site].partial_size += EstimatePartialSize();
     shared_.actions.additions.push_back({std::move(plan), site});
     return unit_id;
+  }
+
+  // Without a partial whose transfer would make room, a fold tries anyway.
+  bool HasRoom(SiteIndex site) const {
+    const SharedState::Site& store = shared_.sites[site];
+    if (store.used_size >= store.store_size) return store.partial_size == 0;
+    return store.partial_size == 0 ||
+           store.used_size + store.maximum_size + store.partial_size + EstimatePartialSize() <=
+               store.store_size;
+  }
+
+  // A fold that finds no room would keep the partials that it merges from being sent.
+  void ReleaseOverfullInputs() {
+    RangeSet units;
+    for (const auto& [unit_id, plan] : ledger.running_folds()) {
+      SharedState::Site& store = shared_.sites[plan.site];
+      if (store.used_size < store.store_size) continue;
+      store.has_blocked_fold = true;
+      for (const uint64_t partial_id : plan.input_unit_ids) {
+        if (ledger.partials().at(partial_id).kind == FoldPlan::Kind::kStatistics) units.Insert(unit_id);
+      }
+    }
+    units.ForEach([&](uint64_t unit_id) { ledger.DiscardUnit(unit_id); });
   }
 
   bool IsUrgent(SiteIndex site) const { return shared_.is_idle || shared_.sites[site].is_nearly_full; }
@@ -209,14 +255,18 @@ class FoldPlanner::SummaryPlanner {
   void PlanStatistics(SiteIndex site, SiteQueue& queue) {
     if (queue.ready_groups.empty()) return;
     const FoldLimits& limits = shared_.limits;
-    const uint64_t partial_size = partial_size_ > 0 ? partial_size_ : kAssumedPartialSizeRatio * member_size_;
     const uint64_t running_limit = std::clamp<uint64_t>(
-        shared_.sites[site].store_size / kStorePartialDivisor / (partial_size + 1), 1, kMaxRunningFoldCount);
+        shared_.sites[site].store_size / kStorePartialDivisor / (EstimatePartialSize() + 1), 1,
+        kMaxRunningFoldCount);
     for (size_t count = ListRunningFolds(site).size(); count < running_limit && !queue.ready_groups.empty();
          ++count) {
       const bool is_full = queue.size >= GetBatchSize(site) || queue.input_count >= limits.batch_member_count;
       const bool is_due = IsUrgent(site) || shared_.now >= queue.first_ready_time + limits.batch_delay;
       if (!is_full && !(is_due && count == 0) && ledger.outstanding_count() > 0) return;
+      if (!HasRoom(site)) {
+        shared_.sites[site].has_blocked_fold = true;
+        return;
+      }
       FoldBatch batch;
       do {
         batch.Append(TakeReadyGroup(queue, queue.ready_groups.begin()->first));
@@ -255,6 +305,7 @@ class FoldPlanner::SummaryPlanner {
     }
     if (member_count == 0) return false;
     if (!queue.transfer_time) queue.transfer_time = shared_.now;
+    if (shared_.sites[site].had_blocked_fold && !queue.transferred_partial_id) return true;
     // The last one waits for the site's last fold.
     if (ledger.outstanding_count() == 0 || shared_.is_idle) {
       return queue.ready_groups.empty() && std::ranges::all_of(ledger.running_folds(), [](const auto& entry) {
@@ -290,7 +341,7 @@ class FoldPlanner::SummaryPlanner {
     if (collected.empty() ||
         std::ranges::any_of(running_ids, [&](uint64_t unit_id) { return collected.contains(unit_id); }))
       return;
-    if (collected.size() > 1) {
+    if (collected.size() > 1 && HasRoom(site)) {
       FoldPlan plan{.site = site};
       while (!collected.empty() && plan.input_unit_ids.size() < kMaxMergedPartialCount)
         plan.input_unit_ids.push_back(collected.extract(collected.begin()).value());
@@ -374,13 +425,25 @@ void FoldPlanner::HandleSiteLoss(SiteIndex site) {
   units.ForEach([&](uint64_t unit_id) { HandleLoss(unit_id); });
 }
 
-void FoldPlanner::SetStore(SiteIndex site, uint64_t size, bool is_nearly_full) {
+void FoldPlanner::SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bool is_nearly_full) {
+  shared_->sites[site].used_size = used_size;
   shared_->sites[site].store_size = size;
   shared_->sites[site].is_nearly_full = is_nearly_full;
 }
 
+uint64_t FoldPlanner::EstimatePartialSize() const {
+  uint64_t size = 0;
+  for (const auto& summary : summaries_) size += summary->EstimatePartialSize();
+  return size;
+}
+
 FoldActions FoldPlanner::PlanFolds(TimePoint now, uint64_t first_unit_id, bool is_idle) {
   std::tie(shared_->now, shared_->next_unit_id, shared_->is_idle) = std::tie(now, first_unit_id, is_idle);
+  for (auto& [index, site] : shared_->sites) {
+    site.partial_size = site.maximum_size = 0;
+    site.had_blocked_fold = std::exchange(site.has_blocked_fold, false);
+  }
+  for (const auto& summary : summaries_) summary->AddStoreUse();
   for (const auto& summary : summaries_) {
     summary->Plan();
     shared_->actions.changed_members.push_back(summary->ledger.TakeChangedMembers());

@@ -93,8 +93,12 @@ class FoldPlanner {
   // Gives up the partials at `site`. Its members' fields are reported through SetMember.
   void HandleSiteLoss(SiteIndex site);
 
-  // Folds start early enough for a store of `size` bytes, and at once while `is_nearly_full`.
-  void SetStore(SiteIndex site, uint64_t size, bool is_nearly_full);
+  // Folds start early enough for a store of `size` bytes, and at once while `is_nearly_full`. `used_size` is
+  // without partials, or `size` if a write has found no room. A site that has no room for another partial
+  // first sends those that it has.
+  void SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bool is_nearly_full);
+  // The room that one fold of each summary is expected to need.
+  uint64_t EstimatePartialSize() const;
 
   // Call it after each round of changes, and once a second. The additions get consecutive unit ids from
   // `first_unit_id`. `is_idle` says that no member is ready or running, so nothing is gained by waiting.

@@ -146,6 +146,7 @@ class FoldSimulation {
     study_.stages[0].job.members = table;
     has_planned_ = false;
     std::vector<LoggedFold> folds;
+    folds.reserve(folds_.size());
     for (const auto& [unit_id, fold] : folds_) folds.push_back(fold);
     planner_ = std::make_unique<FoldPlanner>(DescribeFoldedSummaries(study_), folds, scenario_.limits);
     for (size_t index = 0; index < members_.size(); ++index)
@@ -294,7 +295,7 @@ class FoldSimulation {
         if (scenario_.group_count > 0) members_[Draw(members_.size())].group = Draw(scenario_.group_count);
         return RestartMaster();
       case 3:
-        return planner_->SetStore(site, 1000 << Draw(12), Draw(2) == 0);
+        return planner_->SetStore(site, 1000 << Draw(12), Draw(2) * 3000, Draw(2) == 0);
       case 4:
       case 5:  // Only a read notices it.
         if (!stores_.blobs.empty())

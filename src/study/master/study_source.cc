@@ -73,7 +73,8 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
                            : is_connected ? PlannerSite::Contact::kReachable
                                           : PlannerSite::Contact::kSilent,
                            state.steering.IsSiteDraining(index) ? 0 : worker_count,
-                           master_.store.GetUsage(index).capacity});
+                           master_.store.GetUsage(index).capacity,
+                           !master_.store.GetUsage(index).refused_field.empty()});
     if (is_connected) {
       contact_times_[index] = input.now;
       input.slot_count += record.load.running_count + record.load.idle_count;

@@ -15,6 +15,7 @@ struct PlannerSite {
   Contact contact = Contact::kSilent;
   uint64_t worker_count = 0;
   uint64_t store_capacity = UINT64_MAX;  // In bytes; the maximum while it is unknown.
+  bool has_refused_write = false;        // And nothing has been freed since.
   bool operator==(const PlannerSite&) const = default;
 };
 

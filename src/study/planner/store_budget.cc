@@ -39,6 +39,8 @@ uint64_t StoreBudget::GetLimit(uint32_t stage_index, Use use, uint64_t capacity)
     chain_size += size.value_or(0);
     if (!size) headroom = capacity / 2;
   }
+  if (summaries_.has_started())
+    headroom = std::max(headroom, std::min(summaries_.planner().EstimatePartialSize(), capacity / 2));
   return capacity - std::min(capacity, std::max(headroom, chain_size));
 }
 

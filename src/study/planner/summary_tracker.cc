@@ -129,7 +129,8 @@ void SummaryTracker::UpdateHold(size_t folded_index, uint32_t member_index) {
 FoldActions SummaryTracker::PlanFolds(TimePoint now, uint64_t first_unit_id, bool is_idle, bool lacks_space) {
   for (size_t site = 0; site < sites_.size(); ++site) {
     const uint64_t capacity = sites_[site].store_capacity;
-    planner_->SetStore(site, capacity, lacks_space || data_.GetUsedSize(site) > capacity / 2);
+    planner_->SetStore(site, capacity, sites_[site].has_refused_write ? capacity : data_.GetUsedSize(site),
+                       lacks_space || data_.GetUsedSize(site) > capacity / 2);
   }
   FoldActions actions = planner_->PlanFolds(now, first_unit_id, is_idle);
   for (const FoldAddition& addition : actions.additions) {

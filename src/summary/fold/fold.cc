@@ -184,7 +184,7 @@ class TileFolder {
         std::ranges::fill(std::span(output).subspan(count), NAN);
         if (own_count > 0) {
           TransformPlane(values, other_values, [](Lanes left, Lanes right) {
-            return (right > left) | (left != left) ? right : left;
+            return (right > left) | ~SelectPresent(left) ? right : left;
           });
         }
         own_count = std::max(own_count, count);

@@ -39,7 +39,8 @@ void Moments::AddValues(std::span<const double> values, double weight, std::span
   Lanes bound{};
   auto is_tiny = Lanes{} != 0;
   TransformPlane(finite_values_, values, [&](Lanes, Lanes value) {
-    const Lanes present = value == value ? value : 0, magnitude = present > -present ? present : -present;
+    const Lanes present = SelectPresent(value) ? value : 0,
+                magnitude = present > -present ? present : -present;
     bound = bound > magnitude ? bound : magnitude;
     is_tiny |= (magnitude < kMinUnscaledMagnitude) & (magnitude > 0);
     return present;
@@ -52,7 +53,7 @@ void Moments::AddValues(std::span<const double> values, double weight, std::span
 void Moments::AddWeights(std::span<const double> values, ScaledWeight weight,
                          std::span<const double> thresholds) {
   const Lanes mantissa = FillLanes(weight.mantissa);
-  TransformPlane(terms_, values, [=](Lanes, Lanes value) { return value == value ? mantissa : 0; });
+  TransformPlane(terms_, values, [=](Lanes, Lanes value) { return SelectPresent(value) ? mantissa : 0; });
   sums_[kWeights].AddTerms(terms_, weight.mantissa, weight.digit_offset);
   for (size_t index = 0; index < thresholds.size(); ++index) {
     const double threshold = thresholds[index];

@@ -1,6 +1,7 @@
 // A plane has one number for each cell of a tile. Its length is a multiple of kLaneCount.
 #pragma once
 
+#include <cmath>
 #include <cstring>
 #include <span>
 #include <vector>
@@ -22,6 +23,8 @@ inline Lanes LoadLanes(const double* source) {
 }
 inline void StoreLanes(double* destination, Lanes lanes) { std::memcpy(destination, &lanes, sizeof lanes); }
 inline Lanes FillLanes(double value) { return Lanes{value, value}; }
+// The mask of the lanes that are not NaN.
+inline auto SelectPresent(Lanes lanes) { return lanes >= -HUGE_VAL; }
 
 // Replaces each of `outputs` by function(output, input). The spans may be the same.
 template <typename Function>

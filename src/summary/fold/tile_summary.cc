@@ -28,7 +28,7 @@ void TileSummary::AddMember(std::span<double> values, size_t own_count, const Me
   const Lanes one = FillLanes(1);
   if (!missing_counts_.empty()) {
     TransformPlane(missing_counts_, values,
-                   [=](Lanes count, Lanes value) { return count + (value != value ? one : 0); });
+                   [=](Lanes count, Lanes value) { return count + (SelectPresent(value) ? 0 : one); });
     // An array that ends early is no reason for a refusal.
     for (double& count : std::span(missing_counts_).subspan(own_count)) --count;
   }
@@ -36,9 +36,9 @@ void TileSummary::AddMember(std::span<double> values, size_t own_count, const Me
       FillLanes(definition_.missing_as.kind == MissingAs::Kind::kReplace ? member.replacement : NAN);
   // Adding 0 turns -0 into 0, so that the extremes do not depend on the order.
   TransformPlane(values, values,
-                 [=](Lanes, Lanes value) { return (value == value ? value : replacement) + 0.0; });
+                 [=](Lanes, Lanes value) { return (SelectPresent(value) ? value : replacement) + 0.0; });
   TransformPlane(counts_, values,
-                 [=](Lanes count, Lanes value) { return count + (value == value ? one : 0); });
+                 [=](Lanes count, Lanes value) { return count + (SelectPresent(value) ? one : 0); });
   TransformPlane(minima_, values,
                  [](Lanes minimum, Lanes value) { return value < minimum ? value : minimum; });
   TransformPlane(maxima_, values,
