@@ -54,6 +54,10 @@ int mc_set_field_units(MPI_Datatype record_type, const char* field_name, const c
 /* Makes the worker round a float or double field of each result to the nearest multiple of `step`, which
    compresses far better. Call it before `record_type` is used. */
 int mc_set_field_precision(MPI_Datatype record_type, const char* field_name, double step);
+/* Where the bytes of a result's field stay: "master" (the default), "site" or "temporary", as with store= of
+   a table run. handle_result gets zeros, or an empty array, in place of a field that stays at its site. Call
+   it before `record_type` is used. */
+int mc_set_field_store(MPI_Datatype record_type, const char* field_name, const char* store);
 
 /* Running */
 

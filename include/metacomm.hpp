@@ -34,6 +34,13 @@ void SetFieldUnits(const char* field_name, const char* units) {
   detail::Check(mc_set_field_units(detail::GetDatatype<Record>(), field_name, units));
 }
 
+// Keeps a field of each result at its site: `store` is "site" or "temporary". Call it before `Record` is
+// used.
+template <typename Record>
+void SetFieldStore(const char* field_name, const char* store) {
+  detail::Check(mc_set_field_store(detail::GetDatatype<Record>(), field_name, store));
+}
+
 // Rounds a float or double field of each result to the nearest multiple of `step`. Call it before `Record` is
 // used.
 template <typename Record>

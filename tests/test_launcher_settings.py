@@ -48,6 +48,8 @@ def describe_site(workspace, launcher, executable):
         "command_prefix": ["env", "USED_PREFIX=1"],
         "working_directory": workspace.write_file("working/file", "").parent,
         "directory": workspace.directory / "site_files",
+        "store_directory": workspace.directory / "site_store",
+        "store_size": "7MB",
         "gateways": 1,
         "gateway_hosts": HOSTS[1:2],
         "address": SITE_ADDRESS,
@@ -115,6 +117,7 @@ def test_each_key_is_applied_or_refused(workspace, program, launcher):
     assert job_directory.is_relative_to(all_settings["directory"]) == ("directory" in site)
     assert re.search(r'"transport": *"shm"', (job_directory / "job.json").read_text())
     assert "declared_input" in (job_directory / "job.json").read_text()
+    assert re.search(r'site_store",\s*"store_size": *7000000', (job_directory / "job.json").read_text())
 
     gateway = find_site_process(workspace, "metacomm gateway")
     assert (gateway.environ()["METACOMM_HOST"] == HOSTS[1]) == ("gateway_hosts" in site)

@@ -1,6 +1,7 @@
 """Outputs with store=site and store=temporary: their stores, their readers and their faults."""
 
 import fcntl
+import re
 
 import netCDF4
 import numpy
@@ -130,7 +131,7 @@ def ssh_site(workspace):
 
 def list_fetched(job):
     return sorted(
-        path.name.partition("-")[0] for path in (job.output_directory / "stores/fetched").glob("*/*")
+        path.name.partition("-")[0] for path in (job.output_directory / "stores").glob("fetched-*/*/*")
     )
 
 
@@ -176,6 +177,8 @@ def test_damaged_and_missing_fields_are_refused_and_computed_again(study, worksp
     completed = workspace.run_metacomm("export", "output", "--fields", "depth", expected_status=1)
     assert "field depth of unit 2: it is missing or damaged at site away" in completed.stderr
     assert "retry --lost-fields" in completed.stderr
+    report = workspace.run_metacomm("verify", "output", "--stored-fields", expected_status=1).stdout
+    assert re.search(r"with a lost field.*: 2 \(unit ids 2, ?5\)", report)
     assert workspace.run_metacomm("retry", "output", "--lost-fields").stdout.startswith("2 saved")
     study.run_job(away=ssh_site)
     study.check_depths()
@@ -239,3 +242,31 @@ def test_invalid_store_settings_are_refused(workspace):
             "true", options=["--table", "rows.csv", "--output-column", declaration], expected_status=2
         )
         assert message in job.read_output()
+
+
+def test_c_program_stores_a_field_in_another_abi(workspace, ssh_site):
+    program = workspace.compile_program("programs/stored_ensemble.c")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 0}, {"name": "away", "abi": "ppc32"} | ssh_site]
+    )
+    job = workspace.run_job(program, configuration=configuration)
+    assert measure_directory(job.output_directory / "log") < FIELD_SIZE
+    assert "side effect" not in job.read_output() + str(job.get_status())
+    assert workspace.run_command(program, "output").stdout == "13 100004 35\n"
+    assert list_fetched(job) == ["4", "5"]
+    assert job.export_dataset("--fields", "depth")["depth"][7, 3] == 10
+    assert list(job.export_rows()[0]).count("peak") == 1
+
+
+def test_preflight_projects_the_store(workspace, ssh_site):
+    workspace.write_file("rows.csv", "row\n" + "1\n" * 1000)
+    store_directory = workspace.directory / "scratch"
+    away = {"name": "away", "store_size": "100MB", "store_directory": store_directory} | ssh_site
+    configuration = workspace.write_configuration([{"name": "home", "workers": 0}, away])
+    options = ["--table", "rows.csv", "--output-file", "grid=grid.bin,store=site", "--config", configuration]
+    output = workspace.run_metacomm(
+        "preflight", *options, "--", "sh", "-c", "head -c 200000 /dev/zero > grid.bin"
+    ).stdout
+    assert "in the site's store: 200" in output
+    assert re.search(r"store of away: 200.* MB, but it has room for only 100", output)
+    assert list(store_directory.iterdir()) == []

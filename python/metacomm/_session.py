@@ -57,6 +57,7 @@ class Options(ResourceOptions, total=False):
     result_type: Any
     units: Mapping[str, str] | None
     precision: Mapping[str, float] | None
+    store: Mapping[str, str] | None
     unit_timeout: float | str | None
     accept_changes: bool
     recompute: bool
@@ -97,11 +98,16 @@ class Session:
             if not 0 < step < math.inf:
                 raise ValueError(f"precision[{name!r}] is {step}; expected a positive step")
         result_type, output = options.get("result_type"), options.get("output")
-        self.result_options = {
+        self.result_options: dict[str, Any] = {
             "schema": None if result_type is None else parse_declaration(result_type),
             "units": dict(options.get("units") or {}),
             "precision": {name: float(step) for name, step in precision.items()},
         }
+        for name, store in (options.get("store") or {}).items():
+            if store not in ("master", "site", "temporary"):
+                raise ValueError(f"store[{name!r}] is {store!r}; expected 'master', 'site' or 'temporary'")
+            if store != "master":
+                self.result_options.setdefault("store", {})[name] = store
         self.declarations = parse_declarations(options.get("send"), options.get("per_process"))
         self.shared = options.get("shared")
         self.shared_schema, self.shared_inputs = pack_shared_inputs(self.shared)

@@ -114,6 +114,7 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
     number, a str, an array, or a dict of them. A repeated call resumes the run, and may add rows. The
     other arguments are those of Pool. Here `cores`, `memory`, `gpus`, `nodes` and `priority` may also name a
     column, as in `cores="threads"` or `memory="{size}GiB"`, or be a sequence with a value for each row.
+    `store={"depth": "site"}` leaves that field at its site, from which the results fetch what is read.
 
     Raises:
         UnitsFailedError: Some units failed in every attempt. Its attribute `results` has the others.

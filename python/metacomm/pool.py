@@ -95,6 +95,8 @@ class Pool(concurrent.futures.Executor):
     """
 
     def __init__(self, **options: Unpack[Options]) -> None:
+        if options.get("store"):
+            raise TypeError("a Pool returns each value to the script, so only metacomm.map takes store")
         self._session = Session(options)
         self._resources = parse_constants(self._session.client, options)
         self._dispatcher = Dispatcher(self._session)

@@ -15,6 +15,7 @@
 #include "ensemble/protocol/resource_values.h"
 #include "mpi/datatype/byte_origin.h"
 #include "mpi/runtime/runtime.h"
+#include "store/stored_field.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -272,6 +273,11 @@ class EnsembleAdapter {
   }
 
   uint64_t HandleResult(uint64_t unit_id, const TypePtr& type, ByteView packed) {
+    if (HasStoredFields(*type)) {
+      TypePtr& restored_type = restored_types_[type->id()];
+      if (!restored_type) restored_type = RestoreType(type);
+      return HandleResult(unit_id, restored_type, RestoreResultWithZeros(*type, packed));
+    }
     const void* result = nullptr;
     try {
       result = result_.Unpack(type, packed);
@@ -348,6 +354,7 @@ class EnsembleAdapter {
   std::optional<ValueBuffer> shared_input_;
   std::atomic<uint64_t> refusal_count_ = 0;
   UnitClasses classes_;
+  std::map<uint64_t, TypePtr> restored_types_;  // By the id of a logged type with stored fields.
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "bindings/api_error.h"
 #include "datatype/precision.h"
 #include "mpi/datatype/datatype.h"
+#include "store/stored_field.h"
 
 namespace metacomm {
 namespace {
@@ -103,5 +104,16 @@ int mc_set_field_precision(MPI_Datatype record_type, const char* field_name, dou
     if (!IsValidPrecision(step))
       throw Error(ErrorCode::kInvalidArgument, "step must be from 1e-200 to 1e200");
     return ChangeField(record_type, field_name, [&](MemoryField& field) { field.precision = step; });
+  });
+}
+
+int mc_set_field_store(MPI_Datatype record_type, const char* field_name, const char* store) {
+  return GuardApiCall([&] {
+    CheckNotNull(store, "store");
+    return ChangeField(record_type, field_name, [&](MemoryField& field) {
+      Field packed_field{field.name, field.type->packed_type()};
+      DeclareStorePolicy(packed_field, store);
+      field.attributes = packed_field.attributes;
+    });
   });
 }

@@ -155,7 +155,8 @@ MemoryTypePtr MemoryType::MakeStruct(std::vector<MemoryField> fields) {
   std::vector<Field> packed_fields;
   for (const MemoryField& field : fields) {
     type.AddPart(RequireType(field.type), field.offset, 1, 0);
-    packed_fields.push_back({field.name, field.type->packed_type_, field.units, field.precision});
+    packed_fields.push_back(
+        {field.name, field.type->packed_type_, field.units, field.precision, {}, field.attributes});
   }
   if (!type.is_resized_) {
     const auto alignment = static_cast<int64_t>(type.alignment_);

@@ -20,6 +20,7 @@ struct MemoryField {
   MemoryTypePtr type;
   std::string units;
   double precision = 0;
+  std::map<std::string, std::string> attributes;
 };
 
 // `count` consecutive elements, the first at `offset` bytes.

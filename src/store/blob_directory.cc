@@ -106,12 +106,12 @@ std::vector<BlobFile> BlobDirectory::ListBlobs() const {
   return files;
 }
 
-BlobDirectory::Writer::Writer(const BlobDirectory& directory, const BlobId& id)
+BlobDirectory::Writer::Writer(const BlobDirectory& directory, const BlobId& id, uint64_t writer_id)
     : file_system_(directory.file_system_),
       store_path_(directory.path_),
       blob_path_(directory.GetBlobPath({id})),
       temporary_path_(
-          MakeTemporaryPath(fmt::format("{}{}/{}", store_path_, kIncomingDirectory, FormatBlobName(id)))) {
+          fmt::format("{}{}/{}.{}", store_path_, kIncomingDirectory, FormatBlobName(id), writer_id)) {
   file_system_.CreateDirectories(store_path_ + kIncomingDirectory);
   file_ = file_system_.OpenFile(temporary_path_, OpenMode::kWrite);
 }
@@ -140,8 +140,8 @@ void BlobDirectory::Writer::Commit() {
   file_system_.SyncDirectory(store_path_);
 }
 
-void BlobDirectory::WriteOriginal(const BlobId& id, const SharedBytes& contents) const {
-  Writer writer(*this, id);
+void BlobDirectory::WriteOriginal(const BlobId& id, const SharedBytes& contents, uint64_t writer_id) const {
+  Writer writer(*this, id, writer_id);
   for (uint64_t index = 0; index < id.CountChunks(); ++index)
     writer.AppendChunk(
         MakeBlobChunk(id, index, contents.Slice(index * kBlobChunkSize, id.GetChunkSize(index))));

@@ -42,7 +42,8 @@ class BlobDirectory {
   // An original appears only when all of its chunks are durable.
   class Writer {
    public:
-    Writer(const BlobDirectory& directory, const BlobId& id);
+    // `writer_id` differs from that of any other writer of the same blob.
+    Writer(const BlobDirectory& directory, const BlobId& id, uint64_t writer_id);
     // Removes the chunks unless Commit has succeeded.
     ~Writer();
 
@@ -56,7 +57,7 @@ class BlobDirectory {
     std::unique_ptr<File> file_;
     uint64_t chunk_count_ = 0;
   };
-  void WriteOriginal(const BlobId& id, const SharedBytes& contents) const;
+  void WriteOriginal(const BlobId& id, const SharedBytes& contents, uint64_t writer_id) const;
   // The files of Writers, which may have died.
   std::vector<UnfinishedWrite> ListUnfinishedWrites() const;
   // The Writer's Commit then fails.

@@ -17,7 +17,8 @@ namespace metacomm {
 
 LocalStores::LocalStores(const std::string& output_directory, const JobDescription& job)
     : run_id(ReadRunFile(output_directory).value_or(RunFile()).run.id),
-      fetched(GetPosixFileSystem(), fmt::format("{}/{}/fetched", output_directory, kStoresDirectory)),
+      fetched(GetPosixFileSystem(),
+              fmt::format("{}/{}/fetched-{:016x}", output_directory, kStoresDirectory, run_id)),
       sites(job.sites.size()) {
   for (size_t site = 0; site < sites.size(); ++site) {
     // A reader may have been given a replica's directory.

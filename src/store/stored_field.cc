@@ -102,6 +102,19 @@ void SetStorePolicy(Field& field, StorePolicy policy) {
   if (policy != StorePolicy::kMaster) field.attributes[kPolicyAttribute] = GetStorePolicyName(policy);
 }
 
+void DeclareStorePolicy(Field& field, std::string_view name) {
+  const std::optional<StorePolicy> policy = ParseStorePolicy(name);
+  if (!policy) {
+    throw Error(
+        ErrorCode::kInvalidArgument,
+        fmt::format("field {}: unknown store '{}'; expected master, site or temporary", field.name, name));
+  }
+  if (*policy != StorePolicy::kMaster && field.type->kind() == Type::Kind::kScalar)
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("field {}: a scalar is always saved at the master", field.name));
+  SetStorePolicy(field, *policy);
+}
+
 StorePolicy GetStorePolicy(const Field& field) {
   const auto policy = field.attributes.find(kPolicyAttribute);
   return policy == field.attributes.end() ? StorePolicy::kMaster
@@ -191,6 +204,13 @@ Bytes RestoreResult(const Type& type, ByteView packed,
     result.insert(result.end(), value.view().begin(), value.view().end());
   }
   return result;
+}
+
+Bytes RestoreResultWithZeros(const Type& type, ByteView packed) {
+  const auto make_zeros = [&](const StoredField& field) -> SharedBytes {
+    return Bytes(GetBlobType(*std::ranges::find(type.fields(), field.name, &Field::name))->size());
+  };
+  return RestoreResult(type, packed, make_zeros, {});
 }
 
 TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blob) {

@@ -17,6 +17,8 @@ std::optional<StorePolicy> ParseStorePolicy(std::string_view name);
 const char* GetStorePolicyName(StorePolicy policy);
 
 void SetStorePolicy(Field& field, StorePolicy policy);
+// The same for a user's setting. Throws kInvalidArgument for an unknown name, or a stored scalar.
+void DeclareStorePolicy(Field& field, std::string_view name);
 // Of a field that is to be stored, or of the reference that has replaced it.
 StorePolicy GetStorePolicy(const Field& field);
 // Whether `type` is a record with such a field.
@@ -55,6 +57,9 @@ Bytes RestoreResult(const Type& type, ByteView packed, BlobReader& reader,
 Bytes RestoreResult(const Type& type, ByteView packed,
                     const std::function<SharedBytes(const StoredField&)>& read_value,
                     const StoredFieldFilter& is_selected);
+
+// The value of RestoreType(type), with zeros and empty arrays in the stored fields.
+Bytes RestoreResultWithZeros(const Type& type, ByteView packed);
 
 // Makes `contents` durable. Of `id`, it must set the unit and the generation.
 using BlobWriter =

@@ -47,7 +47,7 @@ module metacomm
 
   public :: mc_describe_field, mc_describe_variable_field, mc_create_record_type, mc_run_ensemble, mc_allocate, &
     mc_get_shared_input, mc_set_failure_message, mc_get_last_error, mc_open_results, mc_get_unit_counts, &
-    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision
+    mc_read_result, mc_read_field, mc_close_results, mc_set_field_precision, mc_set_field_store
   public :: mc_save_checkpoint, mc_load_checkpoint, mc_is_checkpoint_due, mc_add_units
   public :: mc_set_cores, mc_set_memory, mc_set_gpus, mc_set_nodes, mc_set_priority
 
@@ -127,6 +127,11 @@ module metacomm
       import
       integer(c_int), value :: record_type
       character(kind=c_char), intent(in) :: name(*), units(*)
+    end function
+    integer(c_int) function set_field_store(record_type, name, store) bind(C, name="mc_set_field_store")
+      import
+      integer(c_int), value :: record_type
+      character(kind=c_char), intent(in) :: name(*), store(*)
     end function
     integer(c_int) function set_field_precision(record_type, name, step) bind(C, name="mc_set_field_precision")
       import
@@ -258,6 +263,13 @@ contains
         end if
       end associate
     end do
+  end function
+
+  integer function mc_set_field_store(record_type, name, store)
+    integer, intent(in) :: record_type
+    character(len=*), intent(in) :: name, store
+
+    mc_set_field_store = set_field_store(record_type, trim(name) // c_null_char, trim(store) // c_null_char)
   end function
 
   integer function set_double_precision(record_type, name, step)

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "datatype/field_attributes.h"
+#include "store/stored_field.h"
 
 namespace metacomm::python {
 namespace {
@@ -49,6 +50,10 @@ TypePtr AnnotateFields(const TypePtr& type, const std::string& prefix, Json& opt
     if (!field.attributes.contains(kTimeTypeAttribute))
       field.units = options["units"].value(name, field.units);
     field.precision = options["precision"].value(name, 0.0);
+    if (prefix.empty() && options.contains("store") && options["store"].contains(name)) {
+      DeclareStorePolicy(field, options["store"][name].get<std::string>());
+      options["store"].erase(name);
+    }
     options["units"].erase(name);
     options["precision"].erase(name);
   }
@@ -59,14 +64,16 @@ TypePtr ParseAnnotatedType(const Json& options) {
   const Json& schema = options.at("schema");
   Field value = ParseField("value", schema);
   TypePtr type = value.type;
-  if (!HasWrapper(schema) && options.at("units").empty() && options.at("precision").empty()) return type;
+  if (!HasWrapper(schema) && options.at("units").empty() && options.at("precision").empty() &&
+      !options.contains("store"))
+    return type;
   if (HasWrapper(schema) || type->kind() != Type::Kind::kRecord) {
     value.attributes[kBareValueAttribute] = "";
     type = Type::MakeRecord({std::move(value)});
   }
   Json unused_options = options;
   type = AnnotateFields(type, "", unused_options);
-  for (const char* option : {"units", "precision"}) {
+  for (const char* option : {"units", "precision", "store"}) {
     if (unused_options[option].empty()) continue;
     throw Error(ErrorCode::kInvalidArgument, std::string(option) + " names the field '" +
                                                  unused_options[option].begin().key() +

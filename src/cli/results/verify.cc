@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "export/run_results.h"
+#include "cli/results/lost_fields.h"
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
 #include "wire/directory_layout.h"
@@ -43,11 +43,24 @@ void PrintReport(const VerificationReport& report, const LogDirectory& directory
   if (!report.damaged_ranges.empty()) {
     fmt::print("To repair the log from its replicas, run the job's `metacomm run` command again.\n");
   }
-  fmt::print("{}\n", report.IsSuccess() ? "OK: every unit has exactly one intact saved result"
-                                        : "NOT OK: see the lines above");
 }
 
-int VerifyOutputDirectory(const std::string& output_directory) {
+// Returns whether none is known to be lost.
+bool VerifyStoredFields(const std::string& output_directory, const LogState& state, bool reads_fields) {
+  if (std::ranges::none_of(state.types,
+                           [](const auto& entry) { return HasStoredFields(*ParseType(entry.second)); }))
+    return true;
+  if (!reads_fields) {
+    fmt::print("note: the fields in the sites' stores were not read; --stored-fields does that\n");
+    return true;
+  }
+  RunResults results(output_directory, UnitScope::kAll);
+  const RangeSet units = ListUnitsWithLostFields(results, results.state().saved_units);
+  PrintUnits("with a lost field, which `metacomm retry --lost-fields` replaces", units);
+  return units.empty();
+}
+
+int VerifyOutputDirectory(const std::string& output_directory, bool reads_stored_fields) {
   // A replica's data directory is a log directory itself.
   const bool is_log_directory = ReadFileIfExists(output_directory + "/promise").has_value();
   const LogDirectory directory(GetPosixFileSystem(), is_log_directory
@@ -57,7 +70,11 @@ int VerifyOutputDirectory(const std::string& output_directory) {
     const VerificationReport report = VerifyLog(directory);
     WarnOfPendingRetry(output_directory, report.state);
     PrintReport(report, directory);
-    return report.IsSuccess() ? 0 : 1;
+    const bool is_success =
+        VerifyStoredFields(output_directory, report.state, reads_stored_fields) && report.IsSuccess();
+    fmt::print("{}\n", is_success ? "OK: every unit has exactly one intact saved result"
+                                  : "NOT OK: see the lines above");
+    return is_success ? 0 : 1;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kNotFound) throw;
     throw Error(ErrorCode::kInvalidArgument,
@@ -69,7 +86,11 @@ CommandAction DefineVerify(CLI::App& command) {
   const auto output_directory = std::make_shared<std::string>();
   command.add_option("DIR", *output_directory, "The run's output directory, or a replica's data directory")
       ->required();
-  return [output_directory] { return VerifyOutputDirectory(*output_directory); };
+  const CLI::Option* stored_fields =
+      command.add_flag("--stored-fields")->description("Also read each field with store=site, at its site");
+  return [output_directory, stored_fields] {
+    return VerifyOutputDirectory(*output_directory, stored_fields->count() > 0);
+  };
 }
 
 const CommandRegistration kVerifyCommand(

@@ -7,7 +7,7 @@
 #include <iostream>
 
 #include "cli/command.h"
-#include "cli/steering/lost_fields.h"
+#include "cli/results/lost_fields.h"
 #include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
 #include "launcher/supervisor/control.h"

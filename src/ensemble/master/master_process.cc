@@ -102,9 +102,11 @@ class MasterProcess : private MasterResources, private MasterCore {
          [](const Error& error) { throw error; }, std::bind_front(&MasterProcess::ReportOpeningWait, this)},
         LogDirectory(GetPosixFileSystem(), context_.data_directory).ReadRequestedSteering().accepts_loss,
         {ensemble_.attributes, std::bind_front(&MasterProcess::ExtendsTable, this)});
+    const uint64_t committed_position = opened_log->state().end_position;
     Start(*opened_log, std::move(description), start_time);
     store_.emplace(loop, context_, ensemble_, log_->state(), node_->scheduler().sites(),
                    std::bind_front(&MasterProcess::Send, this));
+    store_->HandleCommit(committed_position);
     guard_->contexts().SetBlobReader(store_->GetReader());
     status_.store = &*store_;
     if (ensemble_.accept_store) ensemble_.accept_store(*store_);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "datatype/field_attributes.h"
+#include "store/stored_field.h"
 #include "upgrade/missing_records.h"
 
 namespace metacomm {
@@ -88,7 +89,8 @@ std::optional<std::string> ResultTypeSelector::CheckBatch(const ResultBatch& bat
     return std::nullopt;
   }
   if (accepted_type_ids_.contains(batch.type_id)) return std::nullopt;
-  const TypePtr type = ParseType(state.types.at(batch.type_id)), job_type = ParseType(state.job->result_type);
+  const TypePtr type = RestoreType(ParseType(state.types.at(batch.type_id))),
+                job_type = RestoreType(ParseType(state.job->result_type));
   if (!HaveSameStructure(type, job_type)) {
     return fmt::format("the result has the type {}, but the first saved result has {}",
                        DescribeResultType(type), DescribeResultType(job_type));

@@ -75,6 +75,7 @@ void MasterStoreService::RecordStoredFields(uint64_t unit_id, const std::vector<
   std::vector<BlobReference> references, temporary_references;
   for (const StoredField& field : fields) {
     references.push_back(field.reference);
+    storing_sites_.insert(field.reference.site);
     if (field.policy == StorePolicy::kTemporary) temporary_references.push_back(field.reference);
   }
   collector_.SetSavedBlobs(unit_id, fields.front().reference.id.generation, std::move(references));
@@ -170,11 +171,14 @@ bool MasterStoreService::FinishCollection() {
   const TimePoint now = loop_.GetTime();
   if (!finish_time_) finish_time_ = now;
   if (!ReadsPayloads() || now >= *finish_time_ + kFinalCollectionTimeout) return true;
-  if (is_scanning_) {
+  if (is_scanning_ || !initial_units_.empty()) {
     settled_time_.reset();
     return false;
   }
   if (!settled_time_) settled_time_ = now;
+  for (const SiteIndex site : storing_sites_) {
+    if (sites_.at(site).IsActive() && !collector_.HasReportedSince(site, *settled_time_)) return false;
+  }
   return collector_.IsSettled(now - kGatewaySilenceTimeout, *settled_time_);
 }
 

@@ -71,6 +71,7 @@ class MasterStoreService : public MasterStore {
   RangeSet initial_units_ = state_.saved_units;  // Until their scan begins.
   RangeSet unscanned_units_;
   bool is_scanning_ = false;
+  std::set<SiteIndex> storing_sites_;  // Of the saved results.
   std::optional<TimePoint> finish_time_, settled_time_, full_time_;
   uint64_t full_saved_count_ = 0;
   std::atomic<bool> is_destroyed_ = false;

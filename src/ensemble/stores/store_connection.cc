@@ -109,7 +109,8 @@ BlobReference StoreConnection::WriteBlob(const BlobId& id, const std::string& fi
     bool is_stored = reply->status == WriteReply::kStored;
     if (reply->status == WriteReply::kWriteDirectly) {
       // After a failure the gateway writes it, and so learns whether the disk is full.
-      is_stored = TryStorageOperation([&] { directory_.value().WriteOriginal(id, contents); });
+      is_stored =
+          TryStorageOperation([&] { directory_.value().WriteOriginal(id, contents, context_.incarnation); });
       may_write_directly = false;
       const std::lock_guard lock(loop_.mutex());
       loop_.RunInline([&] { client_.EndDirectWrite(id, is_stored); });

@@ -10,10 +10,12 @@
 #include "launcher/batch/slurm_commands.h"
 #include "launcher/preflight/mpi_preflight.h"
 #include "launcher/preflight/trial_connections.h"
+#include "launcher/stores/run_stores.h"
 #include "launcher/supervisor/job_monitor.h"
 #include "launcher/supervisor/status_reader.h"
 #include "launcher/takeover/command_queue.h"
 #include "result_log/reader/result_reader.h"
+#include "store/stored_field.h"
 #include "wire/directory_layout.h"
 #include "wire/trial_units.h"
 
@@ -73,6 +75,9 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   const StoredResult result = reader.ReadResult(0);
   trial.result = result.bytes;
   trial.result_type = ParseType(state.types.at(result.type_id));
+  for (const StoredField& field : ListStoredFields(*trial.result_type, trial.result))
+    (field.policy == StorePolicy::kSite ? trial.stored_size : trial.temporary_size) +=
+        static_cast<double>(field.reference.id.size);
   trial.result_size = static_cast<double>(state.saved_size) / state.saved_units.size();
   if (const RangeSet units = trial_units.Subtract(state.failed_units);
       units.Subtract(state.saved_units).empty()) {
@@ -189,6 +194,11 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     if (!HasCompleteSample(reader.state(), trial.status.unit_count))
       trial.unfinished_count = CountUnfinishedTrialUnits(reader.state(), trial.status.unit_count);
   }
+  // Such a store is not below the trial's directories.
+  if (!options.config.sites[site].store_directory.empty() && trial.status.unit_count > 0) {
+    RunStores stores(directory.path());
+    std::ranges::move(CleanStores(stores).errors, std::back_inserter(trial.problems));
+  }
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
   if (!trial.result_type && trial.problems.empty() && has_stopped) {
     trial.problems.push_back(
@@ -224,10 +234,18 @@ std::optional<ContextRecord> RunContextCheck(RunOptions options, const SiteTrial
   return find_verdict();
 }
 
+// The stores of a trial end with it, so a stored field has only its digest, as a file without numbers has.
+ValueSample SampleTrialResult(const SiteTrial& trial) {
+  ValueSample sample = SampleValues(*trial.result_type, trial.result);
+  for (const StoredField& field : ListStoredFields(*trial.result_type, trial.result))
+    (sample[field.name] = {}).checksum = field.reference.id.digest.low;
+  return sample;
+}
+
 void CompareTrials(const RunOptions& options, const SiteTrial& reference, SiteTrial& trial,
                    Duration timeout) {
-  const ValueSample expected = SampleValues(*reference.result_type, reference.result);
-  const ValueSample sample = SampleValues(*trial.result_type, trial.result);
+  const ValueSample expected = SampleTrialResult(reference);
+  const ValueSample sample = SampleTrialResult(trial);
   const std::string& name = options.config.sites[reference.site].name;
   const auto differences = MeasureDifferences(expected, sample, options.config.settings.result_tolerance);
   const std::vector<std::string> files = ListDifferentFiles(expected, sample);
@@ -246,6 +264,18 @@ void CompareTrials(const RunOptions& options, const SiteTrial& reference, SiteTr
                   !record               ? "the check has not ended, see --wait"
                   : record->IsTrusted() ? "a run accepts that as rounding or randomness"
                                         : record->message);
+}
+
+std::string FormatStoreSpace(const SiteConfig& site, const SiteTrial& trial, double unit_count) {
+  if (trial.stored_size == 0) return "";
+  const double size = unit_count * trial.stored_size;
+  const auto capacity =
+      static_cast<double>(trial.status.sites[trial.site].store_capacity_bytes.value_or(site.store_size));
+  return fmt::format("  store of {}: {}{}\n", site.name, FormatSize(size),
+                     capacity == 0 ? ""
+                     : size > capacity
+                         ? fmt::format(", but it has room for only {}; see store_size", FormatSize(capacity))
+                         : fmt::format(" of {}", FormatSize(capacity)));
 }
 
 std::string FormatPrecisionAdvice(const CompressionEstimate& estimate, double seconds) {
@@ -305,9 +335,11 @@ std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   }
   if (!trial.result_type) return text;
   std::set<std::string> formats;
-  CollectFormats(*trial.result_type, formats);
+  CollectFormats(*RestoreType(trial.result_type), formats);
   text += fmt::format("  one unit: {}, {}\n", FormatDuration(FromSeconds(trial.unit_seconds)),
                       FormatSize(trial.result_size));
+  if (const double size = trial.stored_size + trial.temporary_size; size > 0)
+    text += fmt::format("  in the site's store: {} for each unit\n", FormatSize(size));
   if (const std::optional<double> seconds = trial.status.sites[trial.site].predicted_unit_seconds)
     text += fmt::format("  the mean unit, predicted from a sample: {}\n", FormatSeconds(*seconds));
   if (trial.has_timed_out && trial.unfinished_count > 0) {
@@ -344,6 +376,8 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   double total_byte_rate = 0;
   uint64_t unit_count = 0;
   const CompressionEstimate* limiting_estimate = nullptr;
+  bool is_link_limit = false;
+  std::vector<std::pair<const SiteTrial*, double>> rates;
   for (const SiteTrial& trial : trials) {
     if (trial.unit_seconds == 0 || trial.result_size == 0) continue;
     const SiteConfig& site = config.sites[trial.site];
@@ -367,6 +401,8 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
       links += "\n";
       if (rate_with_precisions > rate) limiting_estimate = &trial.compression;
     }
+    is_link_limit |= rate < computation_rate;
+    rates.emplace_back(&trial, rate);
     total_rate += rate;
     total_rate_with_precisions += rate_with_precisions;
     total_byte_rate += rate * trial.result_size;
@@ -375,7 +411,11 @@ std::string FormatProjection(const Config& config, const std::vector<SiteTrial>&
   if (total_rate == 0) return "";
   if (limiting_estimate != nullptr)
     links += FormatPrecisionAdvice(*limiting_estimate, unit_count / total_rate_with_precisions);
+  if (is_link_limit)
+    links += "  the links keep workers idle; an output with store=site does not cross them\n";
   const double seconds = unit_count / total_rate;
+  for (const auto& [trial, rate] : rates)
+    links += FormatStoreSpace(config.sites[trial->site], *trial, seconds * rate);
   const bool is_lower_bound = std::ranges::any_of(
       trials, [](const SiteTrial& trial) { return trial.has_timed_out && trial.unfinished_count > 0; });
   return fmt::format(

@@ -17,6 +17,8 @@ struct SiteTrial {
   SharedBytes result;
   double unit_seconds = 0;
   double result_size = 0;  // The mean, in bytes.
+  double stored_size = 0,
+         temporary_size = 0;  // Of the first unit's fields with store=site and store=temporary.
   CompressionEstimate compression;
   std::shared_ptr<TemporaryDirectory> directory;  // Its output directory.
   std::string comparison;                         // Of the first unit with that of the first site.

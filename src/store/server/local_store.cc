@@ -42,9 +42,12 @@ void LocalStore::ListFiles() {
   };
   is_listing_ = true;
   copies_added_in_listing_.clear();
+  // A listing that comes early says nothing about the progress of a write.
+  auto previous_writes =
+      environment_.GetTime() >= next_listing_time_ ? unfinished_writes_ : std::set<UnfinishedWrite>();
   const auto listing = std::make_shared<Listing>();
   RunTask(
-      [this, listing, previous_writes = unfinished_writes_](const BlobDirectory& directory) {
+      [this, listing, previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
         listing->files = directory.ListBlobs();
         // A file that has not grown since the previous listing is abandoned.
         for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {
@@ -143,7 +146,7 @@ bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
   while (!HasRoom(size)) RemoveFile(evicted_files.emplace_back(*copies_.begin()));
   if (!evicted_files.empty()) DeleteFiles(std::move(evicted_files));
   reserved_size_ += size;
-  usage_.refused_field.clear();
+  if (field_name == usage_.refused_field) usage_.refused_field.clear();
   return true;
 }
 

@@ -59,13 +59,13 @@ void WriteAcceptor::HandleChunk(uint64_t connection, const UploadChunk& upload) 
   Write& write = entry->second;
   const uint64_t index = write.received_count++;
   store_.RunTask(
-      [state = write.upload, id = write.request.id, index,
+      [state = write.upload, writer_id = context_.incarnation + connection, id = write.request.id, index,
        chunk = BlobChunk{upload.checksum, upload.tail}](const BlobDirectory& directory) {
         if (std::exchange(state->has_failed, true))
           throw Error(ErrorCode::kSystem, "an earlier chunk of the blob was not written");
         if (!IsValidChunk(id, index, chunk))
           throw Error(ErrorCode::kProtocol, "a chunk has a wrong checksum after its transfer to the gateway");
-        if (!state->writer) state->writer.emplace(directory, id);
+        if (!state->writer) state->writer.emplace(directory, id, writer_id);
         state->writer->AppendChunk(chunk);
         if (index + 1 == id.CountChunks()) state->writer->Commit();
         state->has_failed = false;

@@ -1,4 +1,4 @@
-#include "cli/steering/lost_fields.h"
+#include "cli/results/lost_fields.h"
 
 #include <fmt/format.h>
 
@@ -21,11 +21,9 @@ RangeSet ListUnitsWithLostFields(RunResults& results, const RangeSet& units) {
     const SiteIndex site = failure.reference.site;
     if (!failure.is_lost && !job.sites.at(site).IsRetired() &&
         !results.state().steering.IsSiteAbandoned(site)) {
-      throw Error(
-          ErrorCode::kSystem,
-          fmt::format(
-              "--lost-fields: {}. If it will not return, first use `metacomm drain --site {} --abandon`",
-              failure.message, job.sites[site].name));
+      throw Error(ErrorCode::kSystem,
+                  fmt::format("{}. If it will not return, first use `metacomm drain --site {} --abandon`",
+                              failure.message, job.sites[site].name));
     }
     lost_units.Insert(unit_ids.at(failure.reference));
   }

@@ -1,0 +1,43 @@
+"""Fields of metacomm.map that stay at their site."""
+
+from simulated_hosts import HOSTS, MOCK_SSH
+
+
+def test_map_fetches_only_the_stored_values_that_are_read(workspace, run_script):
+    away = {"name": "away", "launcher": "ssh", "hosts": HOSTS[:1], "workers": 2}
+    away |= {
+        "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
+        "directory": workspace.directory / "site_files",
+    }
+    workspace.write_configuration([{"name": "home", "workers": 0}, away])
+    script = """
+        from pathlib import Path
+
+        def simulate(rain):
+            depth = numpy.full((300, 400), rain + 0.5)
+            return {"peak": 2.0 * rain, "depth": depth, "flow": numpy.arange(3) + rain}
+
+        def count_fetched():
+            return len(list(Path("output/stores").glob("fetched-*/*/*")))
+
+        store = {"depth": "site", "flow": "site"}
+        results = metacomm.map(simulate, {"rain": range(6)}, output="output", config="job.toml", store=store)
+        print(sorted(results), results["depth"].shape, results["peak"][5], count_fetched())
+        print(results["depth"][4, 2, 2], count_fetched())
+        print(results["flow"][:][5].tolist(), results.summarize("depth")["maximum"][0, 0], count_fetched())
+    """
+    assert run_script(script).stdout.splitlines() == [
+        "['depth', 'flow', 'peak'] (6, 300, 400) 10.0 0",
+        "4.5 1",
+        "[5, 6, 7] 5.5 12",
+    ]
+    assert sum(path.stat().st_size for path in (workspace.directory / "output/log").iterdir()) < 500_000
+    assert run_script(script).stdout.endswith("[5, 6, 7] 5.5 12\n")
+
+
+def test_invalid_store_is_refused(run_script):
+    for call, message in [
+        ("metacomm.Pool(store={'depth': 'site'})", "only metacomm.map takes store"),
+        ("metacomm.map(abs, {'x': [1]}, output='output', store={'depth': 'there'})", "expected 'master'"),
+    ]:
+        assert message in run_script(call, expected_status=1).stderr
