@@ -2,6 +2,7 @@
 
 import fcntl
 import re
+import shutil
 
 import netCDF4
 import numpy
@@ -24,6 +25,7 @@ class Study:
     def __init__(self, workspace):
         self.workspace = workspace
         self.gate = workspace.write_file("gate", "").open()
+        self.prologue = ""
 
     def start_job(
         self, row_count=8, store="site", away=None, home=None, gate_row=1000, options=(), **settings
@@ -35,7 +37,7 @@ class Study:
                 self.workspace.write_file(f"grids/{row}.bin", grid.tobytes())
         member = MEMBER.replace("GATE_ROW", str(gate_row)).replace("GATE_PATH", self.gate.name)
         member = member.replace("GRID_DIRECTORY", str(self.workspace.directory / "grids"))
-        self.workspace.write_file("member.sh", member, 0o755)
+        self.workspace.write_file("member.sh", member.replace("\n", "\n" + self.prologue, 1), 0o755)
         self.workspace.write_file("rows.csv", "row\n" + "".join(f"{row}\n" for row in range(row_count)))
         sites = [{"name": "home"} | (home or {"workers": 0}), {"name": "away"} | (away or {"workers": 2})]
         configuration = self.workspace.write_configuration(sites, LINKS, **settings)
@@ -270,3 +272,47 @@ def test_preflight_projects_the_store(workspace, ssh_site):
     assert "in the site's store: 200" in output
     assert re.search(r"store of away: 200.* MB, but it has room for only 100", output)
     assert list(store_directory.iterdir()) == []
+
+
+def test_clean_of_a_copy_spares_the_original(study, workspace):
+    job = study.run_job()
+    shutil.copytree(
+        job.output_directory, workspace.directory / "second", ignore=shutil.ignore_patterns("run")
+    )
+    assert "is a copy of" in workspace.run_metacomm("clean", "second", expected_status=2).stderr
+    job.output_directory = job.output_directory.rename(workspace.directory / "third")
+    study.check_depths()
+
+
+def test_members_move_from_a_full_store_to_another_site(study):
+    study.prologue = f'[ "$METACOMM_SITE" = away ] || flock --shared {study.gate.name} true\n'
+    job = study.start_job(row_count=24, home={"workers": 1}, away={"workers": 2, "store_size": "500kB"})
+    status = job.wait_for_status(lambda status: status["sites"][1]["store_refused_field"] == "depth")
+    study.open_gate()
+    job.wait_for_exit()
+    assert status["sites"][1]["store_bytes"] <= 500_000
+    assert job.get_status()["sites"][1]["saved_count"] <= 1
+    study.check_depths()
+
+
+def test_large_field_is_uploaded_and_fetched_in_many_chunks(workspace, ssh_site):
+    """A store that does not exist yet is not seen by its worker."""
+    contents = numpy.random.default_rng(2).bytes(20_000_001)
+    source = workspace.write_file("source.bin", contents)
+    workspace.write_file("rows.csv", "row\n1\n")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 0}, {"name": "away"} | ssh_site]
+    )
+    options = ["--table", "rows.csv", "--output-file", "grid=grid.bin,store=site"]
+    workspace.run_job("cp", source, "grid.bin", configuration=configuration, options=options)
+    workspace.run_metacomm("extract", "output", "--output", "files")
+    assert (workspace.directory / "files/0/grid.bin").read_bytes() == contents
+
+
+def test_stored_field_of_a_member_with_side_effects_is_checked(study, workspace):
+    """Such a member is repeated only before it is saved."""
+    study.prologue = f'echo "$1" > {workspace.directory}/note-"$1"\n'
+    other = workspace.write_file("other.sh", f'#!/bin/sh\n{workspace.directory}/member.sh "$1"\n', 0o755)
+    job = study.run_job(row_count=24, home={"workers": 1}, away={"workers": 2, "program": [other]})
+    assert "does not reproduce" not in job.read_output()
+    study.check_depths()

@@ -21,11 +21,12 @@ LocalStores::LocalStores(const std::string& output_directory, const JobDescripti
               fmt::format("{}/{}/fetched-{:016x}", output_directory, kStoresDirectory, run_id)),
       sites(job.sites.size()) {
   for (size_t site = 0; site < sites.size(); ++site) {
+    const std::string path = GetStoreDirectory(job, site, run_id, output_directory),
+                      origin_path = GetStoreDirectory(job, site, run_id, job.origin_directory);
+    sites[site].emplace_back(GetPosixFileSystem(), path);
     // A reader may have been given a replica's directory.
-    std::set<std::string> paths = {GetStoreDirectory(job, site, run_id, output_directory)};
-    if (!job.origin_directory.empty())
-      paths.insert(GetStoreDirectory(job, site, run_id, job.origin_directory));
-    for (const std::string& path : paths) sites[site].emplace_back(GetPosixFileSystem(), path);
+    if (!job.origin_directory.empty() && origin_path != path)
+      sites[site].emplace_back(GetPosixFileSystem(), origin_path);
   }
 }
 

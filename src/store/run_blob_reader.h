@@ -31,8 +31,9 @@ struct LocalStores {
   std::optional<BlobChunk> ReadChunk(const BlobReference& reference, uint64_t index) const;
 
   uint64_t run_id = 0;
-  BlobDirectory fetched;                          // Has what was copied from the sites.
-  std::vector<std::vector<BlobDirectory>> sites;  // They need not exist.
+  BlobDirectory fetched;  // Has what was copied from the sites.
+  std::vector<std::vector<BlobDirectory>>
+      sites;  // They need not exist. The first is that of `output_directory`.
 };
 
 // Reads the stores that this host sees, and copies other blobs into the output directory first. That needs no

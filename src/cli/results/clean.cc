@@ -15,6 +15,14 @@ int RunClean(const std::string& output_directory) {
                             output_directory));
   }
   RunStores stores(output_directory);
+  const Path origin = stores.job().origin_directory;
+  if (std::error_code is_missing;
+      !origin.empty() && !std::filesystem::equivalent(origin, output_directory, is_missing) &&
+      ReadRunFile(origin).value_or(RunFile()).run.id == stores.local_stores().run_id) {
+    throw Error(ErrorCode::kInvalidArgument,
+                fmt::format("{0} is a copy of {1}, whose stores it shares; use `metacomm clean {1}`",
+                            output_directory, origin.string()));
+  }
   const CleanReport report = CleanStores(stores);
   fmt::print("Removed {} of stored fields.\n", FormatSize(static_cast<double>(report.removed_size)));
   for (const std::string& error : report.errors) fmt::print(stderr, "metacomm: {}\n", error);

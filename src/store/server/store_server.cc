@@ -1,6 +1,7 @@
 #include "store/server/store_server.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace metacomm {
 namespace {
