@@ -32,6 +32,7 @@ uint32_t StudySnapshot::GetStageIndex(const std::string& name) const {
   if (name.empty() && study_.stages.size() == 1) return 0;
   if (const std::optional<uint32_t> index = study_.FindStage(name)) return *index;
   std::vector<std::string_view> names;
+  names.reserve(study_.stages.size());
   for (const StageDefinition& stage : study_.stages) names.emplace_back(stage.name);
   throw Error(ErrorCode::kInvalidArgument,
               fmt::format("{}; select one of its stages with --stage, or stage= in Python: {}",

@@ -62,6 +62,7 @@ EnsembleDefinition DefineStudyEnsemble(const StudyDefinition& study, std::mutex&
   ensemble.make_shared_input = [&](Bytes& output) {
     const std::scoped_lock lock(mutex);
     std::vector<StageDescription> stages;
+    stages.reserve(study.stages.size());
     for (const StageDefinition& stage : study.stages) stages.push_back(DescribeStageForWorkers(study, stage));
     const Bytes bytes = Serialize(stages);
     PackVariableArray(bytes.size(), bytes, output);
