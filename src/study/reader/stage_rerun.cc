@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "launcher/config/host.h"
 #include "store/run_blob_reader.h"
 #include "study/worker/stage_runner.h"
 
@@ -26,7 +25,7 @@ ExecutionOutcome RerunStageMember(StudySnapshot& snapshot, MemberId member, cons
   const StageInput input =
       StageInputBuilder(study, snapshot.output_directory())
           .BuildInput(member.stage_index, member.index, state.ListPassingRows(member), read_upstream);
-  RunBlobReader blobs(snapshot.output_directory(), GetExecutablePath());
+  RunBlobReader blobs(snapshot.output_directory(), "/proc/self/exe");
   return StageRunner(DescribeStageForWorkers(study, stage), runner)
       .RunMember(member.index, input, blobs, output);
 }

@@ -117,7 +117,8 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
   read(job.cell_content_checksums);
   read(job.has_time_stamps);
   read(job.keeps_input_links);
-  read(job.resources);
+  // The file of release 0.4.0 ends here.
+  if (!reader.remaining().empty()) read(job.resources);
   job.definition.counts_empty_footer_lines = job.keeps_input_links;
   return job;
 }

@@ -26,6 +26,8 @@ class ContextCheckerTest : public LogClusterTest, private CheckEnvironment {
   ContextCheckerTest() {
     job_.sites = {{.name = "home", .worker_count = 2}, {.name = "away", .worker_count = 2}};
     StartMaster();
+    // The checker parses the type of a held result.
+    GetLog().AppendType(kTestTypeId, SerializeType(*Type::MakeScalar(CType::kDouble, Abi{})));
     AppendTestJob(GetLog(), kUnitCount);
     StartChecker("1");
   }
