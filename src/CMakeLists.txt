@@ -54,6 +54,8 @@ if(METACOMM_GATEWAY_ONLY)
 endif()
 
 find_sources(host_sources ${host_directories})
+# The Python reader links this file through launcher/config, and must not get libssl with its directory.
+set_source_files_properties(gateway/link/credentials.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_library(metacomm_host STATIC ${host_sources})
 target_link_libraries(metacomm_host PUBLIC metacomm OpenSSL::SSL zstd)
 
