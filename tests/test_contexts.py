@@ -60,6 +60,18 @@ def list_flows(job):
     return list(map(float, list_column(job, "stdout")))
 
 
+def test_draining_site_is_still_checked(workspace):
+    hold_path = workspace.write_file("hold", "")
+    job = start_model(workspace, configuration=write_sites(workspace, "SCALE=2"))
+    job.wait_for_status(lambda status: [site["running_count"] for site in status["sites"]] == [1, 1])
+    workspace.run_metacomm("drain", job.output_directory, "--site", "away")
+    job.wait_for_status(lambda status: status["sites"][1]["queued_count"] == 0)
+    hold_path.unlink()
+    job.wait_for_exit(2)
+    assert list(job.get_status()["failed_sites"]) == ["away"]
+    assert "$SCALE" in job.read_output()
+
+
 @pytest.mark.parametrize(("away_variable", "expected_count"), [(None, 2), ("UNUSED=1", 3)])
 def test_only_a_site_that_differs_repeats_a_unit(workspace, away_variable, expected_count):
     job = run_at_both_sites(workspace, write_sites(workspace, away_variable))

@@ -391,7 +391,7 @@ struct SiteDirective {
   UnitClasses changed_classes;
   bool has_classes = false;      // Any unit of the job has had one.
   uint64_t startable_count = 0;  // By more workers of the site.
-  bool is_draining = false;      // It implies is_paused.
+  bool is_draining = false;      // It starts no unit, as with is_paused.
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
                   unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining)

@@ -354,7 +354,9 @@ void GatewayNode::ShareChanges() {
 }
 
 void GatewayNode::PublishState() {
-  state_.is_paused = dispatcher_ && site_state_.steering() && site_state_.steering()->is_paused;
+  // A draining site still runs the checks of its contexts, on which its last results may depend.
+  state_.is_paused = dispatcher_ && site_state_.steering() && site_state_.steering()->is_paused &&
+                     (dispatcher_->directive().is_paused || !dispatcher_->directive().is_draining);
   if (state_ == published_state_) return;
   const bool concerns_workers = state_.is_dispatcher != published_state_.is_dispatcher ||
                                 state_.is_paused != published_state_.is_paused || state_.is_finished;

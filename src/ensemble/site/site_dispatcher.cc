@@ -446,12 +446,13 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
   if (!directive.recalled_units.empty() &&
       (load_.worker_count > 0 || now - worker_presence_time_ >= settling_time_))
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
-  resume_time_ = directive.is_paused ? TimePoint::max() : now;
+  const bool starts_no_unit = directive.is_paused || directive.is_draining;
+  resume_time_ = starts_no_unit ? TimePoint::max() : now;
   selector_.SetDurations(std::exchange(directive.changed_durations, {}));
   directive.has_side_effects = directive.has_side_effects || directive_.has_side_effects;
   if (directive.has_side_effects) state_.SetCanary(std::nullopt);
   directive_ = std::move(directive);
-  state_.SetSteering({directive_.is_paused, directive_.excluded_hosts, directive_.has_side_effects});
+  state_.SetSteering({starts_no_unit, directive_.excluded_hosts, directive_.has_side_effects});
   ReturnLongUnits();
   directive_.confirms_failures = directive_.confirms_failures || failures_.IsRecovering(now);
 }

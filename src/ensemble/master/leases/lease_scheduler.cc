@@ -437,7 +437,6 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
 
   SiteDirective& directive = site.directive;
   const DurationDirective durations = planner_.DescribeDurations(index);
-  const bool is_paused = is_paused_ || site.is_draining;
   // A directive may overtake a lease with the earlier class.
   RangeSet reclassified_units = site.reclassified_units.Subtract(site.leases[kInTransit]);
   site.reclassified_units.Erase(reclassified_units);
@@ -448,7 +447,8 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
       !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
       durations.due_seconds < 0.8 * directive.durations.due_seconds ||
       durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
-      directive.is_paused != is_paused || directive.confirms_failures != outages_.confirms_failures() ||
+      directive.is_paused != is_paused_ || directive.is_draining != site.is_draining ||
+      directive.confirms_failures != outages_.confirms_failures() ||
       directive.has_side_effects != has_side_effects_ || directive.excluded_hosts != excluded_hosts_;
   const Duration interval =
       directive.finished_units.empty() ? timings_.heartbeat_interval : timings_.report_interval;
@@ -463,7 +463,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                FromSeconds(costs.seconds),
                static_cast<uint64_t>(costs.result_size),
                site.input_path.GetRate(),
-               is_paused,
+               is_paused_,
                outages_.confirms_failures(),
                excluded_hosts_,
                has_side_effects_,
