@@ -158,6 +158,33 @@ def test_slurm_site_gets_another_allocation(workspace, program):
     wait_until(lambda: not cluster.list_jobs())
 
 
+def test_slurm_site_is_shrunk_to_a_smaller_allocation(workspace, program):
+    cluster = SlurmCluster(workspace)
+    batch = {
+        "name": "batch",
+        "launcher": "slurm",
+        "workers": 4,
+        "slurm": {"nodes": 2},
+        "address": "127.0.0.1",
+    }
+    home, batch = assign_ports([{"name": "home", "workers": 0}, batch])
+    configuration = workspace.write_configuration([home, batch])
+    job, paths = start_with_running_unit(workspace, program, 4, configuration=configuration)
+    [first_id] = cluster.list_jobs()
+    workspace.write_configuration([home, batch | {"workers": 2, "slurm": {"nodes": 1}}])
+    second_job = workspace.start_job(*program, configuration=configuration)
+    # The worker of unit 0 keeps the first allocation until that unit ends.
+    wait_until(lambda: len(cluster.list_jobs()) == 2)
+    job.wait_for_saved_count(wait_for_workers(job, 2)["saved_count"] + 20)
+    assert first_id in cluster.list_jobs()
+    paths[0].unlink()
+    wait_until(lambda: first_id not in cluster.list_jobs())
+    assert len(cluster.list_jobs()) == 1
+    paths[0].touch()
+    finish_jobs(workspace, [job, second_job], paths)
+    wait_until(lambda: not cluster.list_jobs())
+
+
 def test_table_run_gets_a_site_with_its_own_program(workspace):
     script = '#!/bin/sh\ncd "{0}"\necho $1 >> started\necho $1 >> started-{1}\n'
     script += "while [ -e hold-0 -a ! -e release-$1 ]; do sleep 0.05; done\nprintf {1}$1\n"

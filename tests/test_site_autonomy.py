@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import psutil
 import pytest
@@ -9,6 +10,7 @@ from cluster_services import SshServer
 from harness import DEFAULT_TIMEOUT, format_toml_value, wait_until
 from launcher_support import assign_ports, finish_job, hold_unit, wait_for_workers
 from simulated_hosts import HOSTS, ORIGIN, SimulatedHosts, count_starts
+from site_campaign import SITES, Campaign
 
 AWAY_HOSTS = [f"127.0.0.{number}" for number in range(6, 10)]
 # Only the host of the output directory has access to the other site.
@@ -29,11 +31,9 @@ def find_workers(workspace, host):
     pids = set()
     for process in workspace.find_live_processes():
         with contextlib.suppress(psutil.Error):
-            is_worker = process.name().startswith("scheduling") and process.status() in (
-                "sleeping",
-                "running",
-            )
-            if is_worker and process.environ().get("METACOMM_HOST") == host:
+            variables = process.environ()
+            is_worker = variables.get("METACOMM_HOST") == host and process.name() != "metacomm-tracer"
+            if is_worker and "METACOMM_AGENT_SOCKET" in variables:
                 pids.add(process.pid)
     return pids
 
@@ -114,12 +114,13 @@ def test_cut_site_renews_its_allocations_also_after_its_submit_agent_has_died(wo
 
 def test_cut_site_requests_no_allocation_after_site_autonomy(workspace, probe):
     job = start_cut_site(workspace, probe, {"time_limit": "6s", "announces_limit": False}, site_autonomy="8s")
-    idle_counts = [0]
+    worker_time = time.monotonic()
 
     def has_stayed_without_workers():
-        has_workers = any(find_workers(workspace, f"away-{index}") for index in range(2))
-        idle_counts.append(0 if has_workers else idle_counts[-1] + 1)
-        return idle_counts[-1] > 60
+        nonlocal worker_time
+        if any(find_workers(workspace, f"away-{index}") for index in range(2)):
+            worker_time = time.monotonic()
+        return time.monotonic() > worker_time + 6
 
     wait_until(has_stayed_without_workers)
     finish_cut_site(workspace, job)
@@ -223,3 +224,35 @@ def test_sigterm_to_the_launcher_alone_stops_the_job(workspace, probe):
     hosts.commands[ORIGIN].terminate()
     hosts.get_job(ORIGIN).wait_for_exit(3)
     wait_for_no_process(workspace)
+
+
+def test_host_rejoins_a_cut_site_that_has_a_voter(workspace):
+    campaign = Campaign(workspace)
+    campaign.start_job()
+    campaign.inject_fault("cut", action="cut", site="arm")
+    # The voter's standby supervisor then connects to the agents of the site's gateways.
+    wait_until(lambda: not campaign.observe_site("arm").get_status()["takeover"]["has_serving_master"])
+    campaign.inject_fault("host", role="host", site="arm")
+    old_pids = find_workers(workspace, "arm-0")
+    campaign.end_fault("host")
+    wait_for_new_worker(workspace, "arm-0", old_pids)
+    campaign.end_fault("cut")
+    campaign.finish_table_job()
+
+
+def test_site_without_a_voter_returns_after_the_master_has_left_a_drained_site(workspace):
+    campaign = Campaign(workspace)
+    campaign.start_job(sites=(*SITES, "extra"), replica_sites=list(SITES[1:]), site_takeover_timeout="1h")
+    workspace.start_command("metacomm", "drain", "output", "--site", "home")
+    campaign.wait_for_status(lambda status: status["master_site"] != "home")
+    campaign.kill_site("extra")
+    campaign.wait_for_status(lambda status: status["sites"][-1]["state"] != "connected")
+    campaign.end_fault("extra")
+    campaign.wait_for_status(
+        lambda status: (status["sites"][-1]["state"], status["sites"][-1]["worker_count"]) == ("connected", 2)
+    )
+    command = workspace.start_command("metacomm", "drain", "output", "--site", "home", "--wait")
+    while command.poll() is None:
+        campaign.save_more_results()
+    assert command.returncode == 0
+    campaign.finish_table_job()
