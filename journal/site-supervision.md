@@ -39,4 +39,14 @@ A drain first paused the site. But a paused site runs no context check, on which
 
 ## Measurements
 
-MEASURE
+`benchmarks/site_autonomy.py`: three emulated sites of 32 workers, units of 2 s, and the master's site down for the whole window of 90 s, without
+`replica_sites`. Meanwhile one site renews its allocations of 60 s after a queue wait of 1 s, and one of the other's four hosts is down for 5 s. The machine was
+heavily loaded, so these are rough.
+
+| Busy share | Batch site | ssh site |
+|---|---|---|
+| The master's site is up (one run) | 97.6% | 97.9% |
+| It is down (three runs) | 96.1%, 96.1%, 96.2% | 96.8%, 97.3%, 97.4% |
+
+The scaled faults alone cost 2%. Why the outage costs the batch site another 1.3 s per renewal was not traced; a worker that exits may wait for the
+spool's delay of 2 s.

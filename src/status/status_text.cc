@@ -89,8 +89,10 @@ std::string FormatSiteTable(const std::vector<SiteStatus>& sites) {
     if (site.reserve_seconds &&
         (site.state == SiteState::kConnected || site.state == SiteState::kUnreachable)) {
       const double silence = site.state == SiteState::kConnected ? 0 : site.last_contact_seconds;
-      notes += fmt::format("site {} has a reserve of {} without the master, limited by {}\n", site.name,
-                           FormatSeconds(std::max(*site.reserve_seconds - silence, 0.0)), site.reserve_limit);
+      const double seconds = *site.reserve_seconds - silence;
+      notes += fmt::format("site {} has {} without the master, limited by {}\n", site.name,
+                           seconds > 0 ? "a reserve of " + FormatSeconds(seconds) : "no reserve",
+                           site.reserve_limit);
     }
     if (site.state == SiteState::kUnreachable && site.last_contact_at) {
       notes += fmt::format("site {} is shown as it last reported, at {} ({} ago)\n", site.name,

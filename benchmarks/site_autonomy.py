@@ -1,6 +1,6 @@
 """Measures how busy two emulated sites stay while the master's site is down, and the size of their spools.
 
-Usage: site_outage.py FLOOD_ENSEMBLE DIRECTORY [--control]. `metacomm` must be on PATH.
+Usage: site_autonomy.py FLOOD_ENSEMBLE DIRECTORY [--control]. `metacomm` must be on PATH.
 """
 
 import argparse
