@@ -1,5 +1,6 @@
 #include "launcher/agent/launch_record.h"
 
+#include "base/error.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {

@@ -197,7 +197,7 @@ std::string ExtendRun(LaunchRequest request, LaunchPlan& plan, PortReservation& 
   SubmitCommand(directory,
                 {.kind = SteeringCommand::Kind::kSetFiles, .file_digests = {{kLaunchPlanFile, digest}}});
   WriteExtendedJobFiles(directory, plan);
-  const std::string addition =
+  std::string addition =
       additions.empty() ? "added nothing to" : fmt::format("added {} to", fmt::join(additions, ", "));
   if (removals.empty()) return addition;
   return fmt::format("removed {} from{}", fmt::join(removals, ", "),
