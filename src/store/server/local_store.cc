@@ -144,7 +144,7 @@ bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
   }
   std::vector<BlobFile> evicted_files;
   while (!HasRoom(size)) RemoveFile(evicted_files.emplace_back(*copies_.begin()));
-  if (!evicted_files.empty()) DeleteFiles(std::move(evicted_files));
+  if (!evicted_files.empty()) DeleteFiles(evicted_files);
   reserved_size_ += size;
   if (field_name == usage_.refused_field) usage_.refused_field.clear();
   return true;
@@ -160,7 +160,7 @@ void LocalStore::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChun
           [this, file](const std::optional<Error>&) { AddFile(file); });
 }
 
-void LocalStore::DeleteFiles(std::vector<BlobFile> files, std::function<void()> complete) {
+void LocalStore::DeleteFiles(const std::vector<BlobFile>& files, std::function<void()> complete) {
   const auto removed_count = std::make_shared<size_t>();
   RunTask(
       [files, removed_count](const BlobDirectory& directory) {

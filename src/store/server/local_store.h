@@ -35,7 +35,7 @@ class LocalStore {
   void AddFile(const BlobFile& file);
   // Keeps a chunk from another site if there is room.
   void WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk);
-  void DeleteFiles(std::vector<BlobFile> files, std::function<void()> complete = {});
+  void DeleteFiles(const std::vector<BlobFile>& files, std::function<void()> complete = {});
 
   StoreUsage GetUsage() const;
   const std::string& path() const { return path_; }
