@@ -22,6 +22,7 @@ OLD_FORMAT_READERS = {
     "result_log/state/record_type.h",
     "spool/spool.h",
     "table/input/logged_table.h",
+    "table/input/table_job.cc",
     "table/input/table_job.h",
     "table/member/checkpoint_archive.cc",
     "table/member/checkpoint_archive.h",

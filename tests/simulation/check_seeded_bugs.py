@@ -201,7 +201,7 @@ BUGS = [
         "batch.units = std::move(open_units_);",
         "batch.units = std::move(open_units_); batch.generation = ensemble_.generation;",
     ),
-    ("no sync of the spool", "ensemble/site/gateway_storage.cc", "spool_.Sync();", ""),
+    ("no sync of the spool", "gateway/server/result_spool.cc", "spool_.Sync();", ""),
     (
         "gateway acknowledges for the master",
         "ensemble/site/result_relay.cc",

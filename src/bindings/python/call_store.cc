@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "bindings/python/call_protocol.h"
 #include "result_log/reader/position_reader.h"
