@@ -157,7 +157,7 @@ StoreUsage StoreCollector::GetUsage(SiteIndex site) const {
 
 bool StoreCollector::HasReportedSince(SiteIndex site, TimePoint time) const {
   return std::ranges::any_of(gateways_, [&](const auto& entry) {
-    return entry.first.site == site && entry.second.report_time >= time;
+    return entry.first.site == site && !entry.second.is_passive && entry.second.report_time >= time;
   });
 }
 

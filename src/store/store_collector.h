@@ -31,7 +31,7 @@ class StoreCollector {
   }
 
   StoreUsage GetUsage(SiteIndex site) const;
-  // Whether a gateway of the site has reported since `time`.
+  // Whether a gateway that lists a store of the site has reported since `time`.
   bool HasReportedSince(SiteIndex site, TimePoint time) const;
   // Whether the site has files that are judged and not yet deleted.
   bool HasPendingDeletions(SiteIndex site) const;

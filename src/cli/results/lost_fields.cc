@@ -10,7 +10,9 @@ namespace metacomm {
 RangeSet ListUnitsWithLostFields(RunResults& results, const RangeSet& units) {
   std::map<BlobReference, uint64_t> unit_ids;
   std::vector<BlobReference> references;
-  results.VisitStoredFields(units, [&](uint64_t unit_id, const StoredField& field) {
+  // A study deletes the fields of the units that it has replaced.
+  const RangeSet current_units = units.Subtract(results.state().withdrawn_units);
+  results.VisitStoredFields(current_units, [&](uint64_t unit_id, const StoredField& field) {
     if (field.policy == StorePolicy::kSite) unit_ids[references.emplace_back(field.reference)] = unit_id;
   });
   RangeSet lost_units;

@@ -4,25 +4,65 @@
 #include "cli/results/lost_fields.h"
 #include "result_log/reader/verification.h"
 #include "result_log/state/completeness.h"
+#include "study/reader/stage_view.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
 namespace {
 
-void PrintUnits(const char* label, const RangeSet& units) {
-  if (!units.empty()) fmt::print("{}: {} (unit ids {})\n", label, units.size(), FormatUnitIds(units));
+// With `study`, it prints the rows of each stage, which are the unit ids of the other commands.
+void PrintUnits(const char* label, const RangeSet& units, const StudySnapshot* study = nullptr) {
+  if (units.empty()) return;
+  if (study == nullptr)
+    return fmt::print("{}: {} (unit ids {})\n", label, units.size(), FormatUnitIds(units));
+  std::map<uint32_t, RangeSet> rows_by_stage;
+  uint64_t fold_count = 0;
+  units.ForEach([&](uint64_t unit_id) {
+    const std::optional<MemberId> member = study->state().FindMember(unit_id);
+    if (member) rows_by_stage[member->stage_index].Insert(member->index);
+    fold_count += member ? 0 : 1;
+  });
+  for (const auto& [stage_index, rows] : rows_by_stage)
+    PrintUnits(fmt::format("{}, in stage {}", label, study->study().stages[stage_index].name).c_str(), rows);
+  if (fold_count > 0) fmt::print("{}, among the partial summaries: {}\n", label, fold_count);
 }
 
-void PrintReport(const VerificationReport& report, const LogDirectory& directory) {
+// Returns whether there is none. The log need not have a unit for such a row yet.
+bool PrintUnfinishedRows(const StudySnapshot& study) {
+  bool is_finished = true;
+  for (uint32_t stage_index = 0; stage_index < study.study().stages.size(); ++stage_index) {
+    const StageDefinition& stage = study.study().stages[stage_index];
+    RangeSet missing_rows, provisional_rows;
+    for (uint32_t index = 0; index < stage.unit_count(); ++index) {
+      const RowState state = study.state().GetRowState({stage_index, index});
+      if (state == RowState::kWaiting || state == RowState::kReady) missing_rows.Insert(index);
+      if (state == RowState::kProvisional) provisional_rows.Insert(index);
+    }
+    PrintUnits(fmt::format("missing, in stage {}", stage.name).c_str(), missing_rows);
+    PrintUnits(fmt::format("provisional, in stage {}", stage.name).c_str(), provisional_rows);
+    is_finished = is_finished && missing_rows.empty() && provisional_rows.empty();
+  }
+  return is_finished;
+}
+
+// Returns null for a damaged log, which only VerifyLog can read.
+std::unique_ptr<StudySnapshot> OpenStudy(const std::string& output_directory,
+                                         const VerificationReport& report) {
+  if (!report.state.job || !report.damaged_ranges.empty() || !report.is_snapshot_consistent) return nullptr;
+  return StudySnapshot::Open(output_directory, "");
+}
+
+void PrintReport(const VerificationReport& report, const LogDirectory& directory,
+                 const StudySnapshot* study) {
   const LogState& state = report.state;
   fmt::print("intact records: {}\n", report.record_count);
   if (state.job) fmt::print("units: {}\n", state.job->unit_count);
   fmt::print("saved: {} ({} bytes)\n", state.saved_units.size(), state.saved_size);
   const Completeness completeness = AssessCompleteness(state);
-  PrintUnits("failed", completeness.failed_units);
-  PrintUnits("missing", completeness.missing_units);
-  PrintUnits("of an earlier revision", completeness.outdated_units);
-  PrintUnits("of a context that has failed its check", completeness.disputed_units);
+  PrintUnits("failed", completeness.failed_units, study);
+  if (study == nullptr) PrintUnits("missing", completeness.missing_units);
+  PrintUnits("of an earlier revision", completeness.outdated_units, study);
+  PrintUnits("of a context that has failed its check", completeness.disputed_units, study);
   PrintUnits("saved more than once", report.duplicate_units);
   PrintUnits("outside the job or of unknown type", report.invalid_units);
   PrintUnits("possibly discarded by a lost record", report.doubtful_units);
@@ -46,7 +86,8 @@ void PrintReport(const VerificationReport& report, const LogDirectory& directory
 }
 
 // Returns whether none is known to be lost.
-bool VerifyStoredFields(const std::string& output_directory, const LogState& state, bool reads_fields) {
+bool VerifyStoredFields(const std::string& output_directory, const LogState& state,
+                        const StudySnapshot* study, bool reads_fields) {
   if (std::ranges::none_of(state.types,
                            [](const auto& entry) { return HasStoredFields(*ParseType(entry.second)); }))
     return true;
@@ -56,7 +97,7 @@ bool VerifyStoredFields(const std::string& output_directory, const LogState& sta
   }
   RunResults results(output_directory, UnitScope::kAll);
   const RangeSet units = ListUnitsWithLostFields(results, results.state().saved_units);
-  PrintUnits("with a lost field, which `metacomm retry --lost-fields` replaces", units);
+  PrintUnits("with a lost field, which `metacomm retry --lost-fields` replaces", units, study);
   return units.empty();
 }
 
@@ -69,9 +110,12 @@ int VerifyOutputDirectory(const std::string& output_directory, bool reads_stored
   try {
     const VerificationReport report = VerifyLog(directory);
     WarnOfPendingRetry(output_directory, report.state);
-    PrintReport(report, directory);
+    const std::unique_ptr<StudySnapshot> study = OpenStudy(output_directory, report);
+    PrintReport(report, directory, study.get());
+    const bool is_finished = !study || PrintUnfinishedRows(*study);
     const bool is_success =
-        VerifyStoredFields(output_directory, report.state, reads_stored_fields) && report.IsSuccess();
+        VerifyStoredFields(output_directory, report.state, study.get(), reads_stored_fields) && is_finished &&
+        report.IsSuccess();
     fmt::print("{}\n", is_success ? "OK: every unit has exactly one intact saved result"
                                   : "NOT OK: see the lines above");
     return is_success ? 0 : 1;

@@ -180,6 +180,8 @@ void SiteDispatcher::HandleReturn(Worker& worker, const UnitReturn& unit_return,
     session_.totals().lost_seconds += ToSeconds(now - worker.start_time);
   if (unit_return.reason == ReturnReason::kUnstarted ||
       !state_.ensemble().SelectDiscardedUnits(units, unit_return.generation).empty()) {
+    // The message of an unstarted unit names a stored input that is unavailable. A canary's may be released.
+    if (worker.is_running_canary && !unit_return.message.empty()) state_.SetCanary(std::nullopt);
     RequeueUnits(state_.SelectUnfinished(units), units == worker.urgent_units ? kReissued : kQueued);
     if (worker.is_draining)
       state_.SetState(units.Intersect(worker.copied_units).Intersect(state_.GetWaitingUnits()), kCopy);

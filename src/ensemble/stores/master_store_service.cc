@@ -14,6 +14,8 @@ namespace {
 // A gateway that is silent for this long keeps its garbage until the next run, or `metacomm clean`.
 constexpr Duration kGatewaySilenceTimeout = 3s;
 constexpr Duration kFinalCollectionTimeout = 30s;
+// A resumed run may have nothing to compute, and end before its sites have started.
+constexpr Duration kFirstReportTimeout = 10s;
 // Longer than a worker waits for room, so that the units behind it have had their turn.
 constexpr Duration kFullStoresTimeout = 10s;
 constexpr Duration kScanRetryDelay = 1s;
@@ -177,7 +179,12 @@ bool MasterStoreService::FinishCollection() {
   }
   if (!settled_time_) settled_time_ = now;
   for (const SiteIndex site : storing_sites_) {
-    if (sites_.at(site).IsActive() && !collector_.HasReportedSince(site, *settled_time_)) return false;
+    const bool is_report_expected = collector_.HasReportedSince(site, TimePoint())
+                                        ? sites_.at(site).IsActive()
+                                        : now < *finish_time_ + kFirstReportTimeout &&
+                                              !sites_.at(site).is_retired &&
+                                              !state_.steering.IsSiteAbandoned(site);
+    if (is_report_expected && !collector_.HasReportedSince(site, *settled_time_)) return false;
   }
   return collector_.IsSettled(now - kGatewaySilenceTimeout, *settled_time_);
 }

@@ -119,6 +119,9 @@ void StudySource::StartStep() {
   thread_.Submit([this, input = std::move(input)]() mutable {
     try {
       auto output = std::make_shared<PlannerStepOutput>(driver_.RunStep(std::move(input)));
+      // The files of an earlier run would lack this one's members, if it stopped before its end.
+      if (!output->is_finished && !std::exchange(has_removed_summaries_, true))
+        RemoveStudySummaries(master_.context.output_directory);
       master_.loop.Post([this, output] { FinishStep(std::move(*output)); });
     } catch (const std::exception&) {
       master_.loop.Post([error = std::current_exception()] { std::rethrow_exception(error); });

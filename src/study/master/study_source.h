@@ -71,6 +71,7 @@ class StudySource final : public UnitSource {
   BlobReleases deferred_releases_;
   std::optional<TimePoint> stop_time_;  // Since which the planner has seen no way to go on.
   bool is_closed_ = false;
+  bool has_removed_summaries_ = false;  // Only thread_ uses it.
   TaskThread thread_;
 };
 

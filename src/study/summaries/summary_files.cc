@@ -73,6 +73,10 @@ class SummaryDirectory {
 
 }  // namespace
 
+void RemoveStudySummaries(const std::string& output_directory) {
+  SummaryDirectory(output_directory).RemoveOutdatedFiles({});
+}
+
 void WriteStudySummaries(const std::string& output_directory) {
   if (!HasStoredStudy(output_directory)) return;
   // The replay of the log is not needed then.

@@ -10,4 +10,7 @@ namespace metacomm {
 // summaries.
 void WriteStudySummaries(const std::string& output_directory);
 
+// Removes the files that WriteStudySummaries has written. It can write them again from the log.
+void RemoveStudySummaries(const std::string& output_directory);
+
 }  // namespace metacomm
