@@ -9,6 +9,7 @@ import numpy
 import pytest
 import xarray
 from harness import DEFAULT_TIMEOUT, Job, wait_until
+from launcher_support import reserve_ports
 from osgeo import gdal
 from random_studies import compare_with_reference, format_table, run_reference
 from simulated_hosts import HOSTS, MOCK_SSH
@@ -277,7 +278,13 @@ def test_members_on_different_grids_are_refused(study, workspace):
 def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
     study.write_events(40)
     study.write_study([EVENTS, YEARS | {"return_periods": [5, 50]}], "site")
-    away = {"name": "away", "launcher": "ssh", "hosts": HOSTS[:2], "workers": 2}
+    away = {
+        "name": "away",
+        "launcher": "ssh",
+        "hosts": HOSTS[:2],
+        "workers": 2,
+        "first_port": reserve_ports(),
+    }
     away |= {
         "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
         "directory": workspace.directory / "away",
@@ -305,7 +312,7 @@ def test_summarize_folds_at_a_site_that_only_ssh_reaches(study, workspace):
     assert read_bits(workspace.directory / "summary.nc") == read_bits(
         job.output_directory / "summaries/years.nc"
     )
-    assert len(list(job.output_directory.glob("stores/fetched/*/*"))) == 1  # For the coordinates.
+    assert len(list(job.output_directory.glob("stores/fetched-*/*/*"))) == 1  # For the coordinates.
     assert "missing in some members" in summarize(expected_status=2)
     max(
         (path for path in study.list_blobs() if "fetched" not in path.parts),
