@@ -1,0 +1,1 @@
+"""Studies of several stages on the testbed."""

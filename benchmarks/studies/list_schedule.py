@@ -1,0 +1,67 @@
+"""The list schedule that knows every duration and fault, and transfers nothing.
+
+Members are taken by their longest path to the end, and inserted where they end first, also into earlier gaps.
+None starts where a fault or a time limit would end it. Summaries take no time.
+"""
+
+import math
+from collections.abc import Callable
+
+import numpy
+
+from .members import Member
+from .sites import CORE_COUNT, HOST_COUNT, SITES, Testbed
+
+SLOT_SECONDS = 0.05
+
+
+def sort_by_path_length(members: list[Member], get_length: Callable[[Member], float]) -> list[Member]:
+    """`members` has each member after its dependencies, and so has the result."""
+    lengths = dict.fromkeys(members, 0.0)
+    for member in reversed(members):
+        lengths[member] += get_length(member)
+        for dependency in member.dependencies:
+            lengths[dependency] = max(lengths[dependency], lengths[member])
+    return sorted(members, key=lambda member: -lengths[member])
+
+
+def find_gap(fits: numpy.ndarray, slot_count: int, node_count: int) -> tuple[int, numpy.ndarray] | None:
+    """Returns the first slot from which `node_count` hosts fit for `slot_count` slots, and those hosts."""
+    totals = numpy.pad(fits.cumsum(axis=1, dtype=numpy.int32), ((0, 0), (1, 0)))
+    can_start = totals[:, slot_count:] - totals[:, :-slot_count] == slot_count
+    starts = numpy.flatnonzero(can_start.sum(axis=0) >= node_count)
+    return (int(starts[0]), numpy.flatnonzero(can_start[:, starts[0]])[:node_count]) if starts.size else None
+
+
+def schedule_members(members: list[Member], testbed: Testbed, horizon_seconds: float) -> float:
+    """Returns the makespan in seconds, or infinity if it exceeds `horizon_seconds`."""
+    times = numpy.arange(SLOT_SECONDS / 2, horizon_seconds, SLOT_SECONDS)
+    availability = {site: testbed.compute_availability(site, times).astype(numpy.int8) for site in SITES}
+    free_cores = {site: availability[site] * CORE_COUNT for site in SITES}
+    free_gpus = {site: availability[site] * site.gpu_count for site in SITES}
+    end_slots: dict[Member, int] = {}
+    for member in members:
+        ready_slot = max((end_slots[dependency] for dependency in member.dependencies), default=0)
+        candidates = []
+        for site in SITES:
+            slot_count = round(member.seconds * site.slowdown / SLOT_SECONDS)
+            fits = (free_cores[site] >= member.core_count) & (free_gpus[site] >= member.gpu_count)
+            if gap := find_gap(fits[:, ready_slot:], slot_count, member.node_count):
+                candidates.append((ready_slot + gap[0] + slot_count, ready_slot + gap[0], site, gap[1]))
+        if not candidates:
+            return math.inf
+        end_slots[member], start_slot, site, hosts = min(candidates, key=lambda candidate: candidate[0])
+        free_cores[site][hosts, start_slot : end_slots[member]] -= member.core_count
+        free_gpus[site][hosts, start_slot : end_slots[member]] -= member.gpu_count
+    return max(end_slots.values()) * SLOT_SECONDS
+
+
+def compute_makespan(members: list[Member], testbed: Testbed) -> float:
+    """Returns the better of two schedules, with paths in seconds and in core seconds."""
+    orders = [
+        sort_by_path_length(members, lambda member: member.seconds),
+        sort_by_path_length(members, lambda member: member.seconds * member.total_core_count),
+    ]
+    core_seconds = sum(member.seconds * member.total_core_count for member in members)
+    horizon_seconds = 60 + core_seconds / (HOST_COUNT * CORE_COUNT)
+    return min(schedule_members(order, testbed, horizon_seconds) for order in orders)
