@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "ensemble/master/requested_steering.h"
 #include "gateway/link/credentials.h"
@@ -162,12 +163,42 @@ std::set<HolderIndex> ListNeededHolders(const Path& output_directory, size_t rep
   return holders;
 }
 
+[[noreturn]] void ThrowDroppedReplicas(const Path& output_directory, const std::string& location) {
+  throw Error(
+      ErrorCode::kInvalidArgument,
+      fmt::format("the replicas of {0} may have saved results that {1} lacks, and this configuration does "
+                  "not have them. Resume once with --config {2}, and change it after `metacomm cancel`. "
+                  "Only if their disks are gone for good, use `metacomm recover {1}`",
+                  location, output_directory.string(),
+                  (output_directory / kJobDirectory / kConfigFile).string()));
+}
+
+// Each saved result is at the origin's site or at all replica_sites. Any holder of a site may have its vote.
+void CheckReplicaSiteIsKept(const Path& output_directory, const Config& stored, const Config& config) {
+  std::set<std::string> site_names, dropped_names;
+  for (const RemoteReplica& replica : stored.settings.remote_replicas) {
+    site_names.insert(replica.site);
+    const auto get_directory = [&](const Config& source) {
+      return GetSiteDirectory(*std::ranges::find(source.sites, replica.site, &SiteConfig::name));
+    };
+    const auto is_same = [&](const RemoteReplica& other) {
+      return other.site == replica.site && other.host == replica.host;
+    };
+    if (std::ranges::none_of(config.settings.remote_replicas, is_same) ||
+        get_directory(stored) != get_directory(config))
+      dropped_names.insert(replica.site);
+  }
+  if (site_names.empty() || dropped_names != site_names) return;
+  ThrowDroppedReplicas(output_directory, fmt::format("site {}", fmt::join(site_names, " and site ")));
+}
+
 // Two holders of a log show whether a master has gone on elsewhere.
 void CheckReplicasAreKept(const Path& output_directory, const Config& stored, const Config& config) {
   const LogDirectory log = GetLogDirectory(output_directory);
   const SteeringState steering = ReadRequestedSteering(output_directory);
   const bool is_latest = HasLog(output_directory) && log.IsKnownLatest();
   if (is_latest || steering.is_recovery_requested || !HasStartedRun(output_directory)) return;
+  CheckReplicaSiteIsKept(output_directory, stored, config);
   const SiteConfig &stored_site = stored.sites[stored.master_site], &site = config.sites[config.master_site];
   const bool has_same_directories =
       site.name == stored_site.name && GetSiteDirectory(site) == GetSiteDirectory(stored_site);
@@ -185,13 +216,8 @@ void CheckReplicasAreKept(const Path& output_directory, const Config& stored, co
     if (is_dropped(index)) dropped_hosts.push_back(stored.replica_hosts[index - 1]);
   }
   if (dropped_hosts.empty() || holders.size() - dropped_hosts.size() >= 2) return;
-  throw Error(
-      ErrorCode::kInvalidArgument,
-      fmt::format("the replicas of site {0} on {1} may have saved results that {2} lacks, and this "
-                  "configuration does not have them. Resume once with --config {3}, and change it after "
-                  "`metacomm cancel`. Only if their disks are gone for good, use `metacomm recover {2}`",
-                  stored_site.name, fmt::join(dropped_hosts, " and "), output_directory.string(),
-                  (output_directory / kJobDirectory / kConfigFile).string()));
+  ThrowDroppedReplicas(output_directory,
+                       fmt::format("site {} on {}", stored_site.name, fmt::join(dropped_hosts, " and ")));
 }
 
 // Manual hosts have the indices of --job, which `metacomm init` may have extended since the last launch.

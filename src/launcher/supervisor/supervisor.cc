@@ -495,7 +495,9 @@ class Supervisor {
   LaunchPlan plan_;
   SupervisorRole role_;
   PortReservation reservation_;
-  const bool is_continuation_ = ReadRunStatus(output_directory_).mode == JobMode::kEnsemble;
+  // A command that joins a running job has removed the run's status.
+  const bool is_continuation_ = ReadRunStatus(output_directory_).mode == JobMode::kEnsemble ||
+                                ReadHolderState(output_directory_).has_seen_master;
   bool is_superseded_ = false;
   JobMonitor monitor_;
   StatusWriter status_writer_;
