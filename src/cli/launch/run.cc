@@ -101,7 +101,8 @@ std::function<RunOptions()> AddJobOptions(CLI::App& command, bool is_trial) {
 int UpdateSummaryFiles(const Path& output_directory, int exit_status) {
   if (exit_status > 1) return exit_status;
   try {
-    WriteStudySummaries(output_directory);
+    for (const std::string& warning : WriteStudySummaries(output_directory))
+      fmt::print(stderr, "metacomm: warning: {}\n", warning);
   } catch (const Error& error) {
     // A run that has failed has reported its cause, and may have no log.
     if (exit_status == 0) throw Error(ErrorCode::kSystem, error.what());

@@ -77,21 +77,33 @@ void RemoveStudySummaries(const std::string& output_directory) {
   SummaryDirectory(output_directory).RemoveOutdatedFiles({});
 }
 
-void WriteStudySummaries(const std::string& output_directory) {
-  if (!HasStoredStudy(output_directory)) return;
+std::vector<std::string> WriteStudySummaries(const std::string& output_directory) {
+  if (!HasStoredStudy(output_directory)) return {};
   // The replay of the log is not needed then.
   if (const std::optional<StudyDefinition> study = LoadStudy(output_directory);
       !study || (study->summaries.empty() && !std::filesystem::exists(output_directory + kSummaryIndexFile)))
-    return;
+    return {};
   const std::unique_ptr<StudySnapshot> snapshot = StudySnapshot::Open(output_directory, "");
-  if (!snapshot) return;
+  if (!snapshot) return {};
   const std::vector<StudySummary>& summaries = snapshot->study().summaries;
   std::vector<StudySummaryReader> readers;
   std::map<std::string, std::string> checksums;
+  std::vector<std::string> warnings;
   for (size_t index = 0; index < summaries.size(); ++index) {
     const StudySummaryReader& reader = readers.emplace_back(*snapshot, index);
-    if (reader.IsFinal() && !reader.units().saved.empty())
-      checksums[summaries[index].name + ".nc"] = fmt::format("{:016x}", reader.ComputeChecksum());
+    if (!reader.IsFinal()) continue;
+    const std::string& name = summaries[index].name;
+    if (reader.units().saved.empty()) {
+      warnings.push_back(fmt::format("summary {} has no file, because none of its rows has a result", name));
+      continue;
+    }
+    checksums[name + ".nc"] = fmt::format("{:016x}", reader.ComputeChecksum());
+    if (const uint64_t omitted_count = reader.units().omitted.size(); omitted_count > 0) {
+      warnings.push_back(
+          fmt::format("summary {} leaves out {} failed or blocked rows, which may be the extreme ones; see "
+                      "its omitted_row",
+                      name, omitted_count));
+    }
   }
   SummaryDirectory directory(output_directory);
   directory.RemoveOutdatedFiles(checksums);
@@ -112,6 +124,7 @@ void WriteStudySummaries(const std::string& output_directory) {
     }
   }
   if (!refusal.empty()) throw Error(ErrorCode::kInvalidArgument, refusal);
+  return warnings;
 }
 
 }  // namespace metacomm

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace metacomm {
 
 // Brings `output_directory`/summaries up to date with the log: it writes NAME.nc for each summary that counts
 // all its members, and removes the files that it has written for any other. Has no effect unless the run is a
 // study. If the members of a summary cannot be combined, it throws kInvalidArgument after the other
-// summaries.
-void WriteStudySummaries(const std::string& output_directory);
+// summaries. Returns a warning for each final summary that omits rows or has no member.
+std::vector<std::string> WriteStudySummaries(const std::string& output_directory);
 
 // Removes the files that WriteStudySummaries has written. It can write them again from the log.
 void RemoveStudySummaries(const std::string& output_directory);
