@@ -410,8 +410,11 @@ class Tracer {
     }
     if (signal_number == kSystemCallSignal && tracee.truncation_filter.is_installing()) {
       tracee.is_in_call = false;
-      if (!tracee.truncation_filter.EndInstallation())
+      if (!tracee.truncation_filter.EndInstallation()) {
         StopObserving(thread_id, "cannot take another system call filter");
+      } else if (Tracee* main_thread = IsRankThread(thread_id) ? nullptr : FindMainThread(thread_id)) {
+        main_thread->truncation_filter.RecordProcessCoverage();
+      }
       return ContinueTracee(thread_id, tracee, 0);
     }
     UpdateRunningUnit();
@@ -785,7 +788,15 @@ class Tracer {
         (ReadOpenFlags(thread_id, stop, *call).value_or(0) & O_APPEND) == 0)
       return false;
     const std::string path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, *call, 0));
-    return !path.empty() && rules_.FindOutputPath(path, true);
+    if (path.empty() || !rules_.FindOutputPath(path, true)) return false;
+    const Tracee* main_thread = FindMainThread(thread_id);
+    return main_thread == nullptr || !main_thread->truncation_filter.covers_process();
+  }
+
+  Tracee* FindMainThread(pid_t thread_id) {
+    const auto entry =
+        tracees_.find(static_cast<pid_t>(ProcessFile(thread_id, "status").GetNumber("Tgid", 10)));
+    return entry != tracees_.end() ? &entry->second : nullptr;
   }
 
   // Returns nullopt unless `descriptor` appends to such a file. Any other was fenced when it was opened.

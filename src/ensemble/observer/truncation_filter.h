@@ -16,7 +16,11 @@ class TruncationFilter {
   // At the exit of that call. The thread then repeats its own call. Returns false if the kernel has refused.
   bool EndInstallation();
   void InheritFrom(const TruncationFilter& parent) { is_installed_ |= parent.is_installed_; }
+  // Of a main thread: its process's present and later threads all have the filter. The kernel limits the
+  // filters of a thread, so they must not each add one.
+  void RecordProcessCoverage() { covers_process_ = true; }
 
+  bool covers_process() const { return covers_process_; }
   bool is_installing() const { return saved_registers_.has_value(); }
   bool is_installed() const { return is_installed_; }
 
@@ -24,6 +28,7 @@ class TruncationFilter {
   pid_t thread_id_ = 0;
   std::optional<Registers> saved_registers_;
   bool is_installed_ = false;
+  bool covers_process_ = false;
 };
 
 }  // namespace metacomm
