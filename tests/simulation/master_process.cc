@@ -71,6 +71,8 @@ MasterProcess::MasterProcess(World& world, ProcessContext context, size_t log_no
   cluster.replication_options.minimum_epoch = 1 + world.events.Draw(50);
   cluster.StartMaster(log_node, [this](uint64_t sequence, CommitPoint point) {
     if (!is_serving_ || commit_failure_) return;
+    // The origin's log is then the latest, so it is no longer a backup.
+    if (log_node_ == kMasterNode) world_.origin_rollback = OriginRollback::kNone;
     RecordCommittedRetries(sequence);
     try {
       core_->HandleCommit(sequence, point);

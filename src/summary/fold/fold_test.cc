@@ -228,27 +228,32 @@ TEST(FoldTest, RefusesExactlyTheElementsThatOnlySomeMembersMiss) {
   std::mt19937 random(1);
   for (int iteration = 0; iteration < 2000; ++iteration) {
     std::array<FoldInputs, 2> halves;
-    std::vector<int> missing_counts(kLength), value_counts(kLength);
+    // By the count of halves that were added, minus 1, and then by element.
+    std::array<std::array<int, kLength>, 2> missing_counts{}, value_counts{};
     for (size_t member = 0; member < kMemberCount; ++member) {
       std::vector<float> row(random() % (kLength + 1), 1);
+      const size_t half = random() % 2;
       for (size_t index = 0; index < row.size(); ++index) {
         const bool is_missing = (random() % 12 == 0) != (index == 1);
-        ++(is_missing ? missing_counts : value_counts)[index];
+        for (size_t step = half; step < 2; ++step)
+          ++(is_missing ? missing_counts : value_counts)[step][index];
         if (is_missing) row[index] = NAN;
       }
-      halves[random() % 2].members.push_back({{PackArray(row)}});
-    }
-    std::set<uint64_t> expected_indices;
-    for (size_t index = 0; index < kLength; ++index) {
-      if (missing_counts[index] > 0 && value_counts[index] > 0) expected_indices.insert(index);
+      halves[half].members.push_back({{PackArray(row)}});
     }
     const SummaryDefinition definition;
     FoldAccumulator accumulator(definition, {}, testing::TempDir());
-    try {
-      for (const FoldInputs& half : halves) accumulator.AddInputs(half);
-      ASSERT_TRUE(expected_indices.empty());
-    } catch (const RefusedElement& element) {
-      ASSERT_TRUE(expected_indices.contains(element.index));
+    std::optional<uint64_t> expected_index, refused_index;
+    for (size_t step = 0; step < 2 && !refused_index; ++step) {
+      for (size_t index = kLength; index-- > 0;) {
+        if (missing_counts[step][index] > 0 && value_counts[step][index] > 0) expected_index = index;
+      }
+      try {
+        accumulator.AddInputs(halves[step]);
+      } catch (const RefusedElement& element) {
+        refused_index = element.index;
+      }
+      ASSERT_EQ(refused_index, expected_index);
     }
   }
 }
