@@ -12,12 +12,12 @@ from harness import SOURCE_DIRECTORY, format_toml_value
 REFERENCE_DIRECTORY = SOURCE_DIRECTORY / "tests/study_reference"
 BASINS = ["north", "south", "east"]
 # Each output depends on every argument, and on the contents of those that are files. While the file
-# FAILURES is locked, one row in nine fails.
+# FAILURES is locked, one row in nine fails. While SLOWDOWN is locked, each member takes 3 s longer.
 MODEL = """#!/bin/sh
 for word; do if [ -f "$word" ]; then cat "$word"; else echo "=$word"; fi; done > inputs.txt
 set -- $(cksum < inputs.txt)
 if [ $(($1 % 9)) = 0 ]; then flock --nonblock --shared FAILURES true || exit 1; fi
-if [ -n "$METACOMM_SITE" ]; then sleep DELAY; fi
+if [ -n "$METACOMM_SITE" ]; then sleep DELAY; flock --nonblock --shared SLOWDOWN true || sleep 3; fi
 echo $(($1 % 10)) > score.txt
 echo "$1" > data.txt
 printf '%s\\n' $(($1 % 7)) $(($1 % 101)) $(($1 % 1009)) > depth.txt
@@ -40,6 +40,8 @@ class RandomStudy:
             self.add_stage()
         self.failure_lock = workspace.write_file("failures", "").open()
         model = MODEL.replace("FAILURES", self.failure_lock.name).replace("DELAY", str(delay))
+        self.slowdown_lock = workspace.write_file("slowdown", "").open()
+        model = model.replace("SLOWDOWN", self.slowdown_lock.name)
         workspace.write_file("model", model, 0o755)
         workspace.write_file(
             "basins.csv", "basin,value\n" + "".join(f"{name},{len(name)}\n" for name in BASINS)

@@ -2,7 +2,7 @@
 
 import textwrap
 
-from harness import Job
+from harness import DEFAULT_TIMEOUT, Job
 
 
 def write_study(workspace, text, table="x\n1\n2\n3\n", directory="."):
@@ -20,7 +20,7 @@ def start_study(workspace, *options, study="study.toml", configuration=None):
 
 def run_study(workspace, *options, expected_status=0, **arguments):
     job = start_study(workspace, *options, **arguments)
-    job.wait_for_exit(expected_status)
+    job.wait_for_exit(expected_status, 3 * DEFAULT_TIMEOUT)
     return job
 
 

@@ -8,8 +8,8 @@ import pytest
 from batch_systems import GridEngine, HtCondor, Lsf, Pbs, Slurm
 from checkpoint_support import wait_for_checkpoint
 from cluster_services import SshServer
-from harness import wait_until
-from launcher_support import assign_ports, fail_submit_host, finish_job, wait_for_workers
+from harness import DEFAULT_TIMEOUT, wait_until
+from launcher_support import assign_ports, fail_submit_host, wait_for_workers
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 PILOT_SYSTEMS = [GridEngine, HtCondor, Pbs, Lsf]
@@ -49,7 +49,9 @@ def start_held_table(workspace, site, row_count=6, options=(), **settings):
 
 
 def finish_held_table(job, hold_path, cluster, row_count=6):
-    finish_job(job, hold_path)
+    hold_path.unlink()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    job.verify_results()
     assert list_column(job, "stdout") == list(map(str, range(row_count)))
     wait_until(lambda: not cluster.list_jobs(), description="the release of every job")
 
@@ -257,13 +259,14 @@ def test_variable_of_each_job_starts_no_site_check(workspace, cluster):
 
 @select_systems(GridEngine, HtCondor, Pbs)
 def test_jobs_are_renewed_at_their_time_limit(workspace, cluster):
+    """While the file `hold` exists, a job has the time for at most 16 members."""
     hold_path = workspace.write_file("hold", "")
-    script = f"test ! -e {hold_path} || sleep 0.2; printf {{x}}"
-    configuration = write_configuration(workspace, cluster.describe_site(time_limit="4s"))
-    job = start_table(workspace, format_numbered_table(500), "sh", "-c", script, configuration=configuration)
+    script = f"test ! -e {hold_path} || sleep 1; printf {{x}}"
+    configuration = write_configuration(workspace, cluster.describe_site(time_limit="8s"))
+    job = start_table(workspace, format_numbered_table(100), "sh", "-c", script, configuration=configuration)
     wait_until(lambda: len(cluster.list_submissions()) >= 3)
     job.wait_for_saved_count(job.get_status()["saved_count"] + 1)
-    finish_held_table(job, hold_path, cluster, 500)
+    finish_held_table(job, hold_path, cluster, 100)
 
 
 @select_systems(Pbs, Lsf)

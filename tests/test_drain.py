@@ -1,7 +1,7 @@
 """Sites that leave: `metacomm drain`, a smaller configuration, and leases that expire."""
 
 import pytest
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from launcher_support import finish_job, hold_unit, wait_for_workers
 from simulated_hosts import ORIGIN, SimulatedHosts, count_starts
 
@@ -51,7 +51,7 @@ def test_drained_site_finishes_its_units_and_starts_none_until_undo(workspace, p
     assert command.poll() is None
     started_units = list_starts(workspace, "away")
     hold_path.unlink()
-    assert command.wait(60) == 0
+    assert command.wait(DEFAULT_TIMEOUT) == 0
     status = job.wait_for_status(lambda status: get_away(status)["worker_count"] == (0 if batch else 2))
     assert (get_away(status)["drain"], get_away(status)["saved_count"]) == ("drained", len(started_units))
     assert "site away is drained" in workspace.run_metacomm("status", "output").stdout
@@ -59,6 +59,8 @@ def test_drained_site_finishes_its_units_and_starts_none_until_undo(workspace, p
     # The command is in the log, so it outlasts the master.
     job.kill_process("master")
     job.wait_for_saved_count(job.get_status()["saved_count"] + 30)
+    if not batch:
+        wait_for_workers(job, 4)
     assert list_starts(workspace, "away") == started_units
     assert get_away(job.get_status())["worker_count"] == (0 if batch else 2)
     workspace.run_metacomm("drain", "output", "--site", "away", "--undo")
@@ -117,7 +119,9 @@ def test_expired_leases_run_last(workspace, program):
 )
 def test_status_shows_the_reserve_and_its_limit(workspace, program, word_count, settings, limit):
     job, _ = start_slow_job(workspace, [*program[:-1], word_count], {"workers": 2}, **settings)
-    status = job.wait_for_status(lambda status: get_away(status)["reserve_limit"] == limit)
+    status = job.wait_for_status(
+        lambda status: (get_away(status)["reserve_limit"], get_away(status)["worker_count"]) == (limit, 2)
+    )
     away = get_away(status)
     unit_count = {"inputs": away["queued_count"], "space": 2 * 2e6 / (8 * word_count)}
     expected_seconds = unit_count[limit] * away["mean_unit_seconds"] / 2 if limit in unit_count else 10

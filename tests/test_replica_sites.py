@@ -1,5 +1,6 @@
 """replica_sites: the job goes on saving while any one site is down (docs/site-outages.md)."""
 
+import fcntl
 import shutil
 
 import pytest
@@ -243,7 +244,8 @@ def test_status_names_a_slow_host(workspace):
 @pytest.mark.parametrize("store", ["master", "temporary"])
 def test_study_equals_the_reference_although_the_masters_site_is_erased(campaign, store):
     workspace = campaign.workspace
-    RandomStudy(workspace, 3000, row_count=60, stores=[store], delay=0.3)
+    study = RandomStudy(workspace, 3000, row_count=60, stores=[store], delay=0.3)
+    fcntl.flock(study.slowdown_lock, fcntl.LOCK_EX)
     campaign.write_configuration(site_takeover_timeout="3s")
     expected_status = run_reference(workspace)
     arguments = ["run", "--study", "study.toml", "--config", "job.toml", "--output", "output"]
@@ -252,6 +254,7 @@ def test_study_equals_the_reference_although_the_masters_site_is_erased(campaign
     )
     campaign.wait_for_status(lambda status: status["saved_count"] >= 10)
     workspace.run_metacomm("pause", "output")
+    fcntl.flock(study.slowdown_lock, fcntl.LOCK_UN)
     campaign.wait_for_takeover_availability()
     campaign.kill_site("home", erase=True)
     status = campaign.wait_for_status(

@@ -7,6 +7,8 @@ import shutil
 import netCDF4
 import numpy
 import pytest
+from harness import wait_until
+from launcher_support import reserve_ports
 from simulated_hosts import HOSTS, MOCK_SSH
 
 CELL_COUNT = 100_000
@@ -126,6 +128,7 @@ def ssh_site(workspace):
         "launcher": "ssh",
         "hosts": HOSTS[:2],
         "workers": 2,
+        "first_port": reserve_ports(),
         "ssh_command": ssh_command,
         "directory": directory,
     }
@@ -228,7 +231,13 @@ def test_site_whose_stored_field_differs_is_refused(study, workspace):
     job = study.start_job(
         row_count=16, home={"workers": 1}, away={"workers": 2, "program": [other]}, gate_row=8
     )
-    job.wait_for_saved_count(1)
+
+    def has_away_started():
+        status = job.get_status()
+        return status and (status["sites"][1]["running_count"] > 0 or status["failed_sites"])
+
+    # Otherwise home could compute every member before away has connected.
+    wait_until(has_away_started)
     study.open_gate()
     job.wait_for_exit(2)
     assert "site away" in job.read_output() and "it changes depth by" in job.read_output()

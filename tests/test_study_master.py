@@ -5,7 +5,7 @@ import textwrap
 
 import netCDF4
 import pytest
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from study_file_support import list_cells, run_study, start_study, write_study
 
 FILE_SIZE = 100_000
@@ -57,7 +57,7 @@ def count_rows(status, stage_name, *states):
 
 def finish_chain(job, gate, row_count):
     fcntl.flock(gate, fcntl.LOCK_UN)
-    job.wait_for_exit()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
     assert list_cells(job, "make", "status") == list_cells(job, "read", "status") == ["saved"] * row_count
     assert list_cells(job, "read", "value") == list_cells(job, "make", "value")
 

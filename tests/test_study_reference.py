@@ -99,9 +99,11 @@ def test_random_study_while_hosts_are_erased(workspace, seed, victim):
 def test_random_study_with_a_retry_and_an_append_while_it_runs(workspace, seed):
     study = RandomStudy(workspace, 3000 + seed, row_count=30, delay=0.2)
     workspace.write_three_site_configuration(emulate=LINK)
+    fcntl.flock(study.slowdown_lock, fcntl.LOCK_EX)
     job = start_study(workspace)
     job.wait_for_saved_count(15)
     workspace.run_metacomm("pause", "output")
+    fcntl.flock(study.slowdown_lock, fcntl.LOCK_UN)
     workspace.run_metacomm("retry", "output", "--stage", "stage0", "--units", "0-2")
     study.append_rows(6)
     appending_job = start_study(workspace, "--append")

@@ -1,11 +1,13 @@
 """Fields of metacomm.map that stay at their site."""
 
+from launcher_support import reserve_ports
 from simulated_hosts import HOSTS, MOCK_SSH
 
 
 def test_map_fetches_only_the_stored_values_that_are_read(workspace, run_script):
     away = {"name": "away", "launcher": "ssh", "hosts": HOSTS[:1], "workers": 2}
     away |= {
+        "first_port": reserve_ports(),
         "ssh_command": [workspace.write_file("hosts/ssh", MOCK_SSH, 0o755)],
         "directory": workspace.directory / "site_files",
     }
