@@ -5,7 +5,9 @@ import fcntl
 
 import psutil
 import pytest
-from harness import wait_until
+from batch_systems import Slurm
+from harness import declare_unobserved, wait_until
+from launcher_support import assign_ports
 from resource_support import write_host_configuration, write_rows
 
 HOSTS = {"count": 3, "cores": 2, "memory": "1GiB", "gpus": 2}
@@ -116,3 +118,54 @@ exit 1
     job.wait_for_exit()
     assert job.export_rows()[0]["status"] == "saved"
     assert not any(is_running(int(pid)) for _, pid in nodes)
+
+
+ON_LAST_NODE = 'metacomm-rsh $(tail -n 1 "$METACOMM_HOST_FILE") '
+
+
+def test_edit_of_a_file_that_only_a_further_node_reads_ends_a_resume(workspace):
+    levee_path = workspace.write_file("levee.txt", "3")
+    script = ON_LAST_NODE + f"'cat {levee_path} > height; cat height'\n"
+    run_members(workspace, script, "--nodes", "2")
+    rows = [{"x": index} for index in range(4)]
+    run_members(workspace, script, "--nodes", "2", "--append", rows=rows[:3])
+    levee_path.write_text("45")
+    job = run_members(workspace, script, "--nodes", "2", "--append", rows=rows, expected_status=2)
+    assert "levee.txt" in job.read_output()
+    assert [row["stdout"] for row in job.export_rows() if row["status"] == "saved"] == ["3"] * 3
+
+
+def test_unit_whose_further_node_has_side_effects_is_not_repeated_by_a_check(workspace):
+    prefix = workspace.directory / "depth"
+    script = ON_LAST_NODE + f"'date +%N > {prefix}-$METACOMM_UNIT_ID'\n"
+    run_members(workspace, script, "--nodes", "2", "--cores", "1")
+    contents = (workspace.directory / "depth-0").read_text()
+    run_members(workspace, script, "--nodes", "2", "--cores", "2", "--append", rows=[{"x": 0}, {"x": 1}])
+    assert (workspace.directory / "depth-0").read_text() == contents
+    assert (workspace.directory / "depth-1").exists()
+
+
+def test_rerun_gives_the_threads_and_a_host_file(workspace):
+    script = """
+for host in $(cat "$METACOMM_HOST_FILE"); do
+  metacomm-rsh $host 'echo $OMP_NUM_THREADS $METACOMM_CORES $METACOMM_MEMORY'
+done
+"""
+    run_members(workspace, script, "--nodes", "{x}", "--cores", "2", "--memory", "256MiB", rows=[{"x": 3}])
+    completed = workspace.run_metacomm("rerun", "output", "0")
+    assert completed.stdout == f"2 2 {256 << 20}\n" * 3
+    assert "identical" in completed.stderr
+
+
+def test_srun_by_its_path_is_refused_for_more_nodes_than_the_member_has(workspace):
+    cluster = Slurm(workspace)
+    site = cluster.describe_site(nodes=2) | {"cores_per_worker": 2}
+    configuration = workspace.write_configuration(
+        [*assign_ports([{"name": "home", "workers": 0}]), site], **declare_unobserved()
+    )
+    write_rows(workspace, [{"x": 0}])
+    command = ["sh", "-c", "/usr/bin/srun --nodes=2 --ntasks=2 printenv SLURMD_NODENAME"]
+    job = workspace.run_job(*command, configuration=configuration, options=TABLE, expected_status=2)
+    assert "srun asks for 2 nodes, but the member has 1" in job.read_output()
+    job = workspace.run_job(*command, configuration=configuration, options=[*TABLE, "--nodes", "2"])
+    assert len(set(job.export_rows()[0]["stdout"].split())) == 2

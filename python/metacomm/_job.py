@@ -58,6 +58,7 @@ class LaunchedJob:
         self.has_program = has_program  # A study has its own commands.
         self.working_directory = os.getcwd()
         self.options = options
+        self.thread_setting = ""  # As in EnsembleDefinition.
         self.environment = dict(
             os.environ
         )  # It is the same at each start, since calls send their differences.
@@ -94,10 +95,15 @@ class LaunchedJob:
             if processors:
                 os.sched_setaffinity(0, processors)
 
+        program = RANK_PROGRAM
+        if self.thread_setting:
+            program = f"import os; os.environ['METACOMM_THREAD_SETTING'] = {self.thread_setting!r}; {program}"
         processors = find_unbound_processors()
         self.messages = tempfile.TemporaryFile()
         self.process = subprocess.Popen(
-            [*command, "--", *make_python_command(self.working_directory)] if self.has_program else command,
+            [*command, "--", *make_python_command(self.working_directory, program)]
+            if self.has_program
+            else command,
             cwd=self.working_directory,
             env=make_job_environment(self.environment) if self.has_program else self.environment,
             stdin=subprocess.DEVNULL,

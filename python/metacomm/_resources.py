@@ -1,10 +1,11 @@
 """The options cores, memory, gpus, nodes and priority."""
 
+import hashlib
 import json
 import numbers
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -110,6 +111,12 @@ def classify_rows(
     return [
         (constants | dict(zip(columns, key, strict=True)), ranges) for key, ranges in ranges_by_texts.items()
     ]
+
+
+def describe_thread_setting(classes: Iterable[ResourceTexts]) -> str:
+    """Returns a digest of the values of cores and nodes, or an empty string if there are none."""
+    values = {(texts.get("cores", ""), texts.get("nodes", "")) for texts in classes} - {("", "")}
+    return hashlib.sha256(repr(sorted(values)).encode()).hexdigest()[:16] if values else ""
 
 
 def store_row_classes(output_directory: Path, classes: list[tuple[ResourceTexts, list[list[int]]]]) -> None:

@@ -18,7 +18,7 @@ from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
 from ._library import Client
 from ._pickling import remove_exception_line, restore_exception
-from ._resources import ResourceOptions
+from ._resources import ResourceOptions, ResourceTexts, describe_thread_setting
 from ._upgrade.translation import open_translator, restore_stored_calls
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
@@ -125,7 +125,7 @@ class Session:
         self.output_directory = self.job.output_directory
         self.client = Client(self.output_directory)
         self.options, self.script_arguments = options, list(sys.argv)
-        self.is_open = False
+        self.is_open = self.has_first_resources = False
 
     def open(self) -> None:
         """Takes the output directory from other scripts, before the first call. Later, it has no effect."""
@@ -246,6 +246,12 @@ class Session:
         except RefusedError as error:
             error.args = self.make_refusal(str(error)).args
             raise
+
+    def set_first_resources(self, classes: list[ResourceTexts]) -> None:
+        """A resume is checked if the first call has other cores or nodes. A later call has no effect."""
+        if not self.has_first_resources and isinstance(self.job, LaunchedJob):
+            self.job.thread_setting = describe_thread_setting(classes)
+        self.has_first_resources = True
 
     def start_job(self, start_count: int) -> None:
         """Raises the error of the previous job. `start_count` jobs have brought no outcome."""

@@ -131,6 +131,7 @@ def map(function: Callable[..., Any], table: Any, **options: Unpack[Options]) ->
     with closing(session):
         column_names = [column.name for column in columns]
         classes = classify_rows(session.client, options, table, column_names, columns[0].row_count)
+        session.set_first_resources([texts for texts, _ in classes])
         session.open()
         call = session.describe_call(session.functions.pack_function(function)[0], columns, is_table=True)
         is_replaced = session.store_first_call(call, is_sequential=True)

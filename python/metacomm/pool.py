@@ -237,6 +237,7 @@ class Pool(concurrent.futures.Executor):
         resources: ResourceTexts,
     ) -> None:
         self._check_open()
+        self._session.set_first_resources([resources])
         self._session.check_shared_inputs()
         packed_function, cached_functions = self._session.functions.pack_function(function, definitions)
         check_call_size(packed_function, rows)

@@ -1,5 +1,6 @@
 """The options cores, memory, gpus, nodes and priority of metacomm.map and Pool."""
 
+import pytest
 from resource_support import write_host_configuration
 
 HOSTS = {"count": 2, "cores": 4, "memory": "2GiB", "gpus": 2}
@@ -79,3 +80,29 @@ def test_call_that_exceeds_its_memory_is_repeated_with_more(workspace, run_scrip
             print(pool.map(allocate, [1 << 20, 250 << 20]))
     """)
     assert completed.stdout == f"{[1 << 20, 250 << 20]}\n"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'metacomm.map(count_threads, {"x": list(range(row_count))}, **options)',
+        "with metacomm.Pool(**options) as pool: [pool.submit(count_threads, x).result() for x in range(row_count)]",
+    ],
+    ids=["map", "pool"],
+)
+def test_resume_with_other_cores_is_checked(workspace, run_script, statement):
+    write_host_configuration(workspace, {"count": 1, "cores": 2})
+    script = f"""
+        def count_threads(x):
+            return 1000.0 * int(os.environ.get("METACOMM_CORES", 1)) + x
+
+        core_count, row_count = map(int, sys.argv[1:])
+        options = dict(output="output", config="job.toml", cores=core_count)
+        try:
+            {statement}
+        except metacomm.Error as error:
+            print(error)
+    """
+    assert run_script(script, 1, 2).stdout == ""
+    assert "OMP_NUM_THREADS" in run_script(script, 2, 4).stdout
+    assert run_script(script, 1, 4).stdout == ""

@@ -235,9 +235,8 @@ bool CallMatcher::ClaimUnits(Part& part, const CallKey& key, RangeSet& claimed_u
     if (is_cancelled || cancelled_units_.Contains(units.front())) continue;
     restored_units_.Insert(withdrawn_units);
     claimed_units.Insert(units);
-    if (const RangeSet open_units = units.Subtract(state().saved_units);
-        part.definition && !open_units.empty())
-      claimed_classes_[part.definition->unit_class].Insert(open_units);
+    // A check may repeat a saved unit.
+    if (part.definition) claimed_classes_[part.definition->unit_class].Insert(units);
     part.rows.payload = {};
     part.key = key;
     AssignUnits(part, units.front());

@@ -45,6 +45,7 @@ class CallWorker {
     ensemble.compute_result = std::bind_front(&CallWorker::ComputeResult, this);
     ensemble.scale_input = std::bind_front(&CallWorker::ScaleInput, this);
     ensemble.runs_python_calls = true;
+    ensemble.thread_setting = GetEnvironmentVariable("METACOMM_THREAD_SETTING");  // See _job.py.
     return ensemble;
   }
 

@@ -4,10 +4,14 @@
 #include "base/system/thread_variables.h"
 #include "cli/command.h"
 #include "datatype/packed_value.h"
+#include "ensemble/worker/resources/node_commands.h"
+#include "ensemble/worker/resources/unit_resources.h"
 #include "export/run_results.h"
+#include "launcher/config/host.h"
 #include "launcher/config/job_files.h"
 #include "launcher/config/placement.h"
 #include "study/reader/stage_rerun.h"
+#include "table/input/resource_options.h"
 #include "table/input/text.h"
 #include "table/member/member_runner.h"
 #include "table/member/staging/stored_inputs.h"
@@ -69,6 +73,32 @@ void UseSourcesOfSentPrograms(const Path& job_directory, MemberDefinition& defin
   }
 }
 
+ResourceNeeds FindMemberNeeds(const TableJob& job, StudySnapshot* snapshot, MemberId member) {
+  if (job.resources.empty()) return {};
+  if (snapshot != nullptr) return ResolveStageNeeds(*snapshot, member);
+  const UnitClasses classes = ResourceOptions(job.resources, job.members.column_names())
+                                  .ListClasses(job.members, member.index, member.index + 1);
+  return classes.empty() ? ResourceNeeds() : classes.begin()->first.needs;
+}
+
+// As in a check, this host stands for each of the member's nodes.
+std::vector<std::string> ListMemberVariables(const ResourceNeeds& needs, uint32_t cores_per_worker,
+                                             std::optional<TemporaryDirectory>& node_directory) {
+  const HostResources host = DetectHostResources();
+  Variables variables = ListResourceVariables(needs, cores_per_worker, GetHostName(), host, UINT64_MAX);
+  if (needs.node_count > 0) {
+    const std::string directory = node_directory.emplace().path();
+    variables.merge(PrepareNodeDirectory(
+        directory, host.metacomm_path, {.nodes = std::vector<NodeAddress>(needs.node_count, {GetHostName()})},
+        needs.GetAmounts(cores_per_worker).core_count, true));
+    variables["PATH"] = fmt::format("{}:{}", directory, GetEnvironmentVariable("PATH"));
+  }
+  std::vector<std::string> entries =
+      needs.core_count > 0 ? std::vector<std::string>() : ListThreadVariables(cores_per_worker);
+  for (const auto& [name, value] : variables) entries.push_back(fmt::format("{}={}", name, value));
+  return entries;
+}
+
 int RerunMember(const RerunOptions& options) {
   const auto snapshot = StudySnapshot::Open(options.output_directory, options.stage_name);
   const uint32_t stage_index = snapshot ? snapshot->GetStageIndex(options.stage_name) : 0;
@@ -106,16 +136,18 @@ int RerunMember(const RerunOptions& options) {
   } else {
     UseSourcesOfSentPrograms(Path(options.output_directory) / kJobDirectory, current_job.definition);
   }
+  const MemberId member{stage_index, static_cast<uint32_t>(options.unit_id)};
+  std::optional<TemporaryDirectory> node_directory;
   MemberRunner runner(current_job.definition,
                       {.site_name = site ? site->name : options.site_name,
                        .working_directory = current_job.working_directory,
                        .scratch_root = std::filesystem::absolute(scratch_path).parent_path(),
                        .kept_directory = std::filesystem::absolute(scratch_path),
-                       .variables = ListThreadVariables(site ? site->cores_per_worker : 1)});
+                       .variables = ListMemberVariables(FindMemberNeeds(job, snapshot.get(), member),
+                                                        site ? site->cores_per_worker : 1, node_directory)});
   Bytes result;
   const ExecutionOutcome outcome =
-      snapshot ? RerunStageMember(*snapshot, {stage_index, static_cast<uint32_t>(options.unit_id)},
-                                  current_job, runner, result)
+      snapshot ? RerunStageMember(*snapshot, member, current_job, runner, result)
                : runner.RunMember(options.unit_id, reader.PackInput(options.unit_id), result);
   fmt::print("{}", AsText(runner.latest_outcome().standard_output));
   std::fflush(stdout);

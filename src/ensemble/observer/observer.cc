@@ -263,8 +263,9 @@ Bytes Observer::SendRequest(ByteView request) {
   return reply;
 }
 
-void Observer::SetPrivateDirectories(const std::vector<std::string>& directories) {
+std::vector<std::string> Observer::SetPrivateDirectories(std::vector<std::string> directories) {
   if (is_active()) SendRequest(Serialize(ObserverRequest{.paths = directories}));
+  return std::exchange(private_directories_, std::move(directories));
 }
 
 void Observer::SetSharedInodes(SharedInodes inodes) {

@@ -54,8 +54,8 @@ class Observer {
   // As of the first use of this object.
   const std::string& working_directory() const { return working_directory_; }
 
-  // Each is absolute, and ends with a slash.
-  void SetPrivateDirectories(const std::vector<std::string>& directories);
+  // Each is absolute, and ends with a slash. Returns those that they replace.
+  std::vector<std::string> SetPrivateDirectories(std::vector<std::string> directories);
   // See CopyOnWrite.
   void SetSharedInodes(SharedInodes inodes);
   // The next report tells whether the attempt has appended to these private files, whose paths have no links.
@@ -128,7 +128,8 @@ class Observer {
   bool is_in_declared_attempt_ = false;
   std::unique_ptr<RuleDirectories> directories_;  // Null unless the job has several sites.
   std::unique_ptr<HostFiles> host_files_;
-  std::unique_ptr<DeclaredInputs> declared_inputs_;  // Null unless the site has the setting.
+  std::unique_ptr<DeclaredInputs> declared_inputs_;
+  std::vector<std::string> private_directories_;  // Null unless the site has the setting.
   std::unique_ptr<WrapperInputs> wrapper_inputs_;
 };
 

@@ -35,6 +35,7 @@
 #include "ensemble/observer/private_files.h"
 #include "ensemble/observer/processor_binding.h"
 #include "ensemble/observer/seen_files.h"
+#include "ensemble/observer/srun_refusal.h"
 #include "ensemble/observer/system_calls.h"
 #include "ensemble/observer/tracer_process.h"
 #include "ensemble/observer/truncation_filter.h"
@@ -378,6 +379,7 @@ class Tracer {
     }
     AttemptReport report = rules_.TakeReport();
     if (!interruption_.empty()) report.interruption = std::exchange(interruption_, {});
+    if (!srun_refusal_.empty()) report.conflict = std::exchange(srun_refusal_, {});
     report.unobservable_reason = unobservable_reason_;
     private_files_.FinishReport(report);
     report.keeps_redirected_file = append_redirection_.EndAttempt([this] { return ListOpenFiles(); });
@@ -875,6 +877,12 @@ class Tracer {
     if (!options_.has_declared_files) return StopObserving(thread_id, "has a daemon start its processes");
     rules_.RecordUnobserved("units call " + name);
     commit_gate_.RecordUnobserved();
+    // A member's PATH has a command that refuses it earlier.
+    if (const auto refusal = tracee.is_step_launcher ? FindSrunRefusal(thread_id) : std::nullopt) {
+      srun_refusal_ = *refusal;
+      page_.has_report = true;
+      kill(thread_id, SIGKILL);
+    }
   }
 
   void StopObserving(pid_t thread_id, std::string_view cause) {
@@ -998,7 +1006,7 @@ class Tracer {
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
-  std::string interruption_, unobservable_reason_;
+  std::string interruption_, unobservable_reason_, srun_refusal_;
 };
 
 }  // namespace

@@ -40,6 +40,25 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
   }
 }
 
+void AttemptObservation::AddNodeReport(AttemptReport report, ExecutionOutcome& outcome) {
+  if (!std::exchange(has_report_, true)) report_ = {};
+  observer_.PrepareForLog(report.files);
+  std::ranges::move(report.files, std::back_inserter(report_.files));
+  if (report.has_side_effects) {
+    report_.has_side_effects = has_unfenced_side_effects_ = true;
+    process_files_.push_back({Kind::kSideEffect});
+  }
+  if (outcome.kind == ExecutionOutcome::Kind::kSuccess && report.interruption.empty())
+    report.interruption = report.storage_fault;
+  for (const auto reason :
+       {&AttemptReport::interruption, &AttemptReport::conflict, &AttemptReport::unobservable_reason}) {
+    if ((report.*reason).empty()) continue;
+    report_.*reason = report.*reason;
+    if (outcome.kind == ExecutionOutcome::Kind::kSuccess || outcome.kind == ExecutionOutcome::Kind::kFailure)
+      outcome = {ExecutionOutcome::Kind::kInterruption, report.*reason};
+  }
+}
+
 void AttemptObservation::KeepAttemptFiles() {
   if (!has_report_ || ensemble_.isolates_units) return;
   std::ranges::copy(report_.files, std::back_inserter(process_files_));
@@ -72,6 +91,7 @@ void AttemptObservation::ReportToNode(WorkerNode& node) {
         std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0)
       node.RecordUnobserved();
   }
+  if (has_unfenced_side_effects_) node.RecordUnobserved();
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects || observer_.has_declared_side_effects()) node.RecordSideEffects();

@@ -39,6 +39,8 @@ class AttemptObservation {
     if (HasProgramHandledTermination())
       outcome = {ExecutionOutcome::Kind::kInterruption, "the program's handler got a signal from outside"};
   }
+  // Adds what a further node of the attempt has observed, after EndAttempt and with the same effect.
+  void AddNodeReport(AttemptReport report, ExecutionOutcome& outcome);
   // The process may keep what the attempt has read, although its result is not saved.
   void KeepAttemptFiles();
   // For a ContextResult: the outputs of an isolated attempt, and the inputs of any attempt and its
@@ -58,6 +60,7 @@ class AttemptObservation {
   const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   uint32_t revision_ = 0;
   bool has_report_ = false;
+  bool has_unfenced_side_effects_ = false;  // Only the first node of an attempt has a fence.
   AttemptReport report_;
   std::vector<ObservedFile> process_files_, preparation_files_;
   RetainedInputs retained_inputs_;

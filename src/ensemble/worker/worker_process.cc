@@ -82,7 +82,8 @@ class WorkerProcess : private WorkerEnvironment {
                         [this](const NodeInvitation& invitation) {
                           loop_.RunInline([&] { node_.SendInvitation(invitation); });
                         },
-                    .end_attempt = std::bind_front(&WorkerProcess::EndRunningAttempt, this)}),
+                    .end_attempt = std::bind_front(&WorkerProcess::EndRunningAttempt, this),
+                    .begin_observation = std::bind_front(&AttemptObservation::BeginAttempt, &observation_)}),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         store_(loop_, context, GetStoreDirectory(context), std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
@@ -172,9 +173,10 @@ class WorkerProcess : private WorkerEnvironment {
     record_.ClearRunningUnit();
     FlushFromComputeThread();
     is_computing_ = true;
-    resources_.ServeInvitation(node_.invitation().value(), lock);
+    const AttemptReport report = resources_.ServeInvitation(node_.invitation().value(), lock);
     is_computing_ = false;
     node_.EndInvitation();
+    if (!report.unobservable_reason.empty()) node_.BeginRestart();
   }
 
   // The running unit continues from its checkpoint on another host.
@@ -419,7 +421,8 @@ class WorkerProcess : private WorkerEnvironment {
     const auto timer =
         loop_.StartTimer(unit_timeout_.value_or(365 * 24h), [this] { Update([&] { node_.BeginDrain(); }); });
     is_computing_ = true;
-    const std::optional<ExecutionOutcome> obstacle = resources_.BeginAttempt(task.needs, true, lock);
+    const std::optional<ExecutionOutcome> obstacle =
+        resources_.BeginAttempt(task.unit_id, task.needs, true, lock);
     lock.unlock();
     Bytes result;
     observation_.BeginAttempt(task.unit_id);
@@ -506,7 +509,8 @@ class WorkerProcess : private WorkerEnvironment {
       }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
       is_computing_ = true;
-      if (std::optional<ExecutionOutcome> obstacle = resources_.BeginAttempt(node_.needs(), false, lock)) {
+      if (std::optional<ExecutionOutcome> obstacle =
+              resources_.BeginAttempt(unit.id, node_.needs(), false, lock)) {
         resources_.EndAttempt(*obstacle, false, lock);
         is_computing_ = false;
         node_.FailUnit(GetReturnReason(obstacle->kind), obstacle->message);
@@ -529,7 +533,8 @@ class WorkerProcess : private WorkerEnvironment {
       if (outcome.peak_memory_size == 0) outcome.peak_memory_size = memory_meter_.TakePeakSize(now);
       const bool has_gained_code = HasLoadedLibrary(now) && code_.UpdateFingerprint();
       lock.lock();
-      resources_.EndAttempt(outcome, node_.HasQueuedUnits(), lock);
+      for (AttemptReport& report : resources_.EndAttempt(outcome, node_.HasQueuedUnits(), lock))
+        observation_.AddNodeReport(std::move(report), outcome);
       // A failure may be that of a library which the master will not admit.
       const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);

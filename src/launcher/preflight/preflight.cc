@@ -62,14 +62,15 @@ void ReadFirstOutcomes(const Path& directory, bool is_remote, SiteTrial& trial) 
   ResultReader reader(directory);
   const LogState& state = reader.state();
   const RangeSet trial_units = SelectTrialUnits(trial.status.unit_count);
-  if (const RangeSet failed_units = trial_units.Intersect(state.failed_units); !failed_units.empty()) {
-    const uint64_t unit_id = failed_units.ranges().begin()->first;
-    trial.problems.push_back(fmt::format("unit {} failed: {}", unit_id, reader.ReadFailure(unit_id).message));
-    if (failed_units.size() > 1) {
-      trial.problems.push_back(
-          fmt::format("{} of {} sampled units failed", failed_units.size(),
-                      failed_units.size() + trial_units.Intersect(state.saved_units).size()));
-    }
+  uint64_t failed_count = 0;
+  trial_units.Intersect(state.failed_units).ForEach([&](uint64_t unit_id) {
+    const bool is_problem =
+        RecordTrialFailure(trial, fmt::format("unit {}", unit_id), reader.ReadFailure(unit_id).message);
+    if (is_problem && ++failed_count > 1) trial.problems.pop_back();
+  });
+  if (failed_count > 1) {
+    trial.problems.push_back(fmt::format("{} of {} sampled units failed", failed_count,
+                                         failed_count + trial_units.Intersect(state.saved_units).size()));
   }
   if (!state.saved_units.Contains(0)) return;
   const StoredResult result = reader.ReadResult(0);
@@ -200,7 +201,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     std::ranges::move(CleanStores(stores).errors, std::back_inserter(trial.problems));
   }
   trial.unit_seconds = trial.status.sites[site].mean_unit_seconds;
-  if (!trial.result_type && trial.problems.empty() && has_stopped) {
+  if (!trial.result_type && trial.problems.empty() && has_stopped && !trial.unfit_units.contains("unit 0")) {
     trial.problems.push_back(
         fmt::format("unit 0 has no result after {}; see --wait", FormatDuration(timeout)));
   }
@@ -319,10 +320,33 @@ double GetLinkBandwidth(const SiteTrial& trial) {
   return 0;
 }
 
+bool RecordTrialFailure(SiteTrial& trial, const std::string& unit_name, const std::string& message) {
+  if (message.starts_with("fits no host")) {
+    trial.unfit_units[unit_name] = message;
+    return false;
+  }
+  trial.problems.push_back(fmt::format("{} failed: {}", unit_name, message));
+  return true;
+}
+
+bool ReportOversizedUnits(const std::vector<SiteTrial>& trials) {
+  if (trials.empty()) return false;
+  for (const auto& [name, message] : trials.front().unfit_units) {
+    const auto is_unfit = [&name = name](const SiteTrial& trial) { return trial.unfit_units.contains(name); };
+    // A trial requests only one node of a batch system.
+    if (message.find(" nodes with ") != std::string::npos || !std::ranges::all_of(trials, is_unfit)) continue;
+    fmt::print("problem: {} fits no host of any site\n", name);
+    return true;
+  }
+  return false;
+}
+
 std::string FormatTrial(const Config& config, const SiteTrial& trial) {
   std::string text =
       fmt::format("site {}: {}\n", config.sites[trial.site].name, trial.problems.empty() ? "ok" : "FAILED");
   for (const std::string& problem : trial.problems) text += fmt::format("  problem: {}\n", problem);
+  if (const auto unit = trial.unfit_units.begin(); unit != trial.unfit_units.end())
+    text += fmt::format("  warning: {} was not tried, because it {}\n", unit->first, unit->second);
   for (const PeerLinkStatus& link : trial.status.sites[trial.site].links) {
     if (!link.is_up) continue;
     text += fmt::format("  link to {}: round trip {}{}\n", link.peer,
@@ -440,8 +464,10 @@ int RunPreflight(const RunOptions& options, Duration timeout) {
     std::fflush(stdout);
     trials.push_back(std::move(*trial));
   }
+  const bool has_oversized_unit = ReportOversizedUnits(trials);
   fmt::print("{}{}", FormatProjection(config, trials), FormatFreeSpace(options));
-  return std::ranges::all_of(trials, [](const SiteTrial& trial) { return trial.problems.empty(); })
+  return !has_oversized_unit &&
+                 std::ranges::all_of(trials, [](const SiteTrial& trial) { return trial.problems.empty(); })
              ? kExitSuccess
              : kExitFailure;
 }

@@ -11,7 +11,8 @@ namespace metacomm {
 struct SiteTrial {
   SiteIndex site = 0;
   std::vector<std::string> problems;
-  JobStatus status;  // The last status of the running trial.
+  std::map<std::string, std::string> unfit_units;  // By name: why no host of the trial fits it.
+  JobStatus status;                                // The last status of the running trial.
   // The first unit's result, if it was saved.
   TypePtr result_type;
   SharedBytes result;
@@ -34,6 +35,11 @@ std::vector<SiteIndex> SelectTrialSites(const Config& config);
 std::optional<SiteTrial> RunWholeTrial(const RunOptions& options, SiteIndex site, Duration timeout);
 // Returns the measured bytes per second towards the master's site, or 0.
 double GetLinkBandwidth(const SiteTrial& trial);
+
+// A unit that fits no host of the trial is no problem of that site. Returns whether it is a problem.
+bool RecordTrialFailure(SiteTrial& trial, const std::string& unit_name, const std::string& message);
+// Prints the units of one node that fit no host of any trial. Returns whether there are any.
+bool ReportOversizedUnits(const std::vector<SiteTrial>& trials);
 
 std::string FormatTrial(const Config& config, const SiteTrial& trial);
 std::string FormatFreeSpace(const RunOptions& options);

@@ -9,9 +9,7 @@
 #include "launcher/preflight/preflight.h"
 #include "store/stored_field.h"
 #include "study/preflight/study_projection.h"
-#include "study/reader/stage_view.h"
-#include "study/worker/stage_input.h"
-#include "table/input/resource_options.h"
+#include "study/reader/stage_rerun.h"
 
 namespace metacomm {
 namespace {
@@ -65,8 +63,8 @@ class TrialEvaluator {
     const std::optional<uint64_t> unit_id = snapshot.state().FindUnit(member);
     if (!unit_id) return "no row passes its conditions";
     if (state == RowState::kFailed) {
-      trial.problems.push_back(fmt::format("unit {} of the stage {} failed: {}", member.index, stage.name,
-                                           snapshot.reader().ReadFailure(*unit_id).message));
+      RecordTrialFailure(trial, fmt::format("unit {} of the stage {}", member.index, stage.name),
+                         snapshot.reader().ReadFailure(*unit_id).message);
       return "";
     }
     const StoredResult result = snapshot.reader().ReadResult(*unit_id);
@@ -85,16 +83,9 @@ class TrialEvaluator {
   }
 
   double CountOccupiedWorkers(StudySnapshot& snapshot, MemberId member, SiteIndex site) const {
-    const TableJob& job = snapshot.study().stages[member.stage_index].job;
-    const std::vector<std::string> cells = ListStageCells(
-        snapshot.study(), member.stage_index, member.index, snapshot.state().ListPassingRows(member),
-        std::bind_front(&StudySnapshot::ReadUpstreamResult, &snapshot));
-    const UnitClass unit_class =
-        ResourceOptions(job.resources, job.definition.column_names)
-            .ResolveClass(member.index, std::vector<std::string_view>(cells.begin(), cells.end()));
+    const ResourceNeeds needs = ResolveStageNeeds(snapshot, member);
     const double cores_per_worker = std::max<uint32_t>(config_.sites[site].cores_per_worker, 1);
-    return unit_class.needs.GetHostCount() *
-           (unit_class.needs.core_count > 0 ? unit_class.needs.core_count / cores_per_worker : 1);
+    return needs.GetHostCount() * (needs.core_count > 0 ? needs.core_count / cores_per_worker : 1);
   }
 
   std::string CompareWithFirstSite(uint32_t stage_index, const ValueSample& values) {
@@ -118,6 +109,7 @@ class TrialEvaluator {
 int RunStudyPreflight(const StudyDefinition& study, const RunOptions& options, Duration timeout) {
   TrialEvaluator evaluator(options.config, timeout);
   bool has_problem = false;
+  std::vector<SiteTrial> trials;
   for (const SiteIndex site : SelectTrialSites(options.config)) {
     std::optional<SiteTrial> trial = RunWholeTrial(options, site, timeout);
     if (!trial) return kExitInterrupted;
@@ -125,7 +117,9 @@ int RunStudyPreflight(const StudyDefinition& study, const RunOptions& options, D
     has_problem |= !trial->problems.empty();
     fmt::print("{}{}", FormatTrial(options.config, *trial), stage_lines);
     std::fflush(stdout);
+    trials.emplace_back(std::move(*trial)).directory.reset();
   }
+  has_problem |= ReportOversizedUnits(trials);
   fmt::print("{}{}", FormatStudyProjection(study, evaluator.sites()), FormatFreeSpace(options));
   return has_problem ? kExitFailure : kExitSuccess;
 }

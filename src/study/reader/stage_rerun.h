@@ -5,6 +5,9 @@
 
 namespace metacomm {
 
+// Throws kInvalidArgument if the member has no inputs.
+ResourceNeeds ResolveStageNeeds(StudySnapshot& snapshot, MemberId member);
+
 // Runs a member on this host with the saved upstream results. `job` takes the place of the stage's, and
 // `runner` has its definition. Throws kInvalidArgument if the member has no inputs.
 ExecutionOutcome RerunStageMember(StudySnapshot& snapshot, MemberId member, const TableJob& job,

@@ -9,8 +9,8 @@
 
 #include "base/files/process_lock.h"
 #include "ensemble/observer/observer.h"
+#include "ensemble/observer/srun_refusal.h"
 #include "ensemble/worker/drain_signal.h"
-#include "ensemble/worker/resources/node_commands.h"
 #include "ensemble/worker/resources/unit_resources.h"
 #include "table/member/failure_message.h"
 #include "table/member/input_use.h"
@@ -92,7 +92,11 @@ void MemberRunner::ApplyDirectories() {
   process.working_directory =
       options_.kept_directory.empty() ? directories_.scratch_path() : options_.kept_directory.string();
   process.environment = ListInheritedVariables();
-  std::ranges::copy(options_.variables, std::back_inserter(process.environment));
+  for (const std::string& variable : options_.variables) {
+    const std::string prefix = variable.substr(0, variable.find('=') + 1);
+    std::erase_if(process.environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
+    process.environment.push_back(variable);
+  }
   process.environment.push_back("METACOMM_SITE=" + options_.site_name);
   process.environment.push_back("PWD=" + process.working_directory);
   for (const std::string_view name : kTemporaryVariables) {

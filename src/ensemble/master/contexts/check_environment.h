@@ -33,6 +33,8 @@ class CheckEnvironment {
   virtual bool HaveDifferentFiles(const std::string& trusted_site, const std::string& site,
                                   bool shares_files) const = 0;
   virtual bool HasSeveralVersions(const std::string& site, std::span<const ObservedFile> files) const = 0;
+  // Returns those of `units` of which one node fits a host of the site.
+  virtual RangeSet SelectFittingUnits(const std::string& /*site*/, RangeSet units) const { return units; }
   // Selects one of the saved `units`. Ends in ContextChecker::HandleReference.
   virtual void LoadReference(const RangeSet& units) = 0;
   // Ends in ContextChecker::HandleReference, without a sample.

@@ -114,7 +114,8 @@ RangeSet ContextCheck::SelectStageReferences(const CheckedStage& stage) const {
   for (const auto& [unit_id, row] : stage.repeatable_rows) units.Insert(unit_id);
   units = generations.SelectUnitsOfRevision(units.Intersect(registry_.state().saved_units),
                                             generations.GetRevision());
-  units = units.Subtract(context().units).Subtract(comparison_.failed_units);
+  units = registry_.environment().SelectFittingUnits(
+      context().record.site, units.Subtract(context().units).Subtract(comparison_.failed_units));
   RangeSet trusted_units = units;
   for (const auto& [id, other] : registry_.contexts()) {
     trusted_units = trusted_units.Subtract(other.units);
@@ -233,7 +234,8 @@ std::string ContextCheck::BeginAttempt() {
   }
   if (const CheckedUnit* reference = services_.loader.RequestReference();
       reference != nullptr && !comparison_.failed_units.Contains(reference->unit_id) &&
-      !HasTriedEnoughUnits()) {
+      !HasTriedEnoughUnits() &&
+      !registry_.environment().SelectFittingUnits(record.site, RangeSet::Of(reference->unit_id)).empty()) {
     attempt_.emplace(Attempt{{registry_, *reference, id_, false}});
     BeginReproduction(reference->sample);
     return "";
@@ -258,9 +260,14 @@ std::string ContextCheck::BeginHeldAttempt() {
   return BeginPeerAttempt(RangeSet::Of(held->units.front()));
 }
 
-std::string ContextCheck::BeginPeerAttempt(const RangeSet& units) {
+std::string ContextCheck::BeginPeerAttempt(const RangeSet& candidates) {
   const ContextRecord* peer = registry_.FindPeer(context().record);
   if (peer == nullptr) return "no checked worker was running";
+  const RangeSet units = registry_.environment().SelectFittingUnits(peer->site, candidates);
+  if (units.empty()) {
+    if (comparison_.uses_held_unit) held_units_.ReleaseUnit(id_);
+    return "its units fit no host of site " + peer->site;
+  }
   const std::optional<CheckedUnit>& unit = comparison_.peer_unit;
   if (!unit || !units.Contains(unit->unit_id))
     services_.loader.RequestPeerUnit(id_, units, comparison_.is_reversed && !comparison_.uses_held_unit);

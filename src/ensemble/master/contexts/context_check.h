@@ -83,7 +83,7 @@ class ContextCheck {
   // These return why no attempt can begin now, or an empty string if one has begun or is about to.
   std::string BeginAttempt();
   std::string BeginHeldAttempt();
-  std::string BeginPeerAttempt(const RangeSet& units);
+  std::string BeginPeerAttempt(const RangeSet& candidates);
   std::string DescribeFailedUnits(const std::string& reason) const;
   void BeginReproduction(ValueSample reference);
   void CompareFiles(const ContextResult& result);

@@ -45,18 +45,26 @@ CheckEnvironment::SiteView ContextService::GetSiteView(SiteIndex site) const {
           node_.scheduler().GetUnitTime(site), files_.has_side_effects(), record.contact_time};
 }
 
+RangeSet ContextService::SelectFittingUnits(const std::string& site, RangeSet units) const {
+  const auto description = std::ranges::find(context_.job.sites, site, &SiteDescription::name);
+  const auto index = static_cast<SiteIndex>(description - context_.job.sites.begin());
+  if (description == context_.job.sites.end() || node_.scheduler().sites().at(index).known_hosts.empty())
+    return units;
+  const ClassRegistry& classes = node_.scheduler().classes();
+  for (const auto& [unit_class, class_units] : classes.SplitUnits(units)) {
+    ResourceNeeds needs = unit_class.needs;
+    needs.node_count = 0;
+    if (!classes.FitsSite({needs}, index)) units.Erase(class_units);
+  }
+  return units;
+}
+
 void ContextService::LoadReference(const RangeSet& candidates) {
-  // Any site may have to compute it, and a GPU that it lacks cannot be shared like its cores.
+  // Any site may have to compute it.
   RangeSet units = candidates;
-  if (const ClassRegistry& classes = node_.scheduler().classes(); classes.is_used()) {
-    for (const auto& [unit_class, class_units] : classes.SplitUnits(candidates)) {
-      for (size_t site = 0; site < context_.job.sites.size(); ++site) {
-        if (!node_.scheduler().sites()[site].known_hosts.empty() &&
-            !classes.FitsSite({unit_class.needs}, site))
-          units.Erase(class_units);
-      }
-    }
-    if (units.empty()) units = candidates;
+  for (const SiteDescription& site : context_.job.sites) {
+    if (RangeSet fitting_units = SelectFittingUnits(site.name, units); !fitting_units.empty())
+      units = std::move(fitting_units);
   }
   if (!reader_thread_) reader_thread_.emplace();
   const auto read_reference = [this, units] {
@@ -104,8 +112,11 @@ void ContextService::SendTask(SiteIndex site, const ContextTask& task) {
   if (task.id != 0) task_units_.Insert(task.unit_id);
   ContextTask sent_task = task;
   sent_task.launch_epoch = log_.state().launch_epoch;
-  if (const ClassRegistry& classes = node_.scheduler().classes(); classes.is_used())
-    sent_task.needs = classes.GetClass(task.unit_id).needs;
+  const ClassRegistry& classes = node_.scheduler().classes();
+  // Only saved units may have a class.
+  if (const ResourceNeeds needs = classes.GetClass(task.unit_id).needs;
+      classes.is_used() || needs != ResourceNeeds())
+    sent_task.needs = needs;
   // The next master must know of a repeated unit.
   run_when_durable_([this, index = record.gateway_index, session, task = std::move(sent_task)] {
     environment_.Send(index, SiteEnvelope{session, false, true, EncodeMessage(task).Join()});

@@ -41,6 +41,7 @@ class ContextService : private CheckEnvironment {
   bool HasSeveralVersions(const std::string& site, std::span<const ObservedFile> files) const override {
     return files_.HasSeveralVersions(site, files);
   }
+  RangeSet SelectFittingUnits(const std::string& site, RangeSet units) const override;
   void LoadReference(const RangeSet& candidates) override;
   void LoadInput(uint64_t unit_id) override { MakeInput({unit_id}); }
   void MakeInput(CheckedUnit reference);

@@ -10,6 +10,7 @@
 #include "base/system/blocking_write.h"
 #include "base/system/executable.h"
 #include "base/system/message_socket.h"
+#include "ensemble/observer/srun_refusal.h"
 
 namespace metacomm {
 namespace {
@@ -122,25 +123,6 @@ Variables PrepareNodeDirectory(const std::string& directory, const std::string& 
   variables["SLURM_HOSTFILE"] = write_file("slurm-hosts", slurm_lines);
   link_command("srun");
   return variables;
-}
-
-std::optional<std::string> FindSrunRefusal(std::span<const std::string> arguments, size_t node_count) {
-  // The program is the first word that neither is an option nor may be the value of one.
-  for (size_t index = 1; index < arguments.size(); ++index) {
-    const std::string &word = arguments[index], &previous = arguments[index - 1];
-    const bool follows_name = previous.starts_with("--") ? previous.find('=') == std::string::npos
-                                                         : previous.starts_with('-') && previous.size() == 2;
-    if (!word.starts_with('-') && (!follows_name || FindExecutable(word))) break;
-    const std::string value = previous == "-N" || previous == "--nodes" ? word
-                              : word.starts_with("--nodes=")            ? word.substr(8)
-                              : word.starts_with("-N")                  ? word.substr(2)
-                                                                        : "";
-    const size_t count = ParseNumber<size_t>(value.substr(0, value.find('-'))).value_or(0);
-    if (count > node_count)
-      return fmt::format("srun asks for {0} nodes, but the member has {1}; add --nodes {0} to `metacomm run`",
-                         count, node_count);
-  }
-  return std::nullopt;
 }
 
 void RunIfNodeCommand(int argument_count, char** arguments) {

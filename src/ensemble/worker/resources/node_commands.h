@@ -11,10 +11,6 @@ namespace metacomm {
 Variables PrepareNodeDirectory(const std::string& directory, const std::string& metacomm_path,
                                const NodeTable& table, uint32_t core_count, bool has_host_file);
 
-// Returns why srun must not get `arguments` in a member with `node_count` nodes, or nullopt. It would put
-// all tasks on those.
-std::optional<std::string> FindSrunRefusal(std::span<const std::string> arguments, size_t node_count);
-
 // Returns only if `arguments[0]` names neither command.
 void RunIfNodeCommand(int argument_count, char** arguments);
 

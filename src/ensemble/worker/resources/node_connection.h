@@ -15,7 +15,14 @@ constexpr Duration kNodeHeartbeatInterval = 250ms;
 // A member's directory of host files and commands.
 constexpr const char* kNodeDirectoryVariable = "METACOMM_NODE_DIRECTORY";
 
-// The first message from a further node to the first.
+// The first message from the first node to a further one.
+struct NodeAssignment {
+  uint64_t unit_id = 0;
+  std::vector<std::string> private_directories;  // They have the scratch directory and the staged files.
+  METACOMM_FIELDS(unit_id, private_directories)
+};
+
+// The answer.
 struct NodeAddress {
   std::string host, slurm_name;
   SocketAddress address;  // Of its server of commands. Empty for the first node.
@@ -26,7 +33,8 @@ struct NodeAddress {
 enum class NodeSignal : uint8_t {
   kHeartbeat,
   kOutOfMemory,  // The member's processes on the sender have exceeded their memory.
-  kEnded,        // The answer to the end of the first node's stream: no process is left.
+  kEnded,        // The answer to the end of the first node's stream: no process is left. A message with
+                 // the node's AttemptReport follows.
 };
 
 // The file `nodes` in the node directory.

@@ -34,7 +34,7 @@ NodeGroup::NodeGroup(const ProcessContext& context, const ResourceNeeds& needs, 
   invitation_ = {needs, address.host, address.port, fmt::format("{:02x}", fmt::join(token, ""))};
 }
 
-bool NodeGroup::AcceptNodes() {
+bool NodeGroup::AcceptNodes(const NodeAssignment& assignment) {
   for (const TimePoint deadline = GetMonotonicTime() + kJoinTimeout;
        nodes_.size() + 1 < invitation_.needs.node_count;) {
     if (GetMonotonicTime() > deadline) return false;
@@ -42,6 +42,8 @@ bool NodeGroup::AcceptNodes() {
       return false;
     FileDescriptor socket = AcceptSocket(listener_.get());
     if (!socket || !AuthenticateNode(socket.get(), invitation_.token, kJoinTimeout / 4)) continue;
+    SetReceiveTimeout(socket.get(), kJoinTimeout);
+    SendMessage(socket.get(), Serialize(assignment));
     if (std::optional<Bytes> message = ReceiveMessage(socket.get()))
       nodes_.push_back({Deserialize<NodeAddress>(std::move(*message)), std::move(socket)});
   }
@@ -69,7 +71,11 @@ void NodeGroup::ReadSignals(Node& node) {
     node.missed_count = 0;
     has_exceeded_memory_ = has_exceeded_memory_ || (size > 0 && signal == NodeSignal::kOutOfMemory);
     if (size <= 0 || signal == NodeSignal::kOutOfMemory) return LoseNode(node);
-    if (signal == NodeSignal::kEnded) node.socket = {};
+    if (signal != NodeSignal::kEnded) continue;
+    std::optional<Bytes> report = ReceiveMessage(node.socket.get());
+    if (!report) return LoseNode(node);
+    reports_.push_back(Deserialize<AttemptReport>(std::move(*report)));
+    node.socket = {};
   }
 }
 
@@ -83,7 +89,7 @@ bool NodeGroup::ExchangeHeartbeats() {
   return lost_host_.empty();
 }
 
-void NodeGroup::EndNodes() {
+std::vector<AttemptReport> NodeGroup::EndNodes() {
   for (const Node& node : nodes_) shutdown(node.socket.get(), SHUT_WR);
   const TimePoint deadline = GetMonotonicTime() + silence_timeout_;
   for (Node& node : nodes_) {
@@ -92,6 +98,7 @@ void NodeGroup::EndNodes() {
       ReadSignals(node);
     if (node.socket) LoseNode(node);
   }
+  return std::move(reports_);
 }
 
 }  // namespace metacomm

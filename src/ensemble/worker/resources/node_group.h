@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/observer/observed_files.h"
 #include "ensemble/protocol/resource_messages.h"
 #include "ensemble/worker/resources/node_connection.h"
 
@@ -14,12 +15,12 @@ class NodeGroup {
 
   const NodeInvitation& invitation() const { return invitation_; }
   // Blocks until every further node has joined, and returns false if that takes too long.
-  bool AcceptNodes();
+  bool AcceptNodes(const NodeAssignment& assignment);
   std::vector<NodeAddress> ListNodes() const;
   // Call it after each kNodeHeartbeatInterval. Returns false once a node is lost.
   bool ExchangeHeartbeats();
-  // Blocks until the nodes have ended their processes, or are lost.
-  void EndNodes();
+  // Blocks until the nodes have ended their processes, or are lost. Returns what they have observed.
+  std::vector<AttemptReport> EndNodes();
 
   // Empty unless one is lost, has ended early, or has exceeded its memory.
   const std::string& lost_host() const { return lost_host_; }
@@ -39,6 +40,7 @@ class NodeGroup {
   NodeInvitation invitation_;
   FileDescriptor listener_;
   std::vector<Node> nodes_;
+  std::vector<AttemptReport> reports_;
   std::string lost_host_;
   bool has_exceeded_memory_ = false;
 };

@@ -1,5 +1,6 @@
 #include "ensemble/worker/resources/node_server.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -15,12 +16,13 @@
 #include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
 #include "base/system/orphan_processes.h"
+#include "ensemble/observer/observer.h"
 #include "transport/socket.h"
 
 namespace metacomm {
 namespace {
 
-constexpr int kWorkerDescriptor = 3;
+constexpr int kWorkerDescriptor = 3, kFirstNodeDescriptor = 4;
 
 [[noreturn]] void ExecuteRemoteCommand(const RemoteCommand& command) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -132,46 +134,74 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
   return false;
 }
 
-[[noreturn]] void RunNodeServer(int worker_socket, NodeServerOptions options) {
+[[noreturn]] void RunNodeServer(int worker_socket, int first_node, const NodeServerOptions& options) {
   // The agent kills the process group of a worker that has exited.
   setpgid(0, 0);
   prctl(PR_SET_NAME, "metacomm-nodes");
+  first_node = fcntl(first_node, F_DUPFD, kFirstNodeDescriptor + 1);
   dup2(worker_socket, kWorkerDescriptor);
-  CloseDescriptorsFrom(kWorkerDescriptor + 1);
+  dup2(first_node, kFirstNodeDescriptor);
+  CloseDescriptorsFrom(kFirstNodeDescriptor + 1);
   AdoptOrphans();
   signal(SIGCHLD, SIG_DFL);
-  // The first node's directory for temporary files is local to that.
-  std::error_code error;
-  std::string temporary_path = std::filesystem::temp_directory_path(error) / "metacomm-node-XXXXXX";
-  if (mkdtemp(temporary_path.data()) != nullptr) options.variables["TMPDIR"] = temporary_path;
-  FileDescriptor first_node;
   bool has_ended = false;
   try {
-    const NodeInvitation& invitation = options.invitation;
-    first_node =
-        ConnectToNode({invitation.address, invitation.port}, invitation.token, options.silence_timeout);
-    has_ended = ServeAttempt(first_node.get(), options);
+    Observer::GetInstance().InstallFilter();
+    has_ended = ServeAttempt(kFirstNodeDescriptor, options);
   } catch (const std::exception& exception) {
     LogMessage(exception.what());
   }
   KillChildren();
-  std::filesystem::remove_all(temporary_path, error);
-  if (has_ended) SendNodeSignal(first_node.get(), NodeSignal::kEnded);
+  std::error_code error;
+  std::filesystem::remove_all(options.variables.at("TMPDIR"), error);
+  if (has_ended) SendNodeSignal(kWorkerDescriptor, NodeSignal::kEnded);
   _exit(0);
 }
 
 }  // namespace
 
-NodeServer::NodeServer(const NodeServerOptions& options) {
+NodeServer::NodeServer(NodeServerOptions options)
+    : first_node_(ConnectToNode({options.invitation.address, options.invitation.port},
+                                options.invitation.token, options.silence_timeout)) {
+  SetReceiveTimeout(first_node_.get(), options.silence_timeout);
+  std::optional<Bytes> message = ReceiveMessage(first_node_.get());
+  if (!message) throw Error(ErrorCode::kSystem, "the first node of a member has ended its attempt early");
+  auto assignment = Deserialize<NodeAssignment>(std::move(*message));
   SocketPair sockets;
+  // The first node's directory for temporary files is local to that.
+  std::error_code error;
+  std::string temporary_path =
+      std::filesystem::weakly_canonical(std::filesystem::temp_directory_path(error), error) /
+      "metacomm-node-XXXXXX";
+  if (mkdtemp(temporary_path.data()) == nullptr) ThrowSystemError("cannot create " + temporary_path);
+  options.variables["TMPDIR"] = temporary_path;
+  assignment.private_directories.push_back(temporary_path + "/");
+  own_private_directories_ = Observer::GetInstance().SetPrivateDirectories(assignment.private_directories);
+  options.begin_observation(assignment.unit_id);
   pid_ = ForkWithBlockedSignals();
-  if (pid_ == 0) RunNodeServer(sockets.child_end.get(), options);
-  if (pid_ < 0) ThrowSystemError("cannot create the process for a member's further node");
+  if (pid_ == 0) RunNodeServer(sockets.child_end.get(), first_node_.get(), options);
   socket_ = std::move(sockets.parent_end);
+  if (pid_ > 0) return;
+  const int fork_error = errno;
+  rmdir(temporary_path.c_str());
+  WaitForEnd();
+  errno = fork_error;
+  ThrowSystemError("cannot create the process for a member's further node");
 }
 
-void NodeServer::WaitForEnd() const {
-  while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+AttemptReport NodeServer::WaitForEnd() {
+  // The status cannot tell, since a program may reap this process's children.
+  NodeSignal signal{};
+  while (pid_ > 0 && read(socket_.get(), &signal, 1) < 0 && errno == EINTR) continue;
+  while (pid_ > 0 && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
+  AttemptReport report = Observer::GetInstance().TakeReport();
+  Observer::GetInstance().SetPrivateDirectories(own_private_directories_);
+  if (signal == NodeSignal::kEnded) {
+    SendNodeSignal(first_node_.get(), signal);
+    SendMessage(first_node_.get(), Serialize(report));
+  }
+  first_node_ = {};
+  return report;
 }
 
 }  // namespace metacomm

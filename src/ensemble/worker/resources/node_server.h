@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ensemble/observer/observed_files.h"
 #include "ensemble/protocol/resource_messages.h"
 #include "ensemble/worker/resources/node_connection.h"
 
@@ -10,23 +11,26 @@ struct NodeServerOptions {
   std::string host;
   Variables variables;  // They replace those that a command brings from its node.
   Duration silence_timeout{};
+  std::function<void(uint64_t unit_id)> begin_observation;
 };
 
 // A child process on a further node of an attempt, which runs the commands of metacomm-rsh. It kills them
 // and their descendants when the attempt ends, when the first node is silent, and when this process dies.
+// This process's observer follows them, and the first node gets its report.
 class NodeServer {
  public:
-  // Throws kSystem.
-  explicit NodeServer(const NodeServerOptions& options);
+  // Connects to the first node. Throws kSystem.
+  explicit NodeServer(NodeServerOptions options);
 
   // Any thread may call it. It ends the attempt.
   void ReportExcessMemory() const { SendNodeSignal(socket_.get(), NodeSignal::kOutOfMemory); }
-  // Blocks until no process of the attempt is left.
-  void WaitForEnd() const;
+  // Blocks until no process of the attempt is left. Call it once, on the thread that has created this object.
+  AttemptReport WaitForEnd();
 
  private:
   pid_t pid_ = 0;
-  FileDescriptor socket_;
+  FileDescriptor socket_, first_node_;
+  std::vector<std::string> own_private_directories_;
 };
 
 }  // namespace metacomm

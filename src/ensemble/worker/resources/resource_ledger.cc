@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <bit>
+#include <filesystem>
 
 namespace metacomm {
 namespace {
@@ -22,7 +23,25 @@ bool HasOtherHolder(int descriptor, size_t index, off_t count) {
   return fcntl(descriptor, F_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
 }
 
+void RemoveIfUnused(int descriptor, const std::string& path) {
+  struct stat status{};
+  if (LockLedgerByte(descriptor, 0) && !HasOtherHolder(descriptor, 0, 0) && fstat(descriptor, &status) == 0 &&
+      status.st_nlink > 0)
+    unlink(path.c_str());
+}
+
 }  // namespace
+
+void RemoveUnusedLedgers(const std::string& path_prefix) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(std::filesystem::path(path_prefix).parent_path(), error),
+       end;
+       entry != end; entry.increment(error)) {
+    if (!entry->path().native().starts_with(path_prefix)) continue;
+    if (const FileDescriptor file(open(entry->path().c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW)); file)
+      RemoveIfUnused(file.get(), entry->path());
+  }
+}
 
 std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_gpu_mask,
                                  std::span<const ResourceClaim> other_claims, const ResourceAmounts& size) {
@@ -87,10 +106,7 @@ std::optional<uint64_t> ResourceLedger::AcquireResources(ResourceClaim claim, ui
 void ResourceLedger::ReleaseResources() {
   if (!file_) return;
   if (slot_index_) LockLedgerByte(file_.get(), 1 + *std::exchange(slot_index_, std::nullopt), F_UNLCK);
-  struct stat status{};
-  if (LockLedgerByte(file_.get(), 0) && !HasOtherHolder(file_.get(), 0, 0) &&
-      fstat(file_.get(), &status) == 0 && status.st_nlink > 0)
-    unlink(path_.c_str());
+  RemoveIfUnused(file_.get(), path_);
   file_ = {};
 }
 

@@ -17,6 +17,10 @@ struct ResourceClaim {
 std::optional<uint64_t> FitClaim(const ResourceClaim& claim, uint64_t preferred_gpu_mask,
                                  std::span<const ResourceClaim> other_claims, const ResourceAmounts& size);
 
+// Removes the files whose paths begin with `path_prefix`, and in which no process has a claim. This process
+// must have none of them open.
+void RemoveUnusedLedgers(const std::string& path_prefix);
+
 // The host's own record of its resources, which holds even while two dispatchers assign units to it. It is a
 // file in memory with a claim for each worker, which counts while that process holds a lock on it. A process
 // has at most one ledger for each path.

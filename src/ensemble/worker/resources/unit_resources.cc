@@ -23,12 +23,32 @@ constexpr uint64_t kMinLearnedMemorySize = uint64_t{32} << 20;
 
 UnitResources* worker_resources = nullptr;
 
+std::string GetLedgerPrefix() { return fmt::format("/dev/shm/metacomm-resources-{}-", geteuid()); }
+
 std::string GetLedgerPath(const ProcessContext& context, const HostDescription& host) {
-  return fmt::format("/dev/shm/metacomm-resources-{}-{:x}", geteuid(),
+  return fmt::format("{}{:x}", GetLedgerPrefix(),
                      ComputeChecksum(Serialize(std::pair(context.run, context.site)), host.id));
 }
 
 }  // namespace
+
+Variables ListResourceVariables(const ResourceNeeds& needs, uint32_t cores_per_worker,
+                                const std::string& host_name, const HostResources& host, uint64_t gpu_mask) {
+  Variables variables = {{"METACOMM_HOST", host_name},
+                         {"METACOMM_CORES", std::to_string(needs.GetAmounts(cores_per_worker).core_count)}};
+  if (needs.memory_size > 0) variables["METACOMM_MEMORY"] = std::to_string(needs.memory_size);
+  if (needs.core_count > 0) {
+    for (const std::string& variable : ListThreadVariables(needs.core_count, {}))
+      variables[variable.substr(0, variable.find('='))] = variable.substr(variable.find('=') + 1);
+  }
+  if (!needs.gpu_count) return variables;
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < host.gpu_names.size() && names.size() < *needs.gpu_count; ++index) {
+    if ((gpu_mask >> index & 1) != 0) names.push_back(host.gpu_names[index]);
+  }
+  variables["CUDA_VISIBLE_DEVICES"] = fmt::to_string(fmt::join(names, ","));
+  return variables;
+}
 
 UnitResources* UnitResources::Find() { return worker_resources; }
 
@@ -54,6 +74,8 @@ bool UnitResources::AcquireResources(bool is_check, std::unique_lock<std::mutex>
   // A check keeps its number of threads, on which its result may depend.
   if (is_check) amounts.core_count = std::min<uint64_t>(amounts.core_count, host_.core_count);
   lock.unlock();
+  // A killed worker may have left one.
+  if (!std::exchange(has_used_ledger_, true)) RemoveUnusedLedgers(GetLedgerPrefix());
   std::optional<uint64_t> gpu_mask;
   try {
     for (Duration interval = 100us;; interval = std::min(2 * interval, kMaxAcquisitionInterval)) {
@@ -77,19 +99,7 @@ void UnitResources::ReleaseResources() {
 }
 
 void UnitResources::SetVariables() {
-  variables_ = {{"METACOMM_HOST", context_.host},
-                {"METACOMM_CORES", std::to_string(GetAmounts().core_count)}};
-  if (needs_.memory_size > 0) variables_["METACOMM_MEMORY"] = std::to_string(needs_.memory_size);
-  if (needs_.core_count > 0) {
-    for (const std::string& variable : ListThreadVariables(needs_.core_count, {}))
-      variables_[variable.substr(0, variable.find('='))] = variable.substr(variable.find('=') + 1);
-  }
-  if (!needs_.gpu_count) return;
-  std::vector<std::string_view> names;
-  for (size_t index = 0; index < host_.gpu_names.size() && *needs_.gpu_count > 0; ++index) {
-    if ((gpu_mask_ >> index & 1) != 0) names.push_back(host_.gpu_names[index]);
-  }
-  variables_["CUDA_VISIBLE_DEVICES"] = fmt::to_string(fmt::join(names, ","));
+  variables_ = ListResourceVariables(needs_, cores_per_worker_, context_.host, host_, gpu_mask_);
 }
 
 std::string UnitResources::GetCommandDirectory() const {
@@ -121,11 +131,12 @@ void UnitResources::ApplyVariablesToProcess() {
 }
 
 [[gnu::hot]] std::optional<ExecutionOutcome> UnitResources::BeginAttempt(
-    const std::optional<ResourceNeeds>& needs, bool is_check, std::unique_lock<std::mutex>& lock) {
+    uint64_t unit_id, const std::optional<ResourceNeeds>& needs, bool is_check,
+    std::unique_lock<std::mutex>& lock) {
   static constexpr ResourceNeeds kDefaultNeeds;
   ResourceNeeds new_needs = needs ? *needs : kDefaultNeeds;
   if (is_check) {
-    new_needs.memory_size = std::min(new_needs.memory_size, host_.memory_size);
+    new_needs.memory_size = std::min(new_needs.memory_size * new_needs.GetHostCount(), host_.memory_size);
     if (new_needs.gpu_count)
       new_needs.gpu_count = std::min<size_t>(*new_needs.gpu_count, host_.gpu_names.size());
   }
@@ -138,12 +149,16 @@ void UnitResources::ApplyVariablesToProcess() {
     if (variable_needs_ != needs_ || needs_.node_count > 1) {
       variable_needs_.reset();
       SetVariables();
+      if (needs_.node_count > 1 && needs_.memory_size > 0)  // A check has that of all nodes.
+        variables_["METACOMM_MEMORY"] = std::to_string(needs->memory_size);
       NodeTable table{.nodes = std::vector<NodeAddress>(is_check ? needs_.GetHostCount() : 1,
                                                         {context_.host, slurm_name_})};
       if (needs_.node_count > 1 && !is_check) {
         callbacks_.send_invitation(nodes_.emplace(context_, needs_, silence_timeout_).invitation());
+        const auto workers_directory = std::filesystem::absolute(context_.data_directory).parent_path();
         lock.unlock();
-        const bool have_nodes_joined = nodes_->AcceptNodes();
+        const bool have_nodes_joined = nodes_->AcceptNodes(
+            {unit_id, {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""}});
         lock.lock();
         if (!have_nodes_joined)
           return {{OutcomeKind::kInterruption,
@@ -179,8 +194,9 @@ void UnitResources::ApplyVariablesToProcess() {
   return std::nullopt;
 }
 
-[[gnu::hot]] void UnitResources::EndAttempt(ExecutionOutcome& outcome, bool keeps_resources,
-                                            std::unique_lock<std::mutex>& lock) {
+[[gnu::hot]] std::vector<AttemptReport> UnitResources::EndAttempt(ExecutionOutcome& outcome,
+                                                                  bool keeps_resources,
+                                                                  std::unique_lock<std::mutex>& lock) {
   const bool has_run = std::exchange(is_running_, false);
   if (outcome.kind == OutcomeKind::kOutOfMemory) {
     // The kernel has killed a process of the attempt, perhaps for another's excess.
@@ -188,10 +204,11 @@ void UnitResources::ApplyVariablesToProcess() {
     outcome.peak_memory_size =
         std::max({outcome.peak_memory_size, needs_.memory_size, kMinLearnedMemorySize});
   }
+  std::vector<AttemptReport> reports;
   if (nodes_) {
     if (heartbeat_timer_) loop_.CancelTimer(*std::exchange(heartbeat_timer_, std::nullopt));
     lock.unlock();
-    nodes_->EndNodes();
+    reports = nodes_->EndNodes();
     lock.lock();
     if (nodes_->has_exceeded_memory()) {
       forced_outcome_ = DescribeExcess(needs_.memory_size > 0 ? needs_.memory_size : host_.memory_size / 2);
@@ -205,31 +222,41 @@ void UnitResources::ApplyVariablesToProcess() {
     outcome = *std::exchange(forced_outcome_, std::nullopt);
   }
   if (!keeps_resources || outcome.kind != OutcomeKind::kSuccess) ReleaseResources();
+  return reports;
 }
 
-void UnitResources::ServeInvitation(const NodeInvitation& invitation, std::unique_lock<std::mutex>& lock) {
+AttemptReport UnitResources::ServeInvitation(const NodeInvitation& invitation,
+                                             std::unique_lock<std::mutex>& lock) {
   ReleaseResources();
   if (memory_timer_) loop_.CancelTimer(*std::exchange(memory_timer_, std::nullopt));
   needs_ = invitation.needs;
   variable_needs_.reset();
+  AttemptReport report;
   try {
-    if (!AcquireResources(false, lock)) return;
+    if (!AcquireResources(false, lock)) return report;
     SetVariables();
     for (const char* name : {"HOSTNAME", "SLURMD_NODENAME", "CUDA_VISIBLE_DEVICES"}) {
       if (const char* value = std::getenv(name)) variables_.try_emplace(name, value);
     }
-    server_.emplace(NodeServerOptions{invitation, context_.host, variables_, silence_timeout_});
+    const NodeServerOptions options{invitation, context_.host, variables_, silence_timeout_,
+                                    callbacks_.begin_observation};
+    lock.unlock();
+    auto server = std::make_unique<NodeServer>(options);
+    lock.lock();
+    server_ = std::move(server);
     is_running_ = true;
     if (memory_.HasLimit(GetAmounts())) ScheduleMemoryCheck(memory_.GetFirstInterval(GetAmounts()));
     lock.unlock();
-    server_->WaitForEnd();
+    report = server_->WaitForEnd();
     lock.lock();
   } catch (const Error& error) {
+    if (!lock) lock.lock();
     LogMessage(error.what());
   }
   is_running_ = false;
   server_.reset();
   ReleaseResources();
+  return report;
 }
 
 ExecutionOutcome UnitResources::DescribeExcess(uint64_t exceeded_size) const {

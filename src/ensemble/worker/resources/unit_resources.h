@@ -9,6 +9,10 @@
 
 namespace metacomm {
 
+// Returns the variables of a unit on the host `host_name`, whose GPU I it has if bit I of `gpu_mask` is set.
+Variables ListResourceVariables(const ResourceNeeds& needs, uint32_t cores_per_worker,
+                                const std::string& host_name, const HostResources& host, uint64_t gpu_mask);
+
 // Gives a worker's attempts their cores, memory, GPUs and further nodes, and ends one that exceeds its memory
 // or loses a node (docs/internals/resources.md). The computing thread calls it, and holds the loop's mutex.
 class UnitResources {
@@ -17,6 +21,7 @@ class UnitResources {
     std::function<void(const NodeInvitation&)> send_invitation;
     // Called on the progress thread. The attempt's outcome is `outcome`, whatever its code does from now on.
     std::function<void(const ExecutionOutcome& outcome)> end_attempt;
+    std::function<void(uint64_t unit_id)> begin_observation;
   };
 
   // Returns the worker's, or null in any other process.
@@ -27,15 +32,16 @@ class UnitResources {
   HostDescription DescribeHost() const { return host_.Describe(context_.host); }
   // Returns the outcome if the attempt cannot begin. It may release `lock` while it waits. A check has not
   // been placed by the dispatcher: it waits for as much of `needs` as this host has, and has no further node.
-  std::optional<ExecutionOutcome> BeginAttempt(const std::optional<ResourceNeeds>& needs, bool is_check,
-                                               std::unique_lock<std::mutex>& lock);
+  std::optional<ExecutionOutcome> BeginAttempt(uint64_t unit_id, const std::optional<ResourceNeeds>& needs,
+                                               bool is_check, std::unique_lock<std::mutex>& lock);
   // Ends the processes on the further nodes, and corrects `outcome`. With `keeps_resources`, an attempt with
-  // the same needs follows at once.
-  void EndAttempt(ExecutionOutcome& outcome, bool keeps_resources, std::unique_lock<std::mutex>& lock);
+  // the same needs follows at once. Returns what those nodes have observed.
+  std::vector<AttemptReport> EndAttempt(ExecutionOutcome& outcome, bool keeps_resources,
+                                        std::unique_lock<std::mutex>& lock);
   // Releases what the latest attempt has kept.
   void ReleaseResources();
-  // Lends this host to another's attempt, until that ends.
-  void ServeInvitation(const NodeInvitation& invitation, std::unique_lock<std::mutex>& lock);
+  // Lends this host to another's attempt, until that ends. Returns what it has observed.
+  AttemptReport ServeInvitation(const NodeInvitation& invitation, std::unique_lock<std::mutex>& lock);
   // Whether the program may have initialized CUDA with other GPUs than the latest attempt was to have.
   bool needs_new_process() const { return needs_new_process_; }
 
@@ -68,6 +74,7 @@ class UnitResources {
   const std::string slurm_name_;  // Empty unless members may call srun.
   const Variables initial_variables_;
   ResourceLedger ledger_;
+  bool has_used_ledger_ = false;
   MemoryGuard memory_{host_, is_unit_in_process_};
 
   // Of the running attempt, or the latest.
@@ -80,7 +87,7 @@ class UnitResources {
   std::optional<std::string> used_gpus_;  // CUDA_VISIBLE_DEVICES of the earlier attempts in this process.
   std::optional<ExecutionOutcome> forced_outcome_;
   std::optional<NodeGroup> nodes_;
-  std::optional<NodeServer> server_;
+  std::unique_ptr<NodeServer> server_;
   std::optional<EventLoop::TimerId> memory_timer_, heartbeat_timer_;
 };
 
