@@ -5,7 +5,8 @@ import fcntl
 
 import psutil
 import pytest
-from batch_systems import Slurm
+from batch_systems import GridEngine, Slurm
+from checkpoint_support import wait_for_checkpoint
 from harness import declare_unobserved, wait_until
 from launcher_support import assign_ports
 from resource_support import write_host_configuration, write_rows
@@ -169,3 +170,32 @@ def test_srun_by_its_path_is_refused_for_more_nodes_than_the_member_has(workspac
     assert "srun asks for 2 nodes, but the member has 1" in job.read_output()
     job = workspace.run_job(*command, configuration=configuration, options=[*TABLE, "--nodes", "2"])
     assert len(set(job.export_rows()[0]["stdout"].split())) == 2
+
+
+def test_allocations_on_one_machine_are_separate_nodes(workspace):
+    site = GridEngine(workspace).describe_site(nodes=2)
+    configuration = workspace.write_configuration([*assign_ports([{"name": "home", "workers": 0}]), site])
+    write_rows(workspace, [{"x": 0}])
+    script = "for host in $(cat $METACOMM_HOST_FILE); do metacomm-rsh $host 'echo $METACOMM_HOST'; done"
+    job = workspace.run_job("sh", "-c", script, configuration=configuration, options=[*TABLE, "--nodes", "2"])
+    first_name, second_name = job.export_rows()[0]["stdout"].split()
+    assert second_name == f"job2-{first_name}"
+
+
+def test_checkpoint_is_discarded_after_an_edit_of_an_input_of_a_further_node(workspace):
+    levee_path, hold_path = workspace.write_file("levee.txt", "3"), workspace.write_file("hold", "")
+    script = f"""
+height=$({ON_LAST_NODE} cat {levee_path})
+test -e state || printf $height > state
+while test -e {hold_path}; do sleep 0.1; done
+echo $(cat state) $height
+"""
+    options = ["--nodes", "2", "--checkpoint-file", "state"]
+    settings = {"checkpoint_interval": "100ms", "ignored_paths": ["hold"]}
+    job = run_members(workspace, script, *options, expected_status=None, **settings)
+    wait_for_checkpoint(job)
+    workspace.run_metacomm("cancel", "output")
+    job.wait_for_exit(3)
+    levee_path.write_text("45")
+    hold_path.unlink()
+    assert run_members(workspace, script, *options, **settings).export_rows()[0]["stdout"] == "45 45\n"

@@ -60,7 +60,11 @@ def test_preflight_fails_only_if_a_member_fits_no_site(workspace, is_study, gpu_
     write_rows(workspace, [{"gpus": 1}])
     workspace.write_file("study.toml", STUDY)
     table = ["--table", "rows.csv", "--gpus", "{gpus}", "--", "./member.sh", "{gpus}"]
-    arguments = ["--config", write_sites(workspace, gpu_count), *(["--study", "study.toml"] if is_study else table)]
+    arguments = [
+        "--config",
+        write_sites(workspace, gpu_count),
+        *(["--study", "study.toml"] if is_study else table),
+    ]
     report = workspace.run_metacomm("preflight", *arguments, expected_status=1 - gpu_count).stdout
     assert "site cpu: ok" in report
     assert "was not tried, because it fits no host: it needs 1 core and 1 GPU" in report

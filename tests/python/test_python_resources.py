@@ -86,7 +86,7 @@ def test_call_that_exceeds_its_memory_is_repeated_with_more(workspace, run_scrip
     "statement",
     [
         'metacomm.map(count_threads, {"x": list(range(row_count))}, **options)',
-        "with metacomm.Pool(**options) as pool: [pool.submit(count_threads, x).result() for x in range(row_count)]",
+        "with metacomm.Pool(**options) as pool: [pool.map(count_threads, [x]) for x in range(row_count)]",
     ],
     ids=["map", "pool"],
 )

@@ -65,8 +65,12 @@ void ContextRelay::SelectWorker(Context& context, uint64_t first_connection) {
   std::erase_if(connections,
                 [&](uint64_t connection) { return context.failed_hosts.contains(hosts_.at(connection)); });
   std::ranges::rotate(connections, std::ranges::lower_bound(connections, first_connection));
-  const auto next =
-      std::ranges::min_element(connections, {}, std::bind_front(&ContextRelay::GetActivity, this));
+  const std::optional<ResourceNeeds>& needs = context.task.value().needs;
+  const auto next = std::ranges::min_element(connections, {}, [&](uint64_t connection) {
+    const WorkerActivity activity = GetActivity(connection);
+    const bool is_too_small = needs && dispatcher_ && !dispatcher_->FitsHost(connection, *needs);
+    return std::tuple(activity == WorkerActivity::kExcluded, is_too_small, activity);
+  });
   if (next == connections.end() || GetActivity(*next) == WorkerActivity::kExcluded) return;
   AssignTask(context, *next);
   if (dispatcher_) dispatcher_->PreemptCopy(*next);

@@ -647,6 +647,11 @@ WorkerActivity SiteDispatcher::GetActivity(uint64_t connection, const std::strin
   return IsRunningStoppableCopy(*worker) ? WorkerActivity::kRunningCopy : WorkerActivity::kBusy;
 }
 
+bool SiteDispatcher::FitsHost(uint64_t connection, const ResourceNeeds& needs) {
+  const Worker* worker = pool_.FindWorker(connection);
+  return worker != nullptr && worker->host_description.size.Covers(needs.GetAmounts(1));
+}
+
 void SiteDispatcher::PreemptCopy(uint64_t connection) {
   Worker* worker = pool_.FindWorker(connection);
   if (worker != nullptr && GetActivity(connection, worker->host) == WorkerActivity::kRunningCopy)

@@ -42,6 +42,8 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   // time has come.
   TimePoint DispatchUnits(TimePoint now);
   WorkerActivity GetActivity(uint64_t connection, const std::string& host);
+  // Whether the worker's host has the size for one node of `needs`. False for an unknown worker.
+  bool FitsHost(uint64_t connection, const ResourceNeeds& needs);
   // Stops the worker if it runs only copies.
   void PreemptCopy(uint64_t connection);
   const SiteDirective& directive() const { return directive_; }

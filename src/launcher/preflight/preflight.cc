@@ -176,6 +176,7 @@ std::optional<SiteTrial> RunTrial(RunOptions options, SiteIndex site, Duration t
     if (message == kInterruptionMessage) return std::nullopt;
     // It ended by itself, perhaps before every hop was up.
     trial.status = ReadJobStatus(directory.path());
+    if (trial.status.saved_count + trial.status.failed_count > 0) connections.RecordOutcome();
     if (exit_status != kExitSuccess && !message.empty()) {
       trial.problems = {message};
     } else if (trial.status.mode == JobMode::kEnsemble) {

@@ -47,7 +47,7 @@ std::vector<std::string> TrialConnections::ListProblems() const {
   const uint64_t started_count = started_ranks_.size();
   const uint64_t missing_count =
       unreached_host_count + started_count - std::min(started_count, connected_worker_count_);
-  if (missing_count > 0) {
+  if (missing_count > 0 && (!has_outcome_ || started_count + unreached_host_count > 1)) {
     problems.push_back(fmt::format("{} of {} trial workers have not reached the master through a gateway",
                                    missing_count, started_count + unreached_host_count));
   }

@@ -15,6 +15,8 @@ class TrialConnections {
       : config_(std::move(config)), trial_site_(trial_site) {}
 
   void RecordStatus(const JobStatus& status);
+  // A short trial may end between two statuses, but an outcome shows that a worker has reached the master.
+  void RecordOutcome() { has_outcome_ = true; }
   // Names each hop that no recorded status has shown to be up.
   std::vector<std::string> ListProblems() const;
   // The mean over the hosts that have started workers.
@@ -28,6 +30,7 @@ class TrialConnections {
   std::set<std::string> worker_hosts_;
   std::set<Rank> started_ranks_;
   uint64_t connected_worker_count_ = 0;
+  bool has_outcome_ = false;
 };
 
 }  // namespace metacomm

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "base/system/file_descriptor.h"
 #include "base/system/variables.h"
@@ -19,7 +20,8 @@ constexpr const char* kNodeDirectoryVariable = "METACOMM_NODE_DIRECTORY";
 struct NodeAssignment {
   uint64_t unit_id = 0;
   std::vector<std::string> private_directories;  // They have the scratch directory and the staged files.
-  METACOMM_FIELDS(unit_id, private_directories)
+  std::set<std::string> host_names;  // Of the nodes that have joined.
+  METACOMM_FIELDS(unit_id, private_directories, host_names)
 };
 
 // The answer.

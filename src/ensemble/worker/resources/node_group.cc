@@ -34,7 +34,7 @@ NodeGroup::NodeGroup(const ProcessContext& context, const ResourceNeeds& needs, 
   invitation_ = {needs, address.host, address.port, fmt::format("{:02x}", fmt::join(token, ""))};
 }
 
-bool NodeGroup::AcceptNodes(const NodeAssignment& assignment) {
+bool NodeGroup::AcceptNodes(NodeAssignment assignment) {
   for (const TimePoint deadline = GetMonotonicTime() + kJoinTimeout;
        nodes_.size() + 1 < invitation_.needs.node_count;) {
     if (GetMonotonicTime() > deadline) return false;
@@ -44,8 +44,10 @@ bool NodeGroup::AcceptNodes(const NodeAssignment& assignment) {
     if (!socket || !AuthenticateNode(socket.get(), invitation_.token, kJoinTimeout / 4)) continue;
     SetReceiveTimeout(socket.get(), kJoinTimeout);
     SendMessage(socket.get(), Serialize(assignment));
-    if (std::optional<Bytes> message = ReceiveMessage(socket.get()))
+    if (std::optional<Bytes> message = ReceiveMessage(socket.get())) {
       nodes_.push_back({Deserialize<NodeAddress>(std::move(*message)), std::move(socket)});
+      assignment.host_names.insert(nodes_.back().address.host);
+    }
   }
   listener_ = {};
   std::ranges::sort(nodes_, {}, [](const Node& node) { return node.address.host; });

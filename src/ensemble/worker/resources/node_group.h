@@ -15,7 +15,7 @@ class NodeGroup {
 
   const NodeInvitation& invitation() const { return invitation_; }
   // Blocks until every further node has joined, and returns false if that takes too long.
-  bool AcceptNodes(const NodeAssignment& assignment);
+  bool AcceptNodes(NodeAssignment assignment);
   std::vector<NodeAddress> ListNodes() const;
   // Call it after each kNodeHeartbeatInterval. Returns false once a node is lost.
   bool ExchangeHeartbeats();

@@ -1,6 +1,7 @@
 #include "ensemble/worker/resources/node_server.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
@@ -167,6 +168,10 @@ NodeServer::NodeServer(NodeServerOptions options)
   std::optional<Bytes> message = ReceiveMessage(first_node_.get());
   if (!message) throw Error(ErrorCode::kSystem, "the first node of a member has ended its attempt early");
   auto assignment = Deserialize<NodeAssignment>(std::move(*message));
+  // Two allocations on one machine are two nodes, which a launcher must be able to tell apart.
+  const std::string machine_name = options.host;
+  for (int number = 2; assignment.host_names.contains(options.host); ++number)
+    options.variables["METACOMM_HOST"] = options.host = fmt::format("job{}-{}", number, machine_name);
   SocketPair sockets;
   // The first node's directory for temporary files is local to that.
   std::error_code error;

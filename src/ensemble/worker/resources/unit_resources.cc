@@ -137,8 +137,9 @@ void UnitResources::ApplyVariablesToProcess() {
   ResourceNeeds new_needs = needs ? *needs : kDefaultNeeds;
   if (is_check) {
     new_needs.memory_size = std::min(new_needs.memory_size * new_needs.GetHostCount(), host_.memory_size);
-    if (new_needs.gpu_count)
-      new_needs.gpu_count = std::min<size_t>(*new_needs.gpu_count, host_.gpu_names.size());
+    // A model may compute something else without them.
+    if (new_needs.gpu_count > host_.gpu_names.size())
+      return {{OutcomeKind::kHostFault, "the host has too few GPUs for the check"}};
   }
   if (std::exchange(needs_, new_needs) != new_needs) {
     ReleaseResources();
@@ -158,7 +159,7 @@ void UnitResources::ApplyVariablesToProcess() {
         const auto workers_directory = std::filesystem::absolute(context_.data_directory).parent_path();
         lock.unlock();
         const bool have_nodes_joined = nodes_->AcceptNodes(
-            {unit_id, {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""}});
+            {unit_id, {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""}, {context_.host}});
         lock.lock();
         if (!have_nodes_joined)
           return {{OutcomeKind::kInterruption,
