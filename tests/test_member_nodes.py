@@ -6,7 +6,6 @@ import fcntl
 import psutil
 import pytest
 from batch_systems import GridEngine, Slurm
-from checkpoint_support import wait_for_checkpoint
 from harness import declare_unobserved, wait_until
 from launcher_support import assign_ports
 from resource_support import write_host_configuration, write_rows
@@ -190,10 +189,12 @@ test -e state || printf $height > state
 while test -e {hold_path}; do sleep 0.1; done
 echo $(cat state) $height
 """
-    options = ["--nodes", "2", "--checkpoint-file", "state"]
+    options = ["--nodes", "2", "--checkpoint", "state"]
     settings = {"checkpoint_interval": "100ms", "ignored_paths": ["hold"]}
     job = run_members(workspace, script, *options, expected_status=None, **settings)
-    wait_for_checkpoint(job)
+    # A checkpoint's header is written last.
+    pattern = "output/testbed/sites/s0/*/gateways/*/checkpoints/*"
+    wait_until(lambda: any(any(path.read_bytes()[:128]) for path in workspace.directory.glob(pattern)))
     workspace.run_metacomm("cancel", "output")
     job.wait_for_exit(3)
     levee_path.write_text("45")

@@ -20,7 +20,7 @@ constexpr const char* kNodeDirectoryVariable = "METACOMM_NODE_DIRECTORY";
 struct NodeAssignment {
   uint64_t unit_id = 0;
   std::vector<std::string> private_directories;  // They have the scratch directory and the staged files.
-  std::set<std::string> host_names;  // Of the nodes that have joined.
+  std::set<std::string> host_names;              // Of the nodes that have joined.
   METACOMM_FIELDS(unit_id, private_directories, host_names)
 };
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "ensemble/observer/observed_files.h"
 #include "ensemble/protocol/resource_messages.h"
 #include "ensemble/worker/resources/node_connection.h"

@@ -159,7 +159,9 @@ void UnitResources::ApplyVariablesToProcess() {
         const auto workers_directory = std::filesystem::absolute(context_.data_directory).parent_path();
         lock.unlock();
         const bool have_nodes_joined = nodes_->AcceptNodes(
-            {unit_id, {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""}, {context_.host}});
+            {unit_id,
+             {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""},
+             {context_.host}});
         lock.lock();
         if (!have_nodes_joined)
           return {{OutcomeKind::kInterruption,

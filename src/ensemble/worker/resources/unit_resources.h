@@ -31,7 +31,8 @@ class UnitResources {
 
   HostDescription DescribeHost() const { return host_.Describe(context_.host); }
   // Returns the outcome if the attempt cannot begin. It may release `lock` while it waits. A check has not
-  // been placed by the dispatcher: it waits for as much of `needs` as this host has, though for all of its GPUs, and has no further node.
+  // been placed by the dispatcher: it waits for as much of `needs` as this host has, though for all of its
+  // GPUs, and has no further node.
   std::optional<ExecutionOutcome> BeginAttempt(uint64_t unit_id, const std::optional<ResourceNeeds>& needs,
                                                bool is_check, std::unique_lock<std::mutex>& lock);
   // Ends the processes on the further nodes, and corrects `outcome`. With `keeps_resources`, an attempt with
