@@ -36,3 +36,17 @@ cause of the worst mixes, and has not been tested.
   have had its GPUs. Members get `HYDRA_ENV=none`.
 - The context service took every preview of inputs for its own request. Classes from `make_input` therefore stalled the job.
   The previews of durations had been lost in the same way; the scheduling model, which lacks that service, could not show it.
+
+## The files of further nodes
+
+Only the first node of a member was observed. With `levee.txt` read through `metacomm-rsh` alone, an edit between two launches gave
+results of both versions, with status 0. A check also repeated a saved member whose second node had written its output file.
+
+| Option | Outcome |
+|---|---|
+| Require `unobserved` with `--nodes` | Not built. Every MPI member would need a configuration file, and a list that nothing verifies. |
+| Let each further node's worker observe, and send its report with the confirmation of the end | Chosen. That worker already has a tracer, and the rule for late files covers checkpoints without a further message. |
+| Fence those nodes too | Not built. A token has one holder, so the nodes of one attempt would block each other. After the first side effect on a further node, the site is treated like an unobserved one with side effects. |
+
+Under Grid Engine, two allocations on one machine had one name, so `metacomm-rsh` ran both commands in the first. Requiring different
+machines would let a member wait for ever on a small cluster, so the second gets another name.
