@@ -45,8 +45,9 @@ static void CloseFile(FILE* file) {
 }
 
 static void AppendEvent(const char* trace_path, const char* event, const char* stage) {
+  const double event_time = GetUnixTime();
   FILE* trace = OpenFile(trace_path, "a");
-  fprintf(trace, "%s %.3f %s %s %s %d\n", event, GetUnixTime(), stage, GetVariable("METACOMM_UNIT_ID"),
+  fprintf(trace, "%s %.3f %s %s %s %d\n", event, event_time, stage, GetVariable("METACOMM_UNIT_ID"),
           GetVariable("METACOMM_SITE"), (int)getpid());
   CloseFile(trace);
 }
