@@ -55,8 +55,8 @@ int mc_set_field_units(MPI_Datatype record_type, const char* field_name, const c
    compresses far better. Call it before `record_type` is used. */
 int mc_set_field_precision(MPI_Datatype record_type, const char* field_name, double step);
 /* Where the bytes of a result's field stay: "master" (the default), "site" or "temporary", as with store= of
-   a table run. handle_result gets zeros, or an empty array, in place of a field that stays at its site. Call
-   it before `record_type` is used. */
+   a table run. handle_result gets NaN, or an empty array, in place of a field that stays at its site; a run
+   with handle_result refuses other types. Call it before `record_type` is used. */
 int mc_set_field_store(MPI_Datatype record_type, const char* field_name, const char* store);
 
 /* Running */

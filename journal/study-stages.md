@@ -19,9 +19,14 @@ files, and five readers. A second implementation would have drifted from the fir
 
 ## What an edit repeats
 
-A table run keeps its saved results under `--accept-changes`, while a study promises the results of a new run. Both cannot hold for a
-rebuilt model. Whatever the study file declares as a stage's definition or data is in the stage's checksum, and repeats it. Code begins a
-revision, as in a table run: the fix of a crash in one event must not cost a week of the others. The refusal says which applies.
+A table run keeps its saved results under `--accept-changes`, while a study promises the results of a new run. The first design kept them
+after a change of code, so that the fix of a crash in one event would not cost a week of the others. It told code from data by the executable
+bit and the extension, and gave the old model's numbers with status 0. Now everything that a stage uses repeats it.
+
+Observed files needed more than a checksum. The first file that a worker reports is not reported again for another stage, so the stage of a batch
+does not tell who has read it; workers now report each pair of file and stage. And a revision forgot all files, so an edit that followed another one
+was not noticed for a stage that had kept its results. The revision now logs those files again.
+
 Only the cells that a stage uses are in its input, so an edit of `friction` repeats the 2D model and not the runoff.
 
 ## What failed

@@ -269,6 +269,29 @@ def test_c_program_stores_a_field_in_another_abi(workspace, ssh_site):
     assert list(job.export_rows()[0]).count("peak") == 1
 
 
+def test_resume_with_another_store_is_refused(workspace):
+    program = workspace.compile_program("programs/stored_ensemble.c")
+    workspace.run_job(program)
+    job = workspace.run_job(
+        program, options=["--accept-changes"], environment={"DEPTH_STORE": "master"}, expected_status=2
+    )
+    assert "store of the field depth (master instead of site)" in job.read_output()
+
+    workspace.write_file("rows.csv", "row\n1\n")
+    for store, expected_status in [("site", 0), ("master", 2)]:
+        options = ["--output", "table_output", "--table", "rows.csv", "--output-file", f"grid=grid,store={store}"]
+        completed = workspace.run_metacomm(
+            "run", *options, "--accept-changes", "--", "sh", "-c", "echo {row} > grid", expected_status=expected_status
+        )
+    assert "outputs" in completed.stderr
+
+
+def test_handle_result_is_refused_a_stored_field_without_nan(workspace):
+    program = workspace.compile_program("programs/stored_ensemble.c")
+    job = workspace.start_job(program, environment={"HAS_INTEGER_DEPTH": "1"})
+    assert job.process.wait(DEFAULT_TIMEOUT) != 0 and "does not get the stored field depth" in job.read_output()
+
+
 def test_preflight_projects_the_store(workspace, ssh_site):
     workspace.write_file("rows.csv", "row\n" + "1\n" * 1000)
     store_directory = workspace.directory / "scratch"

@@ -345,6 +345,7 @@ class Results(Mapping[str, Field]):
         self.table = Table(self._reader, self._description["columns"], self.unit_count)
         metacomm_path = str(PREFIX / "bin" / "metacomm")
         stored_fields = self._reader.send_request("describe_stored_fields", metacomm_path=metacomm_path)[0]
+        self._stored_field_names = [field["name"] for field in stored_fields]
         fields = self._description["fields"] + stored_fields
         self._fields = {field["name"]: Field(self, field) for field in fields}
         self.is_complete: bool = self._description["is_complete"]

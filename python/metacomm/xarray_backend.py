@@ -12,6 +12,7 @@ import xarray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from .errors import warn_of_results
 from .results import Results, count_block_rows
 
 # NetCDF's default fill values, with which the export pads integers that have no missing value of their own.
@@ -128,6 +129,12 @@ class MetacommBackend(BackendEntrypoint):
         stage: str | None = None,
     ) -> xarray.Dataset:
         results = filename_or_obj if isinstance(filename_or_obj, Results) else Results(filename_or_obj, stage)
+        if names := ", ".join(results._stored_field_names):
+            warn_of_results(
+                [
+                    f"the dataset lacks the stored fields {names}; results[NAME] fetches one"
+                ]
+            )
         dataset = xarray.decode_cf(
             build_dataset(results),
             drop_variables=drop_variables,

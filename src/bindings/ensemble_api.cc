@@ -98,6 +98,17 @@ class CallbackState {
 
 CallbackState callback_state;
 std::atomic<const void*> shared_input_pointer = nullptr;
+void CheckHandledFields(const Type& result_type) {
+  if (!HasStoredFields(result_type)) return;
+  for (const Field& field : result_type.fields()) {
+    if (GetStorePolicy(field) == StorePolicy::kMaster || HasMissingValue(*field.type)) continue;
+    throw Error(ErrorCode::kInvalidArgument,
+                "handle_result does not get the stored field " + field.name +
+                    ", whose type has no NaN to show that; make it a floating-point or variable-length "
+                    "array, or read the results after the run");
+  }
+}
+
 // Set during handle_result.
 thread_local std::optional<uint64_t> added_unit_count;
 
@@ -211,6 +222,7 @@ class EnsembleAdapter {
     definition.compute_result = std::bind_front(&EnsembleAdapter::ComputeResult, this);
     definition.get_conversion_refusal_count = [this] { return refusal_count_.load(); };
     if (ensemble_.handle_result != nullptr) {
+      CheckHandledFields(*definition.result_type);
       definition.handle_result = std::bind_front(&EnsembleAdapter::HandleResult, this);
       definition.handle_failure = [this](uint64_t unit_id, const std::string& message) {
         return ReportOutcome(unit_id, SetLastError(MC_ERR_UNIT_FAILED, message), nullptr);
@@ -276,7 +288,7 @@ class EnsembleAdapter {
     if (HasStoredFields(*type)) {
       TypePtr& restored_type = restored_types_[type->id()];
       if (!restored_type) restored_type = RestoreType(type);
-      return HandleResult(unit_id, restored_type, RestoreResultWithZeros(*type, packed));
+      return HandleResult(unit_id, restored_type, RestoreResultWithMissingValues(*type, packed));
     }
     const void* result = nullptr;
     try {

@@ -69,6 +69,11 @@ struct ResumePlan {
   bool forgets_inputs = false;  // A new revision keeps the outcomes of units whose inputs have changed.
 };
 
+struct EnsembleStage {
+  std::string name;
+  std::function<void(VariableScan&)> scan_code;
+};
+
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
@@ -141,6 +146,11 @@ struct EnsembleDefinition {
   // Optional. The job begins without units, and this adds them. make_input must give the inputs that it has
   // stored.
   std::function<std::unique_ptr<UnitSource>(UnitSourceMaster master)> make_unit_source;
+  // Only for a study, in which an accepted change discards the outcomes of the stages that it concerns. The
+  // function returns those of `units` that are members of these stages. Their additions are committed.
+  std::vector<EnsembleStage> stages;
+  std::function<RangeSet(const RangeSet& units, const std::set<uint32_t>& stage_indices, uint64_t log_size)>
+      select_stage_units;
   std::function<uint64_t()> get_conversion_refusal_count;  // Optional; for the summary. Must be thread-safe.
   // Optional. Called on the progress thread, before make_unit_source; the store lasts as long as that thread.
   // The program must then release its `temporary` fields itself. Otherwise that follows their commit.

@@ -206,11 +206,21 @@ Bytes RestoreResult(const Type& type, ByteView packed,
   return result;
 }
 
-Bytes RestoreResultWithZeros(const Type& type, ByteView packed) {
-  const auto make_zeros = [&](const StoredField& field) -> SharedBytes {
-    return Bytes(GetBlobType(*std::ranges::find(type.fields(), field.name, &Field::name))->size());
+bool HasMissingValue(const Type& type) {
+  if (type.kind() == Type::Kind::kScalar) return type.format().is_float();
+  if (type.kind() != Type::Kind::kRecord) return !type.has_fixed_size() || HasMissingValue(*type.element());
+  return std::ranges::all_of(type.fields(), [&](const Field& field) {
+    return field.type->has_fixed_size() == type.has_fixed_size() && HasMissingValue(*field.type);
+  });
+}
+
+Bytes RestoreResultWithMissingValues(const Type& type, ByteView packed) {
+  const auto make_value = [&](const StoredField& field) -> SharedBytes {
+    const TypePtr blob_type = GetBlobType(*std::ranges::find(type.fields(), field.name, &Field::name));
+    // All bits set are a NaN in each encoding and byte order.
+    return Bytes(blob_type->size(), blob_type->has_fixed_size() ? 0xff : 0);
   };
-  return RestoreResult(type, packed, make_zeros, {});
+  return RestoreResult(type, packed, make_value, {});
 }
 
 TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blob) {

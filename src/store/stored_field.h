@@ -58,8 +58,10 @@ Bytes RestoreResult(const Type& type, ByteView packed,
                     const std::function<SharedBytes(const StoredField&)>& read_value,
                     const StoredFieldFilter& is_selected);
 
-// The value of RestoreType(type), with zeros and empty arrays in the stored fields.
-Bytes RestoreResultWithZeros(const Type& type, ByteView packed);
+// Whether a value that is absent can be told from data in a field of this type: NaN, or an empty array.
+bool HasMissingValue(const Type& type);
+// The value of RestoreType(type), with that value in the stored fields.
+Bytes RestoreResultWithMissingValues(const Type& type, ByteView packed);
 
 // Makes `contents` durable. Of `id`, it must set the unit and the generation.
 using BlobWriter =

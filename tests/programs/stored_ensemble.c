@@ -1,7 +1,9 @@
 /* An ensemble whose grid stays at its site. With the argument DIRECTORY, reads unit 5 of that run instead. */
+#include <math.h>
 #include <metacomm.h>
 #include <stddef.h>
 #include <stdio.h>
+#include <stdlib.h>
 
 enum { kCellCount = 100000 };
 
@@ -21,7 +23,7 @@ static int compute_result(uint64_t unit_id, const void* input, void* output, voi
 static int handle_result(uint64_t unit_id, int status, const void* output, void* context) {
   (void)context;
   const unit_result* result = output;
-  return status != MC_SUCCESS || result->peak != 7.0 * (double)unit_id || result->depth[9] != 0;
+  return status != MC_SUCCESS || result->peak != 7.0 * (double)unit_id || !isnan(result->depth[9]);
 }
 
 static int print_unit(const char* directory, MPI_Datatype type) {
@@ -40,12 +42,14 @@ static int print_unit(const char* directory, MPI_Datatype type) {
 }
 
 int main(int argument_count, char** arguments) {
-  const mc_field fields[] = {{"depth", offsetof(unit_result, depth), MPI_FLOAT, kCellCount},
+  MPI_Datatype cell_type = getenv("HAS_INTEGER_DEPTH") != NULL ? MPI_INT : MPI_FLOAT;
+  const mc_field fields[] = {{"depth", offsetof(unit_result, depth), cell_type, kCellCount},
                              {"peak", offsetof(unit_result, peak), MPI_DOUBLE, 1}};
   mc_ensemble ensemble = {.unit_count = 8, .compute_result = compute_result, .handle_result = handle_result};
+  const char* store = getenv("DEPTH_STORE");
   if (mc_create_record_type(sizeof(unit_result), fields, 2, &ensemble.result_type) != MC_SUCCESS ||
       mc_set_field_store(ensemble.result_type, "peak", "site") == MC_SUCCESS ||
-      mc_set_field_store(ensemble.result_type, "depth", "site") != MC_SUCCESS)
+      mc_set_field_store(ensemble.result_type, "depth", store != NULL ? store : "site") != MC_SUCCESS)
     return 2;
   if (argument_count > 1) return print_unit(arguments[1], ensemble.result_type);
   return mc_run_ensemble(&ensemble) != MC_SUCCESS;

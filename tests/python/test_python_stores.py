@@ -37,6 +37,18 @@ def test_map_fetches_only_the_stored_values_that_are_read(workspace, run_script)
     assert run_script(script).stdout.endswith("[5, 6, 7] 5.5 12\n")
 
 
+def test_dataset_warns_of_the_stored_fields_that_it_lacks(run_script):
+    script = """
+        def simulate(rain):
+            return {"peak": 2.0 * rain, "depth": numpy.full(5, rain + 0.5)}
+
+        results = metacomm.map(simulate, {"rain": range(2)}, output="output", store={"depth": "site"})
+        print(results.to_xarray()["peak"].values.tolist())
+    """
+    completed = run_script(script)
+    assert completed.stdout == "[0.0, 2.0]\n" and "lacks the stored fields depth" in completed.stderr
+
+
 def test_invalid_store_is_refused(run_script):
     for call, message in [
         ("metacomm.Pool(store={'depth': 'site'})", "only metacomm.map takes store"),

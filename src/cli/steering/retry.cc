@@ -11,6 +11,7 @@
 #include "ensemble/master/generations/retry_request.h"
 #include "export/selection.h"
 #include "launcher/supervisor/control.h"
+#include "result_log/state/completeness.h"
 #include "study/reader/stage_view.h"
 
 namespace metacomm {
@@ -19,7 +20,7 @@ namespace {
 struct RetryArguments {
   std::string directory, stage_name;
   std::optional<std::string> unit_list, site_name;
-  bool selects_lost_fields = false;
+  bool selects_lost_fields = false, selects_disputed_units = false;
   RetryRequest request;
 };
 
@@ -104,7 +105,7 @@ std::optional<RangeSet> SelectRetriedUnits(const RetryArguments& arguments, cons
       stage_index,
       arguments.unit_list ? ParseUnitList(*arguments.unit_list, row_count) : RangeSet(0, row_count));
   const bool selects_saved_units = arguments.unit_list || arguments.site_name || arguments.request.revision ||
-                                   arguments.selects_lost_fields;
+                                   arguments.selects_lost_fields || arguments.selects_disputed_units;
   return selects_saved_units ? units : units.Intersect(results.state().failed_units);
 }
 
@@ -114,9 +115,10 @@ int RunRetry(RetryArguments arguments) {
   const LogState& state = results.state();
   RetryRequest& request = arguments.request;
   if (const auto selected_units = SelectRetriedUnits(arguments, results);
-      selected_units || arguments.site_name) {
+      selected_units || arguments.site_name || arguments.selects_disputed_units) {
     RangeSet units = selected_units.value_or(state.saved_units);
     if (arguments.site_name) units = units.Intersect(ListSiteResults(results, *arguments.site_name));
+    if (arguments.selects_disputed_units) units = units.Intersect(AssessCompleteness(state).disputed_units);
     request.unit_ranges = units.ranges().ToMap();
   }
   if (arguments.selects_lost_fields) {
@@ -156,6 +158,8 @@ CommandAction DefineRetry(CLI::App& command) {
   command.add_option("--revision", arguments->request.revision, "The units of this revision, saved ones too")
       ->type_name("N")
       ->check(CLI::Range(1, INT32_MAX).description(""));
+  command.add_flag("--disputed", arguments->selects_disputed_units,
+                   "The units that a site or a resume has saved before it failed its check");
   command.add_flag("--lost-fields", arguments->selects_lost_fields,
                    "The units whose fields with store=site are missing or damaged");
   command.add_flag("--yes", arguments->request.may_discard_rounds,

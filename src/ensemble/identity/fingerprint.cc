@@ -67,12 +67,13 @@ std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fing
   return differences;
 }
 
-std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision) {
+std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision, bool is_study) {
   return fmt::format(
       "this run differs from revision {} of the job in the output directory in: {}. Restore "
       "that, or use another --output. Or add --recompute to compute the saved units again, or "
-      "--accept-changes to keep them and continue as revision {}",
-      revision, fmt::join(differences, "; "), revision + 1);
+      "--accept-changes to {} and continue as revision {}",
+      revision, fmt::join(differences, "; "), is_study ? "repeat only those that it concerns" : "keep them",
+      revision + 1);
 }
 
 bool HaveSameTrailingArguments(std::string_view left, size_t left_leading_count, std::string_view right,

@@ -40,7 +40,10 @@ std::string ComputeFileDigest(const std::string& path);
 std::vector<std::string> ListDifferences(const Fingerprint& expected, const Fingerprint& actual);
 
 // The message for a resume that has `differences` from `revision`.
-std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision);
+std::string FormatRefusal(const std::vector<std::string>& differences, uint32_t revision,
+                          bool is_study = false);
+// Ends the names of the components that belong to one stage of a study.
+inline std::string FormatStageSuffix(const std::string& stage_name) { return " of the stage " + stage_name; }
 
 // Returns whether the values of kArgumentsComponent are equal once at most the given numbers of leading
 // arguments are removed.

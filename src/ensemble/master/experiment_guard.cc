@@ -4,6 +4,7 @@
 
 #include "ensemble/identity/process_code.h"
 #include "ensemble/master/contexts/failed_contexts.h"
+#include "ensemble/master/generations/stage_changes.h"
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/observer.h"
@@ -56,7 +57,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     std::ranges::move(ensemble.compare_unobserved_inputs(state.job->attributes),
                       std::back_inserter(differences));
   if (!differences.empty() && !revisions_.accepts_master_changes())
-    RefuseRun(FormatRefusal(differences, state.generations.GetRevision()));
+    RefuseRun(FormatRefusal(differences, state.generations.GetRevision(), IsStudy()));
   const ResumePlan plan = PlanResume();
   BeginLaunchGeneration();
   if (!differences.empty() || IsNewRecomputation()) {
@@ -104,7 +105,8 @@ std::string ExperimentGuard::GetResumeWarning() {
   const uint32_t revision = log_.state().generations.GetRevision();
   if (!repeats_recomputation_ || revisions_.has_begun_revision()) {
     const std::string warning = contexts().checker().GetResumeWarning();
-    return warning.empty() ? environments_.warning() : warning;
+    if (!warning.empty()) return warning;
+    return stage_warning_.empty() ? environments_.warning() : stage_warning_;
   }
   return fmt::format(
       "--recompute has resumed revision {0}, which it began earlier; to compute its results again, use "
@@ -135,9 +137,16 @@ bool ExperimentGuard::HashesInputs() const {
   return !ensemble_.make_unit_source && (!type.has_fixed_size() || type.size() > 0);
 }
 
-void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
+void ExperimentGuard::BeginGeneration(GenerationRecord generation) {
+  const uint32_t revision = log_.state().generations.GetRevision();
+  const bool is_new_revision = generation.revision != revision;
+  if (is_new_revision && log_.state().steering.recomputes) {
+    files_.stage_files().MarkAllStages();
+  } else if (is_new_revision) {
+    generation.discarded_units.Insert(
+        SelectStageOutcomes(ensemble_, log_.state(), files_.stage_files().changed_stages()));
+  }
   if (node_ != nullptr) {
-    const bool is_new_revision = generation.revision != log_.state().generations.GetRevision();
     KeepInputHashes(log_, log_directory_, [&] { node_->BeginGeneration(generation); });
     // The next master discards the outcomes, before the program handles any.
     if (is_new_revision && log_.state().steering.recomputes)
@@ -146,6 +155,7 @@ void ExperimentGuard::BeginGeneration(const GenerationRecord& generation) {
   } else {
     KeepInputHashes(log_, log_directory_, [&] { log_.AppendGeneration(generation); });
   }
+  if (is_new_revision) files_.KeepStageFiles(revision);
 }
 
 void ExperimentGuard::ApplyRetries() {
@@ -174,7 +184,11 @@ void ExperimentGuard::ResolveSavedResults() {
   DisputeInterruptedChecks(log_, environment_id_);
   ApplyTolerance(log_, context_.job.result_tolerance);
   if (state.steering.acceptance_id != 0) {
-    if (HasFailedResume(state.contexts, environment_id_)) revisions_.BeginRevision();
+    if (HasFailedResume(state.contexts, environment_id_)) {
+      // A check does not show which stages depend on the cause.
+      files_.stage_files().MarkAllStages();
+      revisions_.BeginRevision();
+    }
     if (RangeSet units = SelectResultsOfFailedResumes(state.contexts);
         !units.empty() && revisions_.accepts_master_changes())
       BeginGeneration(PlanDiscard(state, std::move(units)));
@@ -188,7 +202,7 @@ void ExperimentGuard::ResolveSavedResults() {
                                          (record.is_resume || record.epoch < state.launch_epoch);
                                 });
   if (!continues_launch && (!state.steering.recomputes || !revisions_.accepts_master_changes()))
-    RefuseDisputedResults(state.contexts);
+    RefuseDisputedResults(state.contexts, IsStudy());
   if (state.steering.recomputes) {
     RangeSet units(0, state.job.value().unit_count);
     units.Erase(state.generations.SelectUnitsOfRevision(units, state.generations.GetRevision()));
@@ -249,10 +263,7 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
     RefuseRunningUnits(conflict->second);
   const SiteIndex site = envelope->session.gateway.site;
   const std::optional<AdmissionVerdict> environment_verdict = CheckEnvironment(site, *request);
-  AdmissionVerdict verdict =
-      environment_verdict ? *environment_verdict
-                          : revisions_.CheckWorker(
-                                site, *request, files_.CompareStagedComponents(site, request->fingerprint));
+  AdmissionVerdict verdict = environment_verdict ? *environment_verdict : CheckWorkerCode(site, *request);
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
     verdict.message = worker_directories_.AdmitWorker(site, *request);
     if (verdict.message.empty())
@@ -273,6 +284,21 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
     environment_->Send(gateway_index, SiteEnvelope{session, false, false, EncodeMessage(verdict).Join()});
   });
   return true;
+}
+
+AdmissionVerdict ExperimentGuard::CheckWorkerCode(SiteIndex site, const AdmissionRequest& request) {
+  const LogState& state = log_.state();
+  std::vector<std::string> differences = files_.CompareStagedComponents(site, request.fingerprint);
+  const StageChanges changes = IsStudy() ? CompareStageWorker(ensemble_, state, environments_,
+                                                              context_.job.sites.at(site).name, request)
+                                         : StageChanges();
+  if (state.steering.acceptance_id == 0)
+    std::ranges::copy(changes.differences, std::back_inserter(differences));
+  AdmissionVerdict verdict = revisions_.CheckWorker(site, request, differences);
+  if (verdict.kind != AdmissionVerdict::Kind::kAdmitted) return verdict;
+  if (!changes.outdated_units.empty()) BeginGeneration(PlanDiscard(state, changes.outdated_units));
+  if (!changes.warning.empty()) stage_warning_ = changes.warning;
+  return verdict;
 }
 
 // `preflight` resumes a trial with the workers of another site.
@@ -320,9 +346,10 @@ void ExperimentGuard::RefuseRunningUnits(const std::string& message) {
 void ExperimentGuard::HandleChangedFiles(const InputFileGuard::Comparison& comparison) {
   const uint32_t revision = log_.state().generations.GetRevision();
   if (comparison.is_between_sites) RefuseRunningUnits(comparison.differences.front());
+  if (comparison.is_accepted && IsStudy()) revisions_.BeginFurtherRevision();
   if (comparison.is_accepted) revisions_.BeginRevision();
   if (log_.state().generations.GetRevision() == revision)
-    RefuseRunningUnits(FormatRefusal(comparison.differences, revision));
+    RefuseRunningUnits(FormatRefusal(comparison.differences, revision, IsStudy()));
 }
 
 BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
@@ -334,8 +361,7 @@ BatchDecision ExperimentGuard::CheckBatchFiles(const ResultBatch& batch) {
       return BatchDecision::kDiscard;
     auto request = Deserialize<AdmissionRequest>(SharedBytes::Copy(AsBytes(file.path)));
     request.host = batch.host;
-    const auto changed_files = files_.CompareStagedComponents(batch.site, request.fingerprint);
-    if (revisions_.CheckWorker(batch.site, request, changed_files).kind != AdmissionVerdict::Kind::kAdmitted)
+    if (CheckWorkerCode(batch.site, request).kind != AdmissionVerdict::Kind::kAdmitted)
       return BatchDecision::kDiscard;
   }
   ContextChecker& checker = contexts().checker();

@@ -85,7 +85,9 @@ class ExperimentGuard {
   ResumePlan PlanResume() const;
   bool IsNewRecomputation() const;
   void BeginLaunchGeneration();
-  void BeginGeneration(const GenerationRecord& generation);
+  void BeginGeneration(GenerationRecord generation);
+  bool IsStudy() const { return !ensemble_.stages.empty(); }
+  AdmissionVerdict CheckWorkerCode(SiteIndex site, const AdmissionRequest& request);
   bool RecordsEnvironment(const AdmissionRequest& request) const;
   // Returns the verdict for a worker whose variables do not let it go on.
   std::optional<AdmissionVerdict> CheckEnvironment(SiteIndex site, const AdmissionRequest& request);
@@ -119,7 +121,8 @@ class ExperimentGuard {
   std::deque<PendingAction> pending_actions_;
   std::optional<ContextService> contexts_;
   bool repeats_recomputation_ = false;  // --recompute resumes the revision that it has begun.
-  InputLedger earlier_inputs_;          // As of Start; constant afterwards.
+  std::string stage_warning_;
+  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
 };
 
 }  // namespace metacomm

@@ -37,10 +37,7 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
       initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
   const LogState& state = log.state();
   logged_inputs_->Refresh(state, acceptance_id_ != 0 ? 1 : 0);
-  logged_inputs_->ForEachRecord([&](const LoggedObservation& record) {
-    monitor_.ApplyRecord(record);
-    IndexRecord(record);
-  });
+  logged_inputs_->ForEachRecord(std::bind_front(&InputFileGuard::ApplyLoggedRecord, this));
   monitor_.SetRevision(state.generations.GetRevision());
   if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty()) RefuseRun(refusal);
   if (std::ranges::any_of(context.job.sites,
@@ -50,6 +47,41 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
 
 void InputFileGuard::IndexRecord(const LoggedObservation& record) {
   if (context_.job.sites.size() > 1) site_files_.ApplyRecord(record);
+}
+
+void InputFileGuard::ApplyLoggedRecord(LoggedObservation record) {
+  std::vector<ObservedFile> uses = StageFileIndex::ExtractUses(record);
+  monitor_.ApplyRecord(record);
+  IndexRecord(record);
+  stage_files_.AddRecord(record, std::move(uses));
+}
+
+void InputFileGuard::KeepStageFiles(uint32_t previous_revision) {
+  for (LoggedObservation& record : stage_files_.EndRevision(previous_revision)) {
+    record.revision = log_.state().generations.GetRevision();
+    record.time = host_.get_unix_time();
+    log_.AppendObservation(Serialize(record));
+    ApplyLoggedRecord(std::move(record));
+  }
+}
+
+void InputFileGuard::MarkChangedStages(const LoggedObservation& record) {
+  bool has_changed_file = false;
+  for (const ObservedFile& file : record.files) {
+    if (!CompareStagedFile(record, file) && !monitor_.HasSeveralVersions(record.site, std::span(&file, 1)))
+      continue;
+    stage_files_.MarkChangedFile(file);
+    has_changed_file = true;
+  }
+  if (!has_changed_file) stage_files_.MarkAllStages();
+}
+
+// A stage may have ended without a member at the master's site, so that no unit reads the file again.
+bool InputFileGuard::IsChangedCommonFile(const LoggedObservation& record, const ObservedFile& file,
+                                         const std::set<std::string>& large_paths) {
+  return !ensemble_.stages.empty() && !record.is_origin_site && IsCommonMasterFile(file) &&
+         !large_paths.contains(file.path) &&
+         logged_inputs_.value().IsChanged({.host = context_.host, .is_origin_site = true}, file);
 }
 
 bool InputFileGuard::IsIgnored(const ObservedFile& file) const {
@@ -115,22 +147,35 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
   LoggedInputs& inputs = logged_inputs_.value();
   if (!inputs.has_observed_result() && ensemble_.find_staged_digest)
     std::ranges::move(ListChangedLegacyFiles(), std::inserter(differences, differences.end()));
+  // Their digests cover a modification time, which differs between sites.
+  std::set<std::string> large_paths;
+  if (!ensemble_.stages.empty()) {
+    inputs.ForEachRecord([&](const LoggedObservation& record) {
+      for (const ObservedFile& file : record.files) {
+        if (file.IsFullDigest()) large_paths.insert(file.GetFilePath());
+      }
+    });
+  }
+  const auto add_difference = [&](const ObservedFile& file, const std::string& difference) {
+    if (differences.size() < kMaxListedDifferenceCount) differences.insert(difference);
+    stage_files_.MarkChangedFile(file);
+  };
   inputs.ForEachRecord([&](const LoggedObservation& record) {
     if (record.revision != log_.state().generations.GetRevision() ||
         IsSiteRetried(log_.state().contexts, record.site))
       return;
     for (const ObservedFile& file : record.files) {
-      if (differences.size() == kMaxListedDifferenceCount) return;
+      if (differences.size() >= kMaxListedDifferenceCount && ensemble_.stages.empty()) return;
       if (ensemble_.allows_file_changes_between_rounds && file.kind != ObservedFile::Kind::kModule) continue;
       if (IsIgnored(file)) continue;
       if (HasMasterLeftOrigin() && !(record.site.empty() && IsCommonMasterFile(file))) continue;
       if (inputs.HasAppeared(record, file)) {
-        differences.insert(DescribeChangedFile({file.kind, file.path, 1}, context_.host,
-                                               Observer::GetInstance().working_directory()) +
-                           DescribeIgnoredPathsRemedy({file.GetFilePath()}));
+        add_difference(file, DescribeChangedFile({file.kind, file.path, 1}, context_.host,
+                                                 Observer::GetInstance().working_directory()) +
+                                 DescribeIgnoredPathsRemedy({file.GetFilePath()}));
       }
       if (const std::optional<std::string> difference = CompareStagedFile(record, file))
-        differences.insert(*difference);
+        add_difference(file, *difference);
       if (!record.site.empty() && inputs.IsRemoved(record, file)) {
         if (removed_path_.empty()) removed_path_ = file.path;
         monitor_.RecordRemoval(record.site, file.path);
@@ -140,9 +185,9 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
           inputs.IsRemoved({.host = context_.host, .is_origin_site = true}, file))
         differences.insert(
             fmt::format("{}, which a master has read, is missing on host {}", file.path, context_.host));
-      if (!inputs.IsChanged(record, file)) continue;
-      differences.insert(
-          DescribeChangedFile(file, context_.host, Observer::GetInstance().working_directory()));
+      if (!inputs.IsChanged(record, file) && !IsChangedCommonFile(record, file, large_paths)) continue;
+      add_difference(file,
+                     DescribeChangedFile(file, context_.host, Observer::GetInstance().working_directory()));
       std::error_code is_missing;
       const auto time = std::filesystem::last_write_time(file.path, is_missing);
       if (time > start_time && time <= std::filesystem::file_time_type::clock::now())
@@ -191,13 +236,16 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
     Comparison comparison = AddMasterFiles(std::move(files));
     if (!comparison.differences.empty()) return comparison;
   }
+  std::vector<ObservedFile> uses = StageFileIndex::ExtractUses(record);
   record.acceptance_id = acceptance_id_;
   record.unit_count = state.job ? state.job->unit_count : 0;
   record.time = host_.get_unix_time();
   // A result may have waited in a spool since before the edit.
   for (const ObservedFile& file : record.files) {
-    if (const std::optional<std::string> difference = CompareStagedFile(record, file))
+    if (const std::optional<std::string> difference = CompareStagedFile(record, file)) {
+      MarkChangedStages(record);
       return {.differences = {*difference}, .is_accepted = acceptance_id_ != 0};
+    }
   }
   // An edit is reported as such, although it also makes two sites differ.
   if (const auto [is_pending, refusal] = CompareSites(record);
@@ -212,7 +260,11 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
     paths.resize(std::min(paths.size(), kMaxListedDifferenceCount));
     comparison.differences.back() += DescribeIgnoredPathsRemedy(paths);
   }
-  if (comparison.is_applied) IndexRecord(record);
+  if (!comparison.differences.empty() && comparison.is_accepted) MarkChangedStages(record);
+  if (comparison.is_applied) {
+    IndexRecord(record);
+    std::ranges::move(stage_files_.AddRecord(record, std::move(uses)), std::back_inserter(record.files));
+  }
   // The first record tells this log from one of release 0.2.0.
   if (comparison.is_applied &&
       (!record.files.empty() || record.forgets_site || state.observation_position == 0))

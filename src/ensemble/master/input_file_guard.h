@@ -5,6 +5,7 @@
 
 #include "ensemble/ensemble.h"
 #include "ensemble/master/contexts/master_file_reader.h"
+#include "ensemble/master/generations/stage_file_index.h"
 #include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
 #include "result_log/replication/result_log.h"
@@ -39,6 +40,11 @@ class InputFileGuard {
   // The site's files may change without a new revision, since none of its results is kept.
   void ForgetSite(const std::string& site);
 
+  // For a study. The changed files that the methods above find are marked there.
+  StageFileIndex& stage_files() { return stage_files_; }
+  // Call it when a study has begun a revision. Logs again the files of the stages that keep their results.
+  void KeepStageFiles(uint32_t previous_revision);
+
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileComparator& site_files() const { return site_files_; }
   // Of the sites whose units are not all observed.
@@ -60,6 +66,11 @@ class InputFileGuard {
   // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
   void IndexRecord(const LoggedObservation& record);
+  void ApplyLoggedRecord(LoggedObservation record);
+  void MarkChangedStages(const LoggedObservation& record);
+  // Whether this host has other contents for a data file that every site of a study must have.
+  bool IsChangedCommonFile(const LoggedObservation& record, const ObservedFile& file,
+                           const std::set<std::string>& large_paths);
 
   const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
@@ -71,6 +82,7 @@ class InputFileGuard {
   const PathPatterns ignored_paths_;
   SiteFileComparator site_files_;
   MasterFileReader master_files_;
+  StageFileIndex stage_files_{ensemble_.stages.size(), acceptance_id_ != 0};
   std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;

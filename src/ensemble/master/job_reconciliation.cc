@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "ensemble/master/result_type_selector.h"
 #include "ensemble/master/run_stopped.h"
+#include "store/stored_field.h"
 
 namespace metacomm {
 namespace {
@@ -14,6 +15,26 @@ std::optional<std::string> CompareSignatures(const char* name, ByteView stored_d
   const TypePtr stored_type = ParseType(stored_description);
   if (HaveSameSignature(*stored_type, type)) return std::nullopt;
   return fmt::format("{} type ({} instead of {})", name, DescribeType(type), DescribeType(*stored_type));
+}
+
+// The types have the same signature.
+std::optional<std::string> CompareStorePolicies(const Type& stored_type, const Type& type) {
+  if (!HasStoredFields(stored_type) && !HasStoredFields(type)) return std::nullopt;
+  for (size_t index = 0; index < std::min(stored_type.fields().size(), type.fields().size()); ++index) {
+    const Field& field = type.fields()[index];
+    const StorePolicy policy = GetStorePolicy(field),
+                      stored_policy = GetStorePolicy(stored_type.fields()[index]);
+    if (policy != stored_policy) {
+      return fmt::format("store of the field {} ({} instead of {})", field.name, GetStorePolicyName(policy),
+                         GetStorePolicyName(stored_policy));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> CompareResultTypes(ByteView stored_description, const Type& type) {
+  if (auto difference = CompareSignatures("result", stored_description, type)) return difference;
+  return CompareStorePolicies(*ParseType(stored_description), type);
 }
 
 Bytes SerializeResultType(const EnsembleDefinition& ensemble) {
@@ -60,8 +81,7 @@ JobRecord ReconcileJob(const std::optional<JobRecord>& stored, const EnsembleDef
     differences.push_back(std::move(*difference));
   if (!ensemble.result_type) {
     job.result_type = stored->result_type;
-  } else if (const auto difference =
-                 CompareSignatures("result", stored->result_type, *ensemble.result_type)) {
+  } else if (const auto difference = CompareResultTypes(stored->result_type, *ensemble.result_type)) {
     RefuseRun(
         fmt::format("this program differs from the job in the output directory in its {}; all results of "
                     "a job have one type, so use another --output",

@@ -169,7 +169,7 @@ std::optional<JobState> MasterCore::CheckEnd() {
   if (!log_->state().steering.pending_retries.empty())
     throw RestartRequired("`metacomm retry` was requested as the last unit ended");
   if (!log_->ScrubRecords(*final_position_)) return std::nullopt;
-  RefuseDisputedResults(log_->state().contexts);
+  RefuseDisputedResults(log_->state().contexts, !ensemble_.stages.empty());
   return node_->GetFailedCount() == 0 || (source_ && source_->AllowsFailures()) ? JobState::kComplete
                                                                                 : JobState::kFailed;
 }

@@ -127,7 +127,9 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
   const TimePoint now = GetMonotonicTime();
   if (!fence_) {
     links_.SetLaunchEpoch(page_.execution.launch_epoch);
-    fence_.emplace(links_, unit_id_, page_.execution.generation, page_.execution.site);
+    const FenceExecution& execution = page_.execution;
+    fence_.emplace(links_, execution.member_key != 0 ? execution.member_key : unit_id_, execution.generation,
+                   execution.site);
     page_.is_used = true;
     poll_time_ = now;
     SetFenceTimer(kFenceTickInterval);

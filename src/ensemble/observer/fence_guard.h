@@ -17,7 +17,7 @@ namespace metacomm {
 struct FencePage {
   // From the rank.
   std::atomic<bool> is_enabled;
-  FenceExecution execution;  // It changes only while is_enabled is false.
+  FenceExecution execution;  // It changes only while the execution has no process.
   std::atomic<uint32_t> granted_epoch;
   // From the observer.
   std::atomic<bool> is_used;                          // The execution must end in FenceGuard::EndExecution.

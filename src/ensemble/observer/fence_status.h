@@ -10,6 +10,7 @@ struct FenceExecution {
   uint16_t site = 0;
   bool is_check = false;           // It repeats a finished unit on purpose, so it may append.
   bool redirects_appends = false;  // See AppendRedirection.
+  uint64_t member_key = 0;         // If nonzero, it names the tokens in place of the unit id.
 };
 
 // What a worker knows about the fence of its running unit (docs/internals/fences.md).

@@ -48,6 +48,7 @@ struct ObservedFile {
     kPendingAdmission,
     // Its existence is an input. `digest` is 0 if it is missing, 1 plus its size, or kOwnPathDigest.
     kTestedPath,
+    kStageUse,  // The stage of a study with the index `digest` has used the file or tested the path.
   };
   Kind kind = Kind::kData;
   std::string path;  // Outside a worker, relative to the working directory if it is below that.
@@ -60,6 +61,10 @@ struct ObservedFile {
 
   bool is_input() const { return kind <= Kind::kStaged; }
   bool is_listing() const { return kind == Kind::kListing || kind == Kind::kTestedPath; }
+  bool IsStageInput() const { return is_input() || kind == Kind::kTestedPath; }
+  ObservedFile MakeStageUse(uint32_t stage_index) const {
+    return {Kind::kStageUse, GetFilePath(), stage_index};
+  }
   bool IsOwnPath() const { return kind == Kind::kTestedPath && digest == kOwnPathDigest; }
   bool IsFullDigest() const { return kind == Kind::kListing && path.ends_with(kFullDigestSuffix); }
   // Returns the listing that accompanies this data file.

@@ -395,6 +395,12 @@ std::vector<ObservedFile> Observer::TakeLoggedFiles() {
   page_->fence.is_enabled.store(true, std::memory_order_release);
 }
 
+void Observer::SetFenceMember(uint64_t member_key, uint64_t unit_id) {
+  if (!is_active()) return;
+  page_->fence.execution.member_key = member_key;
+  page_->fence.execution.generation = unit_id;
+}
+
 FenceStatus Observer::UpdateFence(uint32_t granted_epoch) const {
   if (!is_active()) return {};
   FencePage& fence = page_->fence;

@@ -4,6 +4,10 @@
 
 namespace metacomm {
 
+bool IsStudyLog(const LogState& state) {
+  return state.job && state.job->attributes.starts_with(R"({"study_version":)");
+}
+
 Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
   const RangeSet required_units =
       units.Intersect({0, state.job ? std::min<uint64_t>(state.job->unit_count, INT64_MAX) : 0})
@@ -16,6 +20,7 @@ Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
       .outdated_units = saved_units.Subtract(state.generations.SelectUnitsOfRevision(saved_units, revision)),
       .saved_count = saved_units.size(),
       .revision = revision};
+  if (IsStudyLog(state)) completeness.outdated_units = {};
   for (const auto& [id, context] : state.contexts.contexts()) {
     const ContextRecord& record = context.record;
     const RangeSet context_units = context.units.Intersect(required_units);
@@ -30,7 +35,12 @@ Completeness AssessCompleteness(const LogState& state, const RangeSet& units) {
     }
   }
   const RangeSet rewritten_units = state.ListPendingRewrites().Intersect(required_units);
-  if (!rewritten_units.empty()) {
+  if (!rewritten_units.empty() && IsStudyLog(state)) {
+    completeness.context_warnings.push_back(
+        fmt::format("{} saved rows have a second execution that has not finished, so their files outside the "
+                    "scratch directory may be incomplete; resume the job",
+                    rewritten_units.size()));
+  } else if (!rewritten_units.empty()) {
     completeness.context_warnings.push_back(fmt::format(
         "{0} saved units, such as unit {1}, have a second execution that has not finished, so their files "
         "outside the scratch directory may be incomplete; resume the job, or use `metacomm retry DIR --units "

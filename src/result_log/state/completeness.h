@@ -9,7 +9,8 @@ namespace metacomm {
 struct Completeness {
   RangeSet missing_units;  // Without an outcome.
   RangeSet failed_units;
-  RangeSet outdated_units;  // Saved by an earlier revision.
+  RangeSet
+      outdated_units;  // Saved by an earlier revision. A study has discarded those that a change concerns.
   RangeSet disputed_units;  // Saved by a context that has failed its check.
   uint64_t saved_count = 0;
   uint32_t revision = 1;
@@ -25,6 +26,9 @@ struct Completeness {
   // The same, and for the units without a result.
   std::vector<std::string> ListWarnings() const;
 };
+
+// A study's unit ids are not those that its users see.
+bool IsStudyLog(const LogState& state);
 
 // Assesses those of `units` that the job has, and has not withdrawn.
 Completeness AssessCompleteness(const LogState& state, const RangeSet& units = {0, INT64_MAX});

@@ -14,7 +14,6 @@
 #include "table/member/staging/cell_files.h"
 #include "table/member/staging/member_inputs.h"
 #include "table/member/table_arguments.h"
-#include "table/member/table_resume.h"
 #include "table/output/output_declaration.h"
 
 namespace metacomm {
@@ -421,12 +420,23 @@ uint64_t ComputeStageChecksum(const StageDefinition& stage, const std::set<std::
     if (!reference.targets.empty()) write(reference.name, reference.targets);
   }
   for (const InputFile& file : definition.templates) write(file.target, file.sha256);
-  // Other code begins a revision, which keeps the saved results.
-  const std::set<std::string> code_names = ListStagedCode(stage.job);
-  for (const InputFile& file : definition.shared_inputs) {
-    if (!code_names.contains(DescribeStagedFile(file, true).path) && !HasScriptExtension(file.target) &&
-        !definition_digests.contains(file.sha256) && file.target.find("__pycache__/") == std::string::npos)
+  const auto write_file = [&](const InputFile& file) {
+    // These change with each edit of the study, or by themselves. They count once a member has read them.
+    if (!definition_digests.contains(file.sha256) && file.target.find("__pycache__/") == std::string::npos)
       write(file.target, file.sha256);
+  };
+  std::ranges::for_each(definition.shared_inputs, write_file);
+  write(DescribeCommandCode(definition.command_files, definition.command, false));
+  std::set<std::filesystem::path> words;
+  for (const std::string& word : definition.command) {
+    const auto replacement = definition.command_files.replaced_words.find(word);
+    words.insert(std::filesystem::path(replacement != definition.command_files.replaced_words.end()
+                                           ? replacement->second
+                                           : word)
+                     .lexically_normal());
+  }
+  for (const InputFile& file : definition.command_files.staged) {
+    if (words.contains(file.target)) write_file(file);
   }
   return ComputeChecksum(writer.bytes());
 }

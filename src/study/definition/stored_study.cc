@@ -75,7 +75,8 @@ void CompareStage(const StageDefinition& stage, const Json& stored, std::vector<
   if (current.at("group_by") != stored.at("group_by"))
     RefuseOtherStudy(fmt::format("its stage {} has another group_by", stage.name));
   const std::pair<const char*, const char*> parts[] = {
-      {"keys", "the command, outputs, check or input files of the stage {} (all its units run again)"},
+      {"keys",
+       "the command, program, outputs, check or input files of the stage {} (all its units run again)"},
       {"rules", "where, highest, lowest or join of the stage {}"},
       {"rows", "the rows of the stage {} (the units whose cells have changed run again)"},
       {"files", "the files that rows of the stage {} name (those units run again)"}};

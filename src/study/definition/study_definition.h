@@ -110,7 +110,7 @@ struct StageDefinition {
   std::vector<uint32_t> used_columns;  // Of job.members, in ascending order: those that the members get.
   std::vector<uint64_t>
       row_file_checksums;  // With group_by: of the files that each row's cells name, or none.
-  // Of everything in the stage's keys and input files that determines results, apart from rows and code.
+  // Of everything in the stage's keys and input files that determines results, apart from rows.
   uint64_t checksum = 0;
 
   // Derived by IndexStudy.
@@ -129,9 +129,9 @@ struct StageDefinition {
   }
   // Returns the stages that references, conditions and the selection read, in ascending order.
   std::vector<uint32_t> ListUpstreamStages() const;
-  // Covers everything that determines the unit's result, apart from code and upstream results: `checksum`,
-  // its cells, and the files that they or `input` name. With group_by, `row_indices` are the rows that take
-  // part. A saved result with another checksum must be computed again.
+  // Covers everything that determines the unit's result, apart from observed files and upstream results:
+  // `checksum`, its cells, and the files that they or `input` name. With group_by, `row_indices` are the rows
+  // that take part. A saved result with another checksum must be computed again.
   uint64_t ComputeUnitChecksum(uint64_t unit_index, std::span<const uint32_t> row_indices = {}) const;
 };
 

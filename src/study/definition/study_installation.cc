@@ -41,7 +41,7 @@ void InstallStudy(const StudyDefinition& study, const Fingerprint& fingerprint,
     if (!options.accepts_changes) {
       if (!differences.empty())
         throw Error(ErrorCode::kInvalidArgument,
-                    FormatRefusal(differences, state->generations.GetRevision()));
+                    FormatRefusal(differences, state->generations.GetRevision(), /*is_study=*/true));
       if (!options.may_append) RefuseAppendedStageRows(study, attributes, output_directory);
     }
     // Readers need the study of the log until a master has accepted the new one.

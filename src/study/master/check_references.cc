@@ -45,6 +45,7 @@ void CheckReferences::RemoveReplacedReferences() {
         }))
       return false;
     stages_[reference.member.stage_index].repeatable_rows.erase(entry.first);
+    stages_[reference.member.stage_index].incomplete_units.erase(entry.first);
     return true;
   });
 }
@@ -75,6 +76,12 @@ void CheckReferences::AddReference(uint64_t unit_id, SiteIndex site, uint64_t ma
   // Without its own temporary fields, the others are compared.
   pin_unit(member, unit_id);
   if (pinned_size > max_pinned_size) reference.pinned_units.Erase(unit_id);
+  const auto is_deleted = [&](uint32_t field_index) {
+    return planner_.data().GetBlob(member, field_index).state != StoredDataTracker::Blob::State::kPresent;
+  };
+  if ((node.has_temporary_field && !reference.pinned_units.Contains(unit_id)) ||
+      std::ranges::any_of(node.stored_fields, is_deleted))
+    stages_[member.stage_index].incomplete_units.insert(unit_id);
   stages_[member.stage_index].repeatable_rows[unit_id] = member.index;
   references_[unit_id] = std::move(reference);
 }
@@ -83,7 +90,7 @@ void CheckReferences::Update(bool may_pin_data, uint64_t min_capacity) {
   RemoveReplacedReferences();
   for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
     for (const auto& [site, unit_id] : log_reader_.GetStageResults(stage_index).latest_units) {
-      stages_[stage_index].sites.insert(site);
+      stages_[stage_index].latest_units[site] = unit_id;
       AddReference(unit_id, site, may_pin_data ? min_capacity / kPinnedCapacityRatio / stages_.size() : 0);
     }
   }

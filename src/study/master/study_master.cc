@@ -5,6 +5,30 @@
 #include "study/worker/study_ensemble.h"
 
 namespace metacomm {
+namespace {
+
+RangeSet SelectStageUnits(const std::string& log_path, const RangeSet& units,
+                          const std::set<uint32_t>& stage_indices, uint64_t log_size) {
+  OutcomeScanner scanner(LogDirectory(GetPosixFileSystem(), log_path));
+  RangeSet stage_units;
+  // Later records may not be on disk yet.
+  for (uint64_t unit_count = 0; unit_count <= units.back();) {
+    const LogEntry entry = scanner.ReadEntry(log_size).value();
+    if (entry.record.header.type != RecordType::kAddition) continue;
+    const auto addition = Deserialize<AdditionRecord>(entry.record.body);
+    unit_count = addition.end_unit;
+    if (addition.inputs.empty()) continue;
+    uint64_t unit_id = addition.first_unit;
+    for (const PlannedUnit& unit : Deserialize<StudyRecord>(addition.inputs).units) {
+      if (unit.kind != PlannedUnit::Kind::kFold && stage_indices.contains(unit.member.stage_index))
+        stage_units.Insert(unit_id);
+      ++unit_id;
+    }
+  }
+  return stage_units.Intersect(units);
+}
+
+}  // namespace
 
 int RunStudyMaster(const ProcessContext& context) {
   const StudyFileStamp stamp = ReadStudyFileStamp(context.output_directory);
@@ -17,6 +41,7 @@ int RunStudyMaster(const ProcessContext& context) {
   EnsembleDefinition ensemble = DefineStudyEnsemble(*study, study_mutex, context.output_directory);
   PlannerDriver driver(*study, context);
   ensemble.make_input = std::bind_front(&PlannerDriver::MakeInput, &driver);
+  ensemble.select_stage_units = std::bind_front(SelectStageUnits, context.data_directory);
   ensemble.get_withholding_reason = &PlannerDriver::GetWithholdingReason;
   // The scheduler learns the durations of each stage by its rank.
   ensemble.list_features = [](uint64_t, std::vector<float>&) {};

@@ -33,7 +33,7 @@ void AddStageComponents(const std::string& stage_name, const Fingerprint& compon
                         Fingerprint& fingerprint) {
   for (const auto& [name, value] : components) {
     const bool is_file = name.starts_with(kModulePrefix) || name.starts_with(kStagedPrefix);
-    fingerprint[is_file ? name : fmt::format("{} of the stage {}", name, stage_name)] = value;
+    fingerprint[is_file ? name : name + FormatStageSuffix(stage_name)] = value;
   }
 }
 

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "ensemble/observer/observer.h"
 #include "store/stored_field.h"
 #include "study/worker/array_file_conversion.h"
 #include "table/input/number_text.h"
+#include "table/member/table_resume.h"
 #include "table/output/file_set.h"
 #include "table/output/typed_array.h"
 
@@ -190,6 +192,19 @@ LinkedMemberInput StageRunner::ExpandInput(const StageInput& input, BlobReader& 
   return member;
 }
 
+void StageRunner::AddStageUses(uint32_t stage_index, std::vector<ObservedFile>& files) const {
+  std::set<std::string> command_paths;
+  for (const InputFile& file : runner_.command_files().staged)
+    command_paths.insert(DescribeStagedFile(file, false).path);
+  for (size_t index = files.size(); index-- > 0;) {
+    const ObservedFile& file = files[index];
+    // A file that a cell names is in the input hash of its own row.
+    const bool is_cell_file = file.kind == ObservedFile::Kind::kStaged &&
+                              file.path.starts_with(kStagedFilePrefix) && !command_paths.contains(file.path);
+    if (file.IsStageInput() && !is_cell_file) files.push_back(file.MakeStageUse(stage_index));
+  }
+}
+
 ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& input, BlobReader& blobs,
                                         Bytes& output) {
   ExecutionOutcome outcome;
@@ -207,6 +222,8 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
         throw;
       }
     };
+    Observer::GetInstance().SetFenceMember((input.stage_index + uint64_t{1}) << 32 | input.unit_index,
+                                           unit_id);
     outcome = runner_.RunMember(unit_id, member, output);
     if (input_error) std::rethrow_exception(input_error);
   } catch (const Error& error) {
@@ -219,6 +236,7 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
   if (outcome.result_type) outcome.result_type = AnnotateKeptFiles(outcome.result_type);
   if (outcome.observation) {
     for (ObservedFile& file : outcome.observation->files) file.path = QualifyStagedName(name(), file.path);
+    AddStageUses(input.stage_index, outcome.observation->files);
   }
   return outcome;
 }

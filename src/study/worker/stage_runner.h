@@ -45,6 +45,8 @@ class StageRunner {
   void AddUpstreamFiles(const LinkedMemberInput& member, const std::vector<UpstreamCopies>& copies,
                         BlobReader& blobs, ScratchDirectory& scratch) const;
 
+  void AddStageUses(uint32_t stage_index, std::vector<ObservedFile>& files) const;
+
   // Returns the digits of a scalar for the column's fields of fixed width, as a table run has those of a
   // cell.
   std::string FitScalarToFields(const UpstreamValue& value, size_t column_index) const;

@@ -59,6 +59,13 @@ EnsembleDefinition DefineStudyEnsemble(const StudyDefinition& study, std::mutex&
     const std::scoped_lock lock(mutex);
     for (const StageDefinition& stage : study.stages) ScanMemberCode(stage.job.definition, scan);
   };
+  for (const StageDefinition& stage : study.stages) {
+    const auto scan_code = [&](VariableScan& scan) {
+      const std::scoped_lock lock(mutex);
+      ScanMemberCode(stage.job.definition, scan);
+    };
+    ensemble.stages.push_back({stage.name, scan_code});
+  }
   ensemble.make_shared_input = [&](Bytes& output) {
     const std::scoped_lock lock(mutex);
     std::vector<StageDescription> stages;

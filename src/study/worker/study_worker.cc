@@ -53,8 +53,15 @@ int RunStudyWorker(const ProcessContext& context, const std::string& thread_sett
   };
   ensemble.describe_code = [&] {
     Fingerprint fingerprint;
-    for (const StageRunner& stage : stages)
-      AddStageComponents(stage.name(), worker.DescribeCode(stage.runner()), fingerprint);
+    for (const StageRunner& stage : stages) {
+      Fingerprint components = worker.DescribeCode(stage.runner());
+      // The executable of a site's program has another name than the command's.
+      components["key `program`"] =
+          stage.runner().definition().site_programs.contains(context.job.sites.at(context.site).name)
+              ? "set"
+              : "unset";
+      AddStageComponents(stage.name(), components, fingerprint);
+    }
     return fingerprint;
   };
   ensemble.scale_input = [](const Type&, Bytes& input, double factor) { ScaleStageInput(input, factor); };

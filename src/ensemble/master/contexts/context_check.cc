@@ -1,6 +1,7 @@
 #include "ensemble/master/contexts/context_check.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -23,7 +24,7 @@ void ContextCheck::Reset() {
   comparison_ = {};
   attempt_.reset();
   stage_index_.reset();
-  finished_stages_.clear();
+  skipped_stages_.clear();
 }
 
 void ContextCheck::RevokeTrust(const PathChange& change) {
@@ -36,6 +37,7 @@ void ContextCheck::RevokeTrust(const PathChange& change) {
   path_change_ = change;
   EndAttempt();
   Reset();
+  registry_.RecordCheckedStages(id_, {});
   held_units_.ReleaseUnit(id_);
   registry_.AppendRecord(record);
 }
@@ -95,7 +97,7 @@ bool ContextCheck::Advance() {
 
 bool ContextCheck::ChecksStages() const {
   const ContextRecord& record = context().record;
-  return services_.stages != nullptr && !record.has_changed_files && !registry_.NeedsUnsavedUnit(record);
+  return services_.stages != nullptr && !registry_.NeedsUnsavedUnit(record);
 }
 
 std::string ContextCheck::DescribeUnit(uint64_t unit_id) const {
@@ -114,8 +116,11 @@ RangeSet ContextCheck::SelectStageReferences(const CheckedStage& stage) const {
   for (const auto& [unit_id, row] : stage.repeatable_rows) units.Insert(unit_id);
   units = generations.SelectUnitsOfRevision(units.Intersect(registry_.state().saved_units),
                                             generations.GetRevision());
-  units = registry_.environment().SelectFittingUnits(
-      context().record.site, units.Subtract(context().units).Subtract(comparison_.failed_units));
+  units = registry_.environment().SelectFittingUnits(context().record.site,
+                                                     units.Subtract(comparison_.failed_units));
+  // Its results precede the change.
+  if (context().record.has_changed_files) return units;
+  units = units.Subtract(context().units);
   RangeSet trusted_units = units;
   for (const auto& [id, other] : registry_.contexts()) {
     trusted_units = trusted_units.Subtract(other.units);
@@ -125,8 +130,12 @@ RangeSet ContextCheck::SelectStageReferences(const CheckedStage& stage) const {
 }
 
 bool ContextCheck::BeginStageAttempt(size_t stage_index) {
-  const RangeSet units = SelectStageReferences((*services_.stages)[stage_index]);
+  const CheckedStage& stage = (*services_.stages)[stage_index];
+  RangeSet units = SelectStageReferences(stage);
   if (units.empty()) return false;
+  RangeSet complete_units = units;
+  for (const uint64_t unit_id : stage.incomplete_units) complete_units.Erase(unit_id);
+  if (!complete_units.empty()) units = complete_units;
   const std::optional<CheckedUnit>& unit = comparison_.peer_unit;
   if (!unit || !units.Contains(unit->unit_id)) {
     services_.loader.RequestPeerUnit(id_, units, true);
@@ -139,21 +148,69 @@ bool ContextCheck::BeginStageAttempt(size_t stage_index) {
 }
 
 void ContextCheck::SkipStage(const std::string& reason) {
-  ContextRecord record = context().record;
-  record.message = DescribeContext(
-      record,
-      fmt::format("was not checked in stage {}, because {}", (*services_.stages)[*stage_index_].name, reason),
-      comparison_.differences);
+  skipped_stages_[std::exchange(stage_index_, std::nullopt).value()] = reason;
   EndAttempt();
   comparison_ = {};
-  FinishStage(std::move(record));
 }
 
-void ContextCheck::FinishStage(ContextRecord record) {
-  finished_stages_.insert(std::exchange(stage_index_, std::nullopt).value());
-  if (record.message.empty()) record.message = context().record.message;
-  record.is_being_checked = false;
-  registry_.AppendRecord(record);
+void ContextCheck::FinishStage(std::string remark) {
+  ContextRegistry::StageRemarks stages = registry_.GetCheckedStages(id_);
+  stages[(*services_.stages)[std::exchange(stage_index_, std::nullopt).value()].name] = std::move(remark);
+  registry_.RecordCheckedStages(id_, std::move(stages));
+}
+
+bool ContextCheck::HasRunStage(const CheckedStage& stage) const {
+  const auto latest = stage.latest_units.find(registry_.FindSite(context().record).value());
+  if (latest == stage.latest_units.end()) return false;
+  const LogState& state = registry_.state();
+  return !state.saved_units.Contains(latest->second) ||
+         !state.generations
+              .SelectUnitsOfRevision(RangeSet::Of(latest->second), state.generations.GetRevision())
+              .empty();
+}
+
+std::string ContextCheck::DescribeStages(bool is_final) const {
+  const ContextRegistry::StageRemarks checked_stages = registry_.GetCheckedStages(id_);
+  std::vector<std::string> remarks;
+  for (size_t index = 0; index < services_.stages->size(); ++index) {
+    const CheckedStage& stage = (*services_.stages)[index];
+    std::string reason;
+    if (const auto remark = checked_stages.find(stage.name); remark != checked_stages.end()) {
+      if (!remark->second.empty()) remarks.push_back(remark->second);
+    } else if (skipped_stages_.contains(index)) {
+      reason = skipped_stages_.at(index);
+    } else if (is_final && !comparison_.differences.empty() && HasRunStage(stage)) {
+      reason = stage.latest_units.size() == 1 && !stage.repeatable_rows.empty()
+                   ? "no other site has saved a row of it"
+                   : "no saved row can be repeated on one node with the data that is left";
+    }
+    if (!reason.empty())
+      remarks.push_back(fmt::format("was not checked in stage {}, because {}", stage.name, reason));
+  }
+  return remarks.empty() ? ""
+                         : DescribeContext(context().record, fmt::to_string(fmt::join(remarks, "; and ")),
+                                           comparison_.differences);
+}
+
+// No further stage can be checked now.
+void ContextCheck::ConcludeStages() {
+  ContextRecord record = context().record;
+  const size_t checked_count = registry_.GetCheckedStages(id_).size();
+  const bool has_round_ended = registry_.progress().has_round_ended;
+  if (record.has_changed_files && checked_count == 0)
+    return PostponeVerdict("no saved row could be repeated");
+  record.message = DescribeStages(has_round_ended || record.has_changed_files);
+  if (std::exchange(record.has_changed_files, false)) {
+    // Its own results do not show that it agrees with another site.
+    const bool is_trusted = record.is_resume || CompareWithTrusted(registry_, record).empty();
+    return RecordAgreement(std::move(record), is_trusted ? kAgreed : kPending);
+  }
+  // A resume may give the site a stage that it has not run yet.
+  if (checked_count == services_.stages->size() ||
+      (has_round_ended && comparison_.differences.empty() && HasResults()))
+    return RecordAgreement(std::move(record));
+  if (std::exchange(record.is_being_checked, false) || record.message != context().record.message)
+    registry_.AppendRecord(record);
 }
 
 bool ContextCheck::AdvanceStages() {
@@ -173,22 +230,21 @@ bool ContextCheck::AdvanceStages() {
     }
     return context().record.verdict == kPending;
   }
-  ContextRecord record = context().record;
+  // The planner has yet to read the log.
+  if (services_.stages->empty()) return true;
+  const ContextRecord& record = context().record;
   // The code and the files of a stage are known only once the site has run it.
-  comparison_.differences = CompareWithTrusted(registry_, record);
-  const SiteIndex site = registry_.FindSite(record).value();
+  comparison_.differences = record.has_changed_files && path_change_ ? std::vector{path_change_->description}
+                                                                     : CompareWithTrusted(registry_, record);
+  const ContextRegistry::StageRemarks checked_stages = registry_.GetCheckedStages(id_);
   for (size_t index = 0; index < services_.stages->size() && !comparison_.differences.empty(); ++index) {
-    if (!finished_stages_.contains(index) && (*services_.stages)[index].sites.contains(site) &&
-        BeginStageAttempt(index))
+    const CheckedStage& stage = (*services_.stages)[index];
+    // The first results of a stage at this site may be among the batches that are held.
+    if (!checked_stages.contains(stage.name) && !skipped_stages_.contains(index) &&
+        (record.has_changed_files || HasRunStage(stage)) && BeginStageAttempt(index))
       return true;
   }
-  const bool has_ended =
-      registry_.progress().has_round_ended || finished_stages_.size() == services_.stages->size();
-  if (has_ended && (comparison_.differences.empty() || !finished_stages_.empty())) {
-    if (HasResults() || !finished_stages_.empty()) RecordAgreement(std::move(record));
-  } else {
-    PostponeVerdict("no saved row could be repeated");
-  }
+  ConcludeStages();
   return false;
 }
 
@@ -471,17 +527,27 @@ void ContextCheck::RecordOutcome() {
     return RecordFailure(std::move(record));
   }
   const char* explanation = outcome.is_inconclusive ? ", which may be harmless" : ", which may be rounding";
-  record.message = outcome.description.empty()
-                       ? ""
-                       : DescribeContext(record, change + explanation, comparison.differences);
-  if (stage_index_) return FinishStage(std::move(record));
+  std::string remark = outcome.description.empty() ? "" : change + explanation;
+  const char* separator = remark.empty() ? "" : "; and ";
+  if (stage_index_) {
+    if (const CheckedStage& stage = (*services_.stages)[*stage_index_];
+        stage.incomplete_units.contains(unit_id))
+      remark += fmt::format("{}was not checked in the stored fields of stage {}, which are deleted",
+                            separator, stage.name);
+    return FinishStage(std::move(remark));
+  }
+  if (services_.stages != nullptr && services_.stages->size() > 1)
+    remark += fmt::format("{}was not checked in each stage, but in one row, because {}", separator,
+                          kSideEffectReason);
+  record.message = remark.empty() ? "" : DescribeContext(record, remark, comparison.differences);
   RecordAgreement(std::move(record));
 }
 
-void ContextCheck::RecordAgreement(ContextRecord record) {
+void ContextCheck::RecordAgreement(ContextRecord record, ContextVerdict verdict) {
   record.has_changed_files = record.has_replaced_file = record.is_being_checked = false;
-  record.verdict = kAgreed;
+  record.verdict = verdict;
   registry_.AppendRecord(record);
+  registry_.RecordCheckedStages(id_, {});
   held_units_.SetHeldBatch(id_, false);
   if (const auto change = std::exchange(path_change_, std::nullopt); change && !change->is_listing) {
     registry_.environment().RevokeAdmissions();
@@ -497,6 +563,7 @@ void ContextCheck::RecordFailure(ContextRecord record) {
   record.master_environment_id = registry_.master_environment_id();
   record.min_generation = registry_.state().generations.GetGeneration();
   registry_.AppendRecord(record);
+  registry_.RecordCheckedStages(id_, {});
   LogMessage(record.message);
   const bool has_other_workers =
       job.GetWorldSize() - 1 > job.sites[registry_.FindSite(record).value()].worker_count ||
@@ -508,7 +575,8 @@ void ContextCheck::RecordFailure(ContextRecord record) {
       registry_.state().steering.acceptance_id != 0 && (!change || change->is_acceptable);
   const bool is_refused = record.is_resume ? !is_accepted : !has_other_workers;
   // After an accepted resume, the next master begins a revision.
-  if (is_refused || record.is_resume) registry_.EndMaster(!is_refused, DescribeRemedy(context()));
+  if (is_refused || record.is_resume)
+    registry_.EndMaster(!is_refused, DescribeRemedy(context(), services_.stages != nullptr));
 }
 
 }  // namespace metacomm

@@ -101,12 +101,17 @@ class ContextCheck {
   // Returns false if no result of the stage can be repeated yet.
   bool BeginStageAttempt(size_t stage_index);
   void SkipStage(const std::string& reason);
-  void FinishStage(ContextRecord record);
+  void FinishStage(std::string remark);
+  // Whether the context's site has saved a result of the stage in this revision.
+  bool HasRunStage(const CheckedStage& stage) const;
+  // Returns ContextRecord::message. With `is_final`, it also names the stages that await a reference.
+  std::string DescribeStages(bool is_final) const;
+  void ConcludeStages();
   std::string DescribeUnit(uint64_t unit_id) const;
 
   void PostponeVerdict(const std::string& reason);
   void RecordOutcome();
-  void RecordAgreement(ContextRecord record);
+  void RecordAgreement(ContextRecord record, ContextVerdict verdict = ContextVerdict::kAgreed);
   void RecordFailure(ContextRecord record);
   void RecordUnchecked(ContextRecord record, const std::string& reason);
 
@@ -116,10 +121,10 @@ class ContextCheck {
   HeldUnitTracker& held_units_;
   Comparison comparison_;
   std::optional<Attempt> attempt_;
-  std::optional<size_t> stage_index_;  // That is being checked.
-  std::set<size_t> finished_stages_;
-  std::optional<PathChange> path_change_;  // From RevokeTrust.
-  uint64_t file_check_generation_ = 0;     // It followed the latest check of a PathChange.
+  std::optional<size_t> stage_index_;             // That is being checked.
+  std::map<size_t, std::string> skipped_stages_;  // Each with the reason.
+  std::optional<PathChange> path_change_;         // From RevokeTrust.
+  uint64_t file_check_generation_ = 0;            // It followed the latest check of a PathChange.
 };
 
 }  // namespace metacomm

@@ -191,7 +191,10 @@ void ContextChecker::HandleChangedPath(SiteIndex site, const PathChange& change)
 void ContextChecker::RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change) {
   for (const auto& [id, context] : registry_.contexts()) {
     const ContextRecord& record = context.record;
-    const bool is_revocable = record.IsTrusted() || (change.is_replacement && record.verdict == kPending);
+    const bool is_revocable =
+        record.IsTrusted() ||
+        (record.verdict == kPending &&
+         (change.is_replacement || (!record.has_changed_files && !registry_.GetCheckedStages(id).empty())));
     if (record.site == registry_.job().sites.at(site).name && is_revocable && record.epoch < end_epoch)
       GetCheck(id).RevokeTrust(change);
   }

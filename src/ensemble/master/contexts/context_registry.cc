@@ -12,6 +12,9 @@ constexpr Duration kProbeInterval = 1s;
 
 using enum ContextVerdict;
 
+// It takes the place of a site's name in a FingerprintRecord.
+std::string GetStageRecordName(uint32_t context_id) { return "/stages/" + std::to_string(context_id); }
+
 }  // namespace
 
 ContextRegistry::ContextRegistry(const JobDescription& job, ResultLog& log, CheckEnvironment& environment,
@@ -48,6 +51,19 @@ void ContextRegistry::RecordRepetition(uint32_t context_id, std::optional<uint64
 void ContextRegistry::AttributeSavedUnit(uint32_t context_id, uint64_t unit_id) {
   RecordRepetition(context_id, unit_id);
   repeated_units_.erase(context_id);
+}
+
+ContextRegistry::StageRemarks ContextRegistry::GetCheckedStages(uint32_t context_id) const {
+  const auto record = state().fingerprints.find(GetStageRecordName(context_id));
+  return record != state().fingerprints.end() && record->second.revision == state().generations.GetRevision()
+             ? record->second.components
+             : StageRemarks();
+}
+
+void ContextRegistry::RecordCheckedStages(uint32_t context_id, StageRemarks stages) {
+  if (stages != GetCheckedStages(context_id))
+    log_.AppendFingerprint(
+        {GetStageRecordName(context_id), state().generations.GetRevision(), 0, std::move(stages)});
 }
 
 void ContextRegistry::SetRunning(uint32_t context_id, bool is_running) {

@@ -48,6 +48,11 @@ class ContextRegistry {
   // Makes the unit one of the context's results in the log, so that the context's failure disputes it.
   void AttributeSavedUnit(uint32_t context_id, uint64_t unit_id);
 
+  // The stages of a study that a pending context has reproduced in this revision, each with a remark or "".
+  using StageRemarks = std::map<std::string, std::string>;
+  StageRemarks GetCheckedStages(uint32_t context_id) const;
+  void RecordCheckedStages(uint32_t context_id, StageRemarks stages);
+
   // A context is running if it has had workers in this launch, and has missed no task since.
   void SetRunning(uint32_t context_id, bool is_running);
   // Returns the running context that computes the expected result for `record`, or null.

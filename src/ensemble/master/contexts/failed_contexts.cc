@@ -23,15 +23,16 @@ std::string FormatUnitRanges(const RangeSet& units) {
 
 }  // namespace
 
-std::string DescribeRemedy(const ContextHistory::Context& context) {
+std::string DescribeRemedy(const ContextHistory::Context& context, bool is_study) {
   const auto& [record, units] = context;
   std::string remedy = record.is_resume ? "Restore that" : "Correct the site";
   if (!units.empty()) {
+    const std::string resume_option = is_study ? "--disputed" : "--units " + FormatUnitRanges(units);
     remedy += fmt::format(", and compute its results again with `metacomm retry DIR {}`",
-                          record.is_resume ? "--units " + FormatUnitRanges(units) : "--site " + record.site);
+                          record.is_resume ? resume_option : "--site " + record.site);
   }
-  if (record.is_resume)
-    remedy += ". Or add --recompute to compute the saved units again, or --accept-changes to keep them";
+  if (record.is_resume) remedy += ". Or add --recompute to compute the saved units again";
+  if (record.is_resume && !is_study) remedy += ", or --accept-changes to keep them";
   return fmt::format("{}. {}. To accept the difference, set result_tolerance = {:.3g}", record.message,
                      remedy, record.difference * 1.1);
 }
@@ -46,9 +47,10 @@ void ApplyTolerance(ResultLog& log, double tolerance) {
   }
 }
 
-void RefuseDisputedResults(const ContextHistory& history) {
+void RefuseDisputedResults(const ContextHistory& history, bool is_study) {
   for (const auto& [id, context] : history.contexts()) {
-    if (context.record.verdict == kFailed && !context.units.empty()) RefuseRun(DescribeRemedy(context));
+    if (context.record.verdict == kFailed && !context.units.empty())
+      RefuseRun(DescribeRemedy(context, is_study));
   }
 }
 

@@ -15,7 +15,15 @@ namespace {
 
 constexpr size_t kMaxListedVariableCount = 8;
 
-// Scripts and static executables name these whatever they compute.
+std::string FormatDeclaration(const std::set<std::string>& names, const std::vector<std::string>& patterns) {
+  std::set<std::string> all_names = names;
+  all_names.insert(patterns.begin(), patterns.end());
+  return fmt::format("If no result depends on it, begin the configuration with: live_variables = [\"{}\"]",
+                     fmt::join(all_names, "\", \""));
+}
+
+}  // namespace
+
 bool IsSearchOrLocaleVariable(const std::string& name) {
   return MatchesVariable({"*PATH", "LD_*", "LANG", "LANGUAGE", "LC_*", "TZ"}, name);
 }
@@ -28,15 +36,6 @@ std::string FormatVariableNames(const std::set<std::string>& names) {
                          ? fmt::format(" and {} more", names.size() - listed_names.size())
                          : "");
 }
-
-std::string FormatDeclaration(const std::set<std::string>& names, const std::vector<std::string>& patterns) {
-  std::set<std::string> all_names = names;
-  all_names.insert(patterns.begin(), patterns.end());
-  return fmt::format("If no result depends on it, begin the configuration with: live_variables = [\"{}\"]",
-                     fmt::join(all_names, "\", \""));
-}
-
-}  // namespace
 
 EnvironmentChecker::Names EnvironmentChecker::ListDifferences(const VariableDigests& first,
                                                               const VariableDigests& second) const {

@@ -9,6 +9,10 @@
 
 namespace metacomm {
 
+// Scripts and static executables name these whatever they compute.
+bool IsSearchOrLocaleVariable(const std::string& name);
+std::string FormatVariableNames(const std::set<std::string>& names);
+
 // Keeps the workers of each site in the environment that it has recorded for the revision
 // (docs/internals/environment.md). No I/O.
 class EnvironmentChecker {
@@ -43,10 +47,11 @@ class EnvironmentChecker {
   // Names the variables whose current values workers have not got, or is empty.
   const std::string& warning() const { return warning_; }
 
- private:
   using Names = std::set<std::string>;
-
+  // Omits live_variables.
   Names ListDifferences(const VariableDigests& first, const VariableDigests& second) const;
+
+ private:
   Names SelectNamedVariables(Names names);
   // Whether results of the current revision have its values, or may get them in this launch.
   bool IsInUse(const EnvironmentRecord& record) const;

@@ -79,6 +79,11 @@ void RevisionChecker::BeginRevision() {
     log_.AppendFingerprint({site, GetRevision(), acceptance_id_, components});
 }
 
+void RevisionChecker::BeginFurtherRevision() {
+  has_begun_revision_ = false;
+  BeginRevision();
+}
+
 bool RevisionChecker::IsRecomputedRevision(uint32_t environment_id) const {
   if (const FingerprintRecord* record = FindRecord(kRecomputationName))
     return record->components.at(kEnvironmentComponent) == std::to_string(environment_id);

@@ -24,6 +24,8 @@ class RevisionChecker {
   void RecordMaster(const Fingerprint& fingerprint);
   // Has no effect if this master has already begun one.
   void BeginRevision();
+  // For a study, whose new revision still compares the files of the stages that it keeps.
+  void BeginFurtherRevision();
   bool has_begun_revision() const { return has_begun_revision_; }
   // Whether a launch with --recompute and this environment has begun the current revision.
   bool IsRecomputedRevision(uint32_t environment_id) const;

@@ -1,0 +1,23 @@
+// Selects the outcomes of a study that an accepted change discards (docs/internals/planner.md).
+#pragma once
+
+#include "ensemble/ensemble.h"
+#include "ensemble/master/generations/environment_checker.h"
+
+namespace metacomm {
+
+// Returns the units of these stages that have an outcome, and are not withdrawn.
+RangeSet SelectStageOutcomes(const EnsembleDefinition& ensemble, const LogState& state,
+                             const std::set<uint32_t>& stage_indices);
+
+// What differs between a worker and the earlier workers of its site.
+struct StageChanges {
+  RangeSet outdated_units;               // Of the stages that use it, up to those workers' revision.
+  std::vector<std::string> differences;  // Those that concern outdated_units.
+  std::string warning;                   // Of changed variables that no stage names.
+};
+StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogState& state,
+                                const EnvironmentChecker& environments, const std::string& site_name,
+                                const AdmissionRequest& request);
+
+}  // namespace metacomm

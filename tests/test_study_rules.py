@@ -1,0 +1,237 @@
+"""The rules of a table run in a study: changed inputs, differing sites, and two executions of one row."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+from harness import wait_until
+from study_file_support import list_cells, run_study, start_study, write_study
+
+LINKS = [{"sites": ["home", "away"], "emulate": {"delay": "1ms"}}]
+# Each result has a random number, which shows whether the row has run again.
+NONCE = "od -An -N3 -tu4 /dev/urandom > nonce"
+OUTPUTS = 'output_column = ["y=-,shape=scalar"]\noutput_file = ["nonce=nonce"]'
+
+
+def write_three_stages(workspace, table="x\n1\n2\n"):
+    """`c` reads `b`, which reads `a`. Stage S adds $S_TERM, data/S.txt and 1000 if data/S.flag exists."""
+    data_directory = workspace.directory / "data"
+    text = 'table = "rows.csv"\n'
+    for name, argument in [("a", "{x}"), ("b", "{a.y}"), ("c", "{b.y}")]:
+        if not (workspace.directory / f"{name}.sh").exists():
+            workspace.write_file(f"data/{name}.txt", "0\n")
+            script = f"""#!/bin/sh
+                {NONCE}
+                flag=0; test -e {data_directory}/{name}.flag && flag=1000
+                echo $(($1 * 1 + $(cat {data_directory}/{name}.txt) + flag + ${{{name.upper()}_TERM:-0}}))
+                """
+            workspace.write_file(f"{name}.sh", script, 0o755)
+        text += f'[[stage]]\nname = "{name}"\ncommand = ["./{name}.sh", "{argument}"]\n{OUTPUTS}\n'
+    write_study(workspace, text, table)
+
+
+def edit_file(workspace, name, old_text, new_text):
+    path = workspace.directory / name
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+
+def read_nonces(job):
+    return {stage: list_cells(job, stage, "nonce")[:2] for stage in "abc"}
+
+
+def accept_change(workspace, job, expected_refusal, **arguments):
+    """Returns the values of `c`, and the stages whose first rows have run again."""
+    nonces = read_nonces(job)
+    assert expected_refusal in run_study(workspace, expected_status=2, **arguments).read_output()
+    job = run_study(workspace, "--accept-changes", **arguments)
+    assert "earlier revision" not in job.read_output()
+    repeated_stages = "".join(stage for stage, values in read_nonces(job).items() if values != nonces[stage])
+    return [int(cell) for cell in list_cells(job, "c", "y")], repeated_stages
+
+
+def test_accepted_changes_repeat_exactly_their_stages(workspace):
+    write_three_stages(workspace)
+    job = run_study(workspace)
+    edit_file(workspace, "b.sh", "* 1", "* 2")
+    assert accept_change(workspace, job, "of the stage b") == ([2, 4], "bc")
+    edit_file(workspace, "a.sh", "* 1", "/ 1")
+    assert accept_change(workspace, job, "of the stage a") == ([2, 4], "a")
+    # No member of `c` has read it in this revision.
+    workspace.write_file("data/c.txt", "10\n")
+    assert accept_change(workspace, job, "c.txt") == ([12, 14], "c")
+    workspace.write_file("data/b.flag", "")
+    assert accept_change(workspace, job, "b.flag") == ([1012, 1014], "bc")
+
+
+@pytest.mark.parametrize("has_edited_script", [False, True])
+def test_accepted_variable_repeats_the_stage_that_names_it(workspace, has_edited_script):
+    write_three_stages(workspace)
+    job = run_study(workspace)
+    workspace.environment["B_TERM"] = "5"
+    if has_edited_script:
+        edit_file(workspace, "c.sh", "* 1", "* 2")
+    refusal = "of the stage c" if has_edited_script else "$B_TERM"
+    assert accept_change(workspace, job, refusal) == ([12, 14] if has_edited_script else [6, 7], "bc")
+
+
+def write_away_configuration(workspace, **settings):
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
+    return workspace.write_configuration(sites, LINKS, **settings)
+
+
+def test_changed_file_of_a_stage_that_ran_at_another_site(workspace):
+    write_three_stages(workspace)
+    configuration = write_away_configuration(workspace)
+    job = run_study(workspace, configuration=configuration)
+    workspace.write_file("data/b.txt", "10\n")
+    assert accept_change(workspace, job, "b.txt", configuration=configuration) == ([11, 12], "bc")
+
+
+def test_changes_that_only_a_site_sees_repeat_their_stages(workspace):
+    write_three_stages(workspace)
+    configuration = write_away_configuration(workspace, site_files=["data"])
+    workspace.write_file("other.sh", (workspace.directory / "c.sh").read_text(), 0o755)
+
+    def write_rows(table):
+        write_three_stages(workspace, table)
+        edit_file(workspace, "study.toml", 'name = "c"', 'name = "c"\nprogram = { away = ["./other.sh"] }')
+
+    write_rows("x\n1\n2\n")
+    nonces = read_nonces(run_study(workspace, configuration=configuration))
+    workspace.write_file("data/b.txt", "10\n")
+    edit_file(workspace, "other.sh", "* 1", "* 2")
+    write_rows("x\n1\n2\n3\n")
+    job = run_study(workspace, "--append", "--accept-changes", configuration=configuration)
+    assert list_cells(job, "c", "y") == ["22", "24", "26"]
+    assert read_nonces(job)["a"] == nonces["a"]
+
+
+def run_on_two_sites(workspace, command, expected_status, away_settings=(), stage_keys=""):
+    """Stage `b` runs `command` at both sites."""
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "sleep 0.1; echo {{x}} > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", 'sleep 0.1; {command}', "sh", "{{a.data}}"]
+        {stage_keys}
+        """
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 41)))
+    sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2} | dict(away_settings)]
+    configuration = workspace.write_configuration(sites, LINKS)
+    return run_study(workspace, configuration=configuration, expected_status=expected_status).read_output()
+
+
+def test_sites_with_other_data_in_a_later_stage_are_refused(workspace):
+    workspace.write_file("levee.txt", "1\n")
+    workspace.write_file("away/levee.txt", "2\n")
+    settings = {"working_directory": workspace.directory / "away"}
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{x}"]
+        [[stage]]
+        name = "b"
+        command = ["cat", "levee.txt", "{a.stdout}"]
+        """
+    write_study(workspace, text)
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2} | settings]
+    job = run_study(workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2)
+    assert "levee.txt has other contents at site away" in job.read_output()
+
+
+def test_sites_with_another_variable_of_a_later_stage_are_refused(workspace):
+    settings = {"environment": {"FRICTION": "2"}}
+    assert "$FRICTION" in run_on_two_sites(workspace, "cat $1; echo $FRICTION", 2, settings)
+
+
+def test_stage_that_cannot_be_checked_is_named(workspace):
+    # Its inputs are too large to be kept for the check.
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "sleep 0.1; echo {x}; head -c 100000 /dev/zero > data"]
+        output_file = ["data=data,store=temporary"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", "sleep 0.1; wc -c < {a.data}"]
+        """
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 41)))
+    sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2, "environment": {"UNUSED": "1"}}]
+    configuration = workspace.write_configuration([site | {"store_size": "2MB"} for site in sites], LINKS)
+    output = run_study(workspace, configuration=configuration).read_output()
+    assert "site away" in output and "was not checked in stage b" in output
+    assert "was not checked in the stored fields of stage a" in output
+
+
+# The first execution keeps writing through its open descriptor. The observer ignores paths below /proc.
+STALE_MEMBER = """
+import os, sys, time
+markers = "/proc/self/root" + sys.argv[1]
+with open(sys.argv[1] + "/peak.txt", "w", buffering=1) as peak:
+    if not os.path.exists(markers + "/first"):
+        open(markers + "/first", "w").close()
+        while True:
+            peak.write("first\\n")
+            time.sleep(0.01)
+    peak.write("second\\n")
+    time.sleep(0.5)
+"""
+
+
+def test_replaced_unit_is_killed_before_its_successor_writes(workspace):
+    workspace.write_file("member.py", STALE_MEMBER)
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{{x}}"]
+        [[stage]]
+        name = "b"
+        command = ["{sys.executable}", "-S", "member.py", "{workspace.directory}", "{{a.stdout}}"]
+        """
+    write_study(workspace, text, "x\n1\n")
+    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "home", "workers": 2}]))
+    wait_until((workspace.directory / "first").exists)
+    job.wait_for_status(lambda status: status["running_units"])
+    for worker in job.find_processes("worker"):
+        children = Path(f"/proc/{worker['pid']}/task/{worker['pid']}/children").read_text().split()
+        if any(Path(f"/proc/{pid}/task/{pid}/children").read_text() for pid in children):
+            os.kill(worker["pid"], signal.SIGSTOP)
+    workspace.run_metacomm("retry", "output", "--stage", "a", "--units", "0")
+    job.wait_for_exit()
+    assert (workspace.directory / "peak.txt").read_text() == "second\n"
+
+
+def test_resume_that_fails_its_check_names_no_unit_id(workspace):
+    # The script does not name the variable, and only the rows of `b` depend on it.
+    workspace.write_file("b.sh", "#!/bin/sh\necho $(($1 + 100 * $(env | grep -c ^RAIN_)))\n", 0o755)
+    text = """
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{x}"]
+        output_column = ["y=-,shape=scalar"]
+        [[stage]]
+        name = "b"
+        command = ["./b.sh", "{a.y}"]
+        output_column = ["y=-,shape=scalar"]
+        """
+    sites = [{"name": "home", "workers": 2}]
+    write_study(workspace, text)
+    run_study(workspace, configuration=workspace.write_configuration(sites))
+    write_study(workspace, text, "x\n1\n2\n3\n4\n")
+    workspace.environment["RAIN_FACTOR"] = "2"
+    configuration = workspace.write_configuration(sites, live_variables=["RAIN_*"])
+    job = run_study(workspace, "--append", configuration=configuration, expected_status=2)
+    assert "of stage b" in job.read_output() and "--units" not in job.read_output()
+    assert workspace.run_metacomm("retry", "output", "--disputed").stdout == "No unit is retried.\n"
+    job = run_study(workspace, "--accept-changes", configuration=configuration)
+    assert list_cells(job, "b", "y") == ["101", "102", "103", "104"]
