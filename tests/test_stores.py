@@ -7,6 +7,7 @@ import shutil
 import netCDF4
 import numpy
 import pytest
+from harness import DEFAULT_TIMEOUT
 from harness import wait_until
 from launcher_support import reserve_ports
 from simulated_hosts import HOSTS, MOCK_SSH
@@ -279,9 +280,23 @@ def test_resume_with_another_store_is_refused(workspace):
 
     workspace.write_file("rows.csv", "row\n1\n")
     for store, expected_status in [("site", 0), ("master", 2)]:
-        options = ["--output", "table_output", "--table", "rows.csv", "--output-file", f"grid=grid,store={store}"]
+        options = [
+            "--output",
+            "table_output",
+            "--table",
+            "rows.csv",
+            "--output-file",
+            f"grid=grid,store={store}",
+        ]
         completed = workspace.run_metacomm(
-            "run", *options, "--accept-changes", "--", "sh", "-c", "echo {row} > grid", expected_status=expected_status
+            "run",
+            *options,
+            "--accept-changes",
+            "--",
+            "sh",
+            "-c",
+            "echo {row} > grid",
+            expected_status=expected_status,
         )
     assert "outputs" in completed.stderr
 
@@ -289,7 +304,9 @@ def test_resume_with_another_store_is_refused(workspace):
 def test_handle_result_is_refused_a_stored_field_without_nan(workspace):
     program = workspace.compile_program("programs/stored_ensemble.c")
     job = workspace.start_job(program, environment={"HAS_INTEGER_DEPTH": "1"})
-    assert job.process.wait(DEFAULT_TIMEOUT) != 0 and "does not get the stored field depth" in job.read_output()
+    assert (
+        job.process.wait(DEFAULT_TIMEOUT) != 0 and "does not get the stored field depth" in job.read_output()
+    )
 
 
 def test_preflight_projects_the_store(workspace, ssh_site):

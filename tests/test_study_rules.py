@@ -108,21 +108,21 @@ def test_changes_that_only_a_site_sees_repeat_their_stages(workspace):
     assert read_nonces(job)["a"] == nonces["a"]
 
 
-def run_on_two_sites(workspace, command, expected_status, away_settings=(), stage_keys=""):
-    """Stage `b` runs `command` at both sites."""
+def run_on_two_sites(workspace, command, expected_status, away_variable, **site_settings):
+    """Stage `b` runs `command` at both sites, with the path of a temporary file of 100 kB."""
     text = f"""
         table = "rows.csv"
         [[stage]]
         name = "a"
-        command = ["sh", "-c", "sleep 0.1; echo {{x}} > data"]
+        command = ["sh", "-c", "sleep 0.1; echo {{x}}; head -c 100000 /dev/zero > data"]
         output_file = ["data=data,store=temporary"]
         [[stage]]
         name = "b"
         command = ["sh", "-c", 'sleep 0.1; {command}', "sh", "{{a.data}}"]
-        {stage_keys}
         """
-    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 41)))
-    sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2} | dict(away_settings)]
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 61)))
+    away = {"name": "away", "workers": 2, "command_prefix": ["env", away_variable]}
+    sites = [site | site_settings for site in [{"name": "home", "workers": 1}, away]]
     configuration = workspace.write_configuration(sites, LINKS)
     return run_study(workspace, configuration=configuration, expected_status=expected_status).read_output()
 
@@ -147,26 +147,12 @@ def test_sites_with_other_data_in_a_later_stage_are_refused(workspace):
 
 
 def test_sites_with_another_variable_of_a_later_stage_are_refused(workspace):
-    settings = {"environment": {"FRICTION": "2"}}
-    assert "$FRICTION" in run_on_two_sites(workspace, "cat $1; echo $FRICTION", 2, settings)
+    assert "$FRICTION" in run_on_two_sites(workspace, "echo $FRICTION", 2, "FRICTION=2")
 
 
 def test_stage_that_cannot_be_checked_is_named(workspace):
-    # Its inputs are too large to be kept for the check.
-    text = """
-        table = "rows.csv"
-        [[stage]]
-        name = "a"
-        command = ["sh", "-c", "sleep 0.1; echo {x}; head -c 100000 /dev/zero > data"]
-        output_file = ["data=data,store=temporary"]
-        [[stage]]
-        name = "b"
-        command = ["sh", "-c", "sleep 0.1; wc -c < {a.data}"]
-        """
-    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 41)))
-    sites = [{"name": "home", "workers": 1}, {"name": "away", "workers": 2, "environment": {"UNUSED": "1"}}]
-    configuration = workspace.write_configuration([site | {"store_size": "2MB"} for site in sites], LINKS)
-    output = run_study(workspace, configuration=configuration).read_output()
+    # The stores are too small to keep a file for the check.
+    output = run_on_two_sites(workspace, "wc -c < $1", 0, "UNUSED=1", store_size="2MB")
     assert "site away" in output and "was not checked in stage b" in output
     assert "was not checked in the stored fields of stage a" in output
 
@@ -198,7 +184,9 @@ def test_replaced_unit_is_killed_before_its_successor_writes(workspace):
         command = ["{sys.executable}", "-S", "member.py", "{workspace.directory}", "{{a.stdout}}"]
         """
     write_study(workspace, text, "x\n1\n")
-    job = start_study(workspace, configuration=workspace.write_configuration([{"name": "home", "workers": 2}]))
+    job = start_study(
+        workspace, configuration=workspace.write_configuration([{"name": "home", "workers": 2}])
+    )
     wait_until((workspace.directory / "first").exists)
     job.wait_for_status(lambda status: status["running_units"])
     for worker in job.find_processes("worker"):

@@ -245,7 +245,10 @@ def test_resume_repeats_only_what_an_edit_changes(workspace):
     workspace.write_file("model", LOGGED_MODEL.replace("* 2", "* 3"), 0o755)
     assert resume_study(["--accept-changes"], "executable of the stage a", table)[0] == ["109", "119", "136"]
     assert "earlier revision" not in workspace.run_metacomm("export", "output", "--stage", "b").stderr
-    assert resume_study(["--recompute"], "", table) == (["109", "119", "136"], {"a0", "a1", "a2", "b0", "b1", "b2"})
+    assert resume_study(["--recompute"], "", table) == (
+        ["109", "119", "136"],
+        {"a0", "a1", "a2", "b0", "b1", "b2"},
+    )
 
     write_study(workspace, LOGGED_STUDY.replace('name = "b"', 'name = "c"'), table)
     assert "its stages are a, b" in run_study(workspace, "--accept-changes", expected_status=2).read_output()

@@ -130,11 +130,7 @@ class MetacommBackend(BackendEntrypoint):
     ) -> xarray.Dataset:
         results = filename_or_obj if isinstance(filename_or_obj, Results) else Results(filename_or_obj, stage)
         if names := ", ".join(results._stored_field_names):
-            warn_of_results(
-                [
-                    f"the dataset lacks the stored fields {names}; results[NAME] fetches one"
-                ]
-            )
+            warn_of_results([f"the dataset lacks the stored fields {names}; results[NAME] fetches one"])
         dataset = xarray.decode_cf(
             build_dataset(results),
             drop_variables=drop_variables,

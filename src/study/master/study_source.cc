@@ -1,5 +1,9 @@
 #include "study/master/study_source.h"
 
+#include <fmt/format.h>
+
+#include <regex>
+
 #include "ensemble/master/run_stopped.h"
 #include "store/master_store.h"
 #include "study/summaries/summary_files.h"
@@ -225,6 +229,20 @@ void StudySource::FinishStep(PlannerStepOutput output) {
 }
 
 void StudySource::AmendStatus(JobStatus& status) const {
+  // The scheduler and the gateways know only unit ids. The rest of a message may be a member's own text.
+  const auto replace_unit_id = [&](std::string& message) {
+    static const std::regex kUnitPattern(R"((such as |^site [^ :]+: )unit (\d{1,10})\b)");
+    std::smatch match;
+    if (!std::regex_search(message, match, kUnitPattern)) return;
+    const uint64_t unit_id = std::stoull(match[2]);
+    const MemberId member = unit_id < members_.size() ? members_[unit_id] : kFoldMember;
+    const std::string name = member == kFoldMember ? "a part of a summary"
+                                                   : fmt::format("row {} of stage {}", member.index,
+                                                                 graph_.GetStage(member.stage_index).name);
+    message = fmt::format("{}{}{}{}", match.prefix().str(), match.str(1), name, match.suffix().str());
+  };
+  replace_unit_id(status.message);
+  std::ranges::for_each(status.warnings, replace_unit_id);
   for (RunningUnitStatus& unit : status.running_units) {
     const MemberId member = unit.unit_id < members_.size() ? members_[unit.unit_id] : kFoldMember;
     unit.stage = member == kFoldMember ? "(summary)" : graph_.GetStage(member.stage_index).name;
