@@ -223,3 +223,33 @@ def test_resume_that_fails_its_check_names_no_unit_id(workspace):
     assert workspace.run_metacomm("retry", "output", "--disputed").stdout == "No unit is retried.\n"
     job = run_study(workspace, "--accept-changes", configuration=configuration)
     assert list_cells(job, "b", "y") == ["101", "102", "103", "104"]
+
+
+@pytest.mark.parametrize("term", [0, 100])
+def test_new_file_in_a_listing_is_checked_in_its_stage(workspace, term):
+    workspace.write_file("terms/first", "1\n")
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["echo", "{{x}}"]
+        output_column = ["y=-,shape=scalar"]
+        [[stage]]
+        name = "b"
+        command = ["sh", "-c", 'echo $(({{a.y}} + $(cat {workspace.directory}/terms/* | paste -s -d +)))']
+        output_column = ["y=-,shape=scalar"]
+        """
+    write_study(workspace, text)
+    run_study(workspace)
+    workspace.write_file("terms/second", f"{term}\n")
+    write_study(workspace, text, "x\n1\n2\n3\n4\n")
+    job = run_study(workspace, "--append", expected_status=2 if term else 0)
+    if term:
+        assert "of stage b" in job.read_output()
+        job = run_study(workspace, "--accept-changes")
+    assert list_cells(job, "b", "y") == [str(x + 1 + term) for x in range(1, 5)]
+
+
+def test_check_of_members_with_side_effects_is_named(workspace):
+    command = f"wc -c < $1 | tee {workspace.directory}/size.$METACOMM_UNIT_ID"
+    assert "was not checked" in run_on_two_sites(workspace, command, 0, "UNUSED=1")
