@@ -110,17 +110,22 @@ def test_changes_that_only_a_site_sees_repeat_their_stages(workspace):
 
 def run_on_two_sites(workspace, command, expected_status, away_variable, **site_settings):
     """Stage `b` runs `command` at both sites, with the path of a temporary file of 100 kB."""
+    # No member ends before both sites run one. The observer ignores paths below /proc.
+    marker = f"/proc/self/root{workspace.directory}/started"
+    wait = (
+        f"touch {marker}.$METACOMM_SITE; until test -e {marker}.home -a -e {marker}.away; do sleep 0.1; done"
+    )
     text = f"""
         table = "rows.csv"
         [[stage]]
         name = "a"
-        command = ["sh", "-c", "sleep 0.1; echo {{x}}; head -c 100000 /dev/zero > data"]
+        command = ["sh", "-c", "{wait}; sleep 0.1; echo {{x}}; head -c 100000 /dev/zero > data"]
         output_file = ["data=data,store=temporary"]
         [[stage]]
         name = "b"
         command = ["sh", "-c", 'sleep 0.1; {command}', "sh", "{{a.data}}"]
         """
-    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 61)))
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 41)))
     away = {"name": "away", "workers": 2, "command_prefix": ["env", away_variable]}
     sites = [site | site_settings for site in [{"name": "home", "workers": 1}, away]]
     configuration = workspace.write_configuration(sites, LINKS)

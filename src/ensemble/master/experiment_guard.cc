@@ -104,7 +104,7 @@ bool ExperimentGuard::IsNewRecomputation() const {
 std::string ExperimentGuard::GetResumeWarning() {
   const uint32_t revision = log_.state().generations.GetRevision();
   if (!repeats_recomputation_ || revisions_.has_begun_revision()) {
-    const std::string warning = contexts().checker().GetResumeWarning();
+    std::string warning = contexts().checker().GetResumeWarning();
     if (!warning.empty()) return warning;
     return stage_warning_.empty() ? environments_.warning() : stage_warning_;
   }
