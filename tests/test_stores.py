@@ -7,8 +7,7 @@ import shutil
 import netCDF4
 import numpy
 import pytest
-from harness import DEFAULT_TIMEOUT
-from harness import wait_until
+from harness import DEFAULT_TIMEOUT, wait_until
 from launcher_support import reserve_ports
 from simulated_hosts import HOSTS, MOCK_SSH
 
