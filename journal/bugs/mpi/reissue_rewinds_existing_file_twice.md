@@ -10,9 +10,9 @@ answers. The storage is 12 instead of 11, with status 0.
 
 ## Cause
 
-For a file without a copy from the replay, the check counts only a replacement: an open with `O_TRUNC`, or a rename. Writes in place
-are exempt, since ranks share databases and netCDF files that way.
+For a file without a copy from the replay, the check counted only a replacement: an open with `O_TRUNC`, or a rename. Writes in place
+were exempt, since ranks share databases and netCDF files that way.
 
 ## Fix
 
-Open. An untried rule is to count writes that cover the whole file, or a following `ftruncate`, as a replacement.
+An `ftruncate`, or a series of writes from the start of the file to its end, counts as a replacement too.

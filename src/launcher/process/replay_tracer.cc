@@ -256,10 +256,27 @@ class ReplayTracer {
       if (!is_write && use != DescriptorUse::kRead && use != DescriptorUse::kMap) continue;
       const Path path = ReadProcessLink(thread_id, fmt::format("fd/{}", descriptor));
       if (!update_check_) return overlay_->RecordDescriptorUse(path, is_write);
-      return update_check_->RecordUse(path, !is_write                        ? Use::kRead
-                                            : appended_paths_.contains(path) ? Use::kAppend
-                                                                             : Use::kWrite);
+      if (!is_write) return update_check_->RecordUse(path, Use::kRead);
+      if (appended_paths_.contains(path)) return update_check_->RecordUse(path, Use::kAppend);
+      return update_check_->RecordUse(path,
+                                      CompletesRewrite(thread_id, stop, path) ? Use::kReplace : Use::kWrite);
     }
+  }
+
+  // Whether the call truncates the file, or ends a series of writes from its start to its end.
+  bool CompletesRewrite(pid_t thread_id, const SystemCallStop& stop, const Path& path) {
+    const FilteredCall* call = FindFilteredCall(stop);
+    if (call != nullptr && call->operation == Operation::kTruncateDescriptor) return true;
+    if (stop.number_or_result != SYS_write && stop.number_or_result != SYS_writev) return false;
+    const uint64_t offset =
+        ProcessFile(thread_id, fmt::format("fdinfo/{}", static_cast<int>(stop.arguments[0])))
+            .GetNumber("pos", 10);
+    uint64_t& rewritten_size = rewritten_sizes_[path];
+    if (offset > rewritten_size) return false;
+    rewritten_size = offset + (stop.number_or_result == SYS_write ? stop.arguments[2]
+                                                                  : ReadWrittenText(thread_id, stop).size());
+    std::error_code ignored;
+    return rewritten_size >= std::filesystem::file_size(path, ignored);
   }
 
   void RecordPathUses(const SystemCallStop& stop, const FilteredCall& call,
@@ -349,6 +366,7 @@ class ReplayTracer {
       std::make_unique<FileOverlay>(MakeOverlayOptions());  // Until the end.
   std::optional<RepeatedUpdateCheck> update_check_;         // While it is set, no call is altered.
   std::set<Path> appended_paths_;                           // Opened for that during the check.
+  std::map<Path, uint64_t> rewritten_sizes_;                // From the start of each file, during the check.
   const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   std::map<pid_t, Thread> threads_;
   std::optional<End> end_;  // It waits for the altered calls that have begun.

@@ -1,5 +1,4 @@
 #!/bin/bash
-# Expected failure: open
 # Under [mpi_reissue], a worker adds the rain of its first task to a restart file that existed before the job. It rewinds
 # and rewrites the open file, as Fortran programs do, and is killed before it answers.
 # Expected: the storage 11, or a nonzero exit status.
