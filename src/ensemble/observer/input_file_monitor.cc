@@ -78,13 +78,13 @@ void InputFileMonitor::ApplyRecord(const LoggedObservation& record) {
     } else if (file.kind == Kind::kOutput) {
       if (output_keys_.size() < kMaxComparedPathCount) output_keys_.insert(key);
     } else if (file.kind == Kind::kCommonInputs) {
-      if (!site.common_inputs) {
-        site.common_inputs = Deserialize<std::set<uint64_t>>(SharedBytes(nullptr, AsBytes(file.path)));
-        site.first_unit = record.first_unit;
-      }
-      for (const uint64_t missing_key : ListMissingKeys(*site.common_inputs, file))
-        site.common_inputs->erase(missing_key);
-      site.has_several_units |= file.digest != 0 || record.first_unit != site.first_unit;
+      const auto [entry, is_new] = site.common_inputs.try_emplace(file.stamp);
+      CommonInputs& common = entry->second;
+      if (is_new)
+        common = {Deserialize<std::set<uint64_t>>(SharedBytes(nullptr, AsBytes(file.path))),
+                  record.first_unit};
+      for (const uint64_t missing_key : ListMissingKeys(common.keys, file)) common.keys.erase(missing_key);
+      common.has_several_units |= file.digest != 0 || record.first_unit != common.first_unit;
     } else {
       for (const auto& [name, other_site] : sites_) {
         const Entry* other = name != record.site ? FindEntry(sites_, name, file) : nullptr;
@@ -118,8 +118,9 @@ void InputFileMonitor::CountEntry(Site& site, uint64_t key) {
 
 void InputFileMonitor::RecordRemoval(const std::string& site_name, const std::string& path) {
   Site& site = sites_[site_name];
-  if (site.common_inputs && site.common_inputs->contains(ComputePathKey(path)))
-    site.removed_common_paths[ComputePathKey(path)] = path;
+  for (const auto& [stamp, common] : site.common_inputs) {
+    if (common.keys.contains(ComputePathKey(path))) site.removed_common_paths[ComputePathKey(path)] = path;
+  }
 }
 
 const InputFileMonitor::Entry* InputFileMonitor::FindEntry(const Sites& sites, const std::string& site_name,
@@ -175,7 +176,9 @@ bool InputFileMonitor::IsLogged(const LoggedObservation& record, const ObservedF
   if (file.kind == Kind::kUnobserved) return unobserved_sites_.contains(record.site);
   if (file.kind == Kind::kCommonInputs) {
     const Site& site = sites_.at(record.site);
-    return site.common_inputs && site.has_several_units && ListMissingKeys(*site.common_inputs, file).empty();
+    const auto common = site.common_inputs.find(file.stamp);
+    return common != site.common_inputs.end() && common->second.has_several_units &&
+           ListMissingKeys(common->second.keys, file).empty();
   }
   if (file.kind == Kind::kRemoved || output_keys_.contains(ComputePathKey(file.path))) return true;
   const Entry* entry = file.kind != Kind::kOutput ? FindEntry(sites_, record.site, file) : nullptr;
@@ -213,15 +216,15 @@ void InputFileMonitor::EraseSubstitutedKeys(const Site& site, const LoggedObserv
 }
 
 std::optional<PathChange> InputFileMonitor::FindReplacement(Site& site, const LoggedObservation& record,
+                                                            const ObservedFile& list,
                                                             const BatchContext& context,
                                                             bool has_other_staged_files) {
-  const auto list = std::ranges::find(record.files, Kind::kCommonInputs, &ObservedFile::kind);
-  if (list == record.files.end()) return std::nullopt;
   // A spool may repeat the reports of an earlier launch's workers.
   const bool is_first_report =
-      list->change_time > site.report_time && !std::exchange(site.has_new_report, true);
-  if (!site.common_inputs || !site.has_several_units) return std::nullopt;
-  std::vector<uint64_t> unused_keys = ListMissingKeys(*site.common_inputs, *list);
+      list.change_time > site.report_time && site.new_reports.insert(list.stamp).second;
+  const auto common = site.common_inputs.find(list.stamp);
+  if (common == site.common_inputs.end() || !common->second.has_several_units) return std::nullopt;
+  std::vector<uint64_t> unused_keys = ListMissingKeys(common->second.keys, list);
   std::erase_if(unused_keys, [&](uint64_t key) { return output_keys_.contains(key); });
   EraseSubstitutedKeys(site, record, context, unused_keys);
   if (unused_keys.empty()) return std::nullopt;
@@ -449,8 +452,12 @@ InputFileMonitor::Comparison InputFileMonitor::AddRecord(LoggedObservation& reco
   for (ObservedFile& file : record.files) {
     if (file.kind == Kind::kStaged && has_other_staged_files) file.change_time = site.start_time + 1ns;
   }
-  std::optional<PathChange>& change = comparison.path_change =
-      FindReplacement(site, record, context, has_other_staged_files);
+  std::optional<PathChange>& change = comparison.path_change;
+  for (const ObservedFile& file : record.files) {
+    if (file.kind != Kind::kCommonInputs) continue;
+    auto stage_change = FindReplacement(site, record, file, context, has_other_staged_files);
+    if (stage_change && (!change || !change->is_replacement)) change = std::move(stage_change);
+  }
   if (!change && !context.can_repeat_unit && has_side_effects_) change = FindAddedInput(site, record);
   if (change && change->is_replacement && !context.can_repeat_unit)
     return {.differences = {change->description}, .is_accepted = change->is_acceptable};

@@ -95,18 +95,22 @@ class InputFileMonitor {
     uint8_t check_count = 0;  // Of a listing: how often its change has caused a check.
     uint32_t name_key = 0;    // From ComputeNameKey.
   };
+  // The inputs that all units of a site have read, or in a study, all its units of one stage.
+  struct CommonInputs {
+    std::set<uint64_t> keys;
+    uint64_t first_unit = 0;         // Of the first report.
+    bool has_several_units = false;  // So that `keys` has no unit's own file.
+  };
   struct Site {
     std::unordered_map<uint64_t, Entry> entries;  // By ComputePathKey, as are the other keys.
     std::deque<uint64_t> later_keys;              // See CountEntry.
     std::set<std::string> hosts;
-    std::string working_directory;  // Of its latest batch since this master started.
-    // The inputs that all of its units have read, once one has reported them.
-    std::optional<std::set<uint64_t>> common_inputs;
+    std::string working_directory;                   // Of its latest batch since this master started.
+    std::map<uint64_t, CommonInputs> common_inputs;  // By the `stamp` of their kCommonInputs.
     std::map<uint64_t, std::string> removed_common_paths;
-    uint64_t first_unit = 0;         // Of the first such report.
-    bool has_several_units = false;  // So that common_inputs has no unit's own file.
-    Duration report_time{};          // Of its last record before this master started.
-    bool has_new_report = false;     // From a worker that has started since then.
+    Duration report_time{};  // Of its last record before this master started.
+    std::set<uint64_t>
+        new_reports;  // The stamps of the kCommonInputs of workers that have started since then.
     // A file that is older than `start_time` was there for all of its units below `unit_count`.
     Duration start_time{};
     uint64_t unit_count = 0;
@@ -138,7 +142,8 @@ class InputFileMonitor {
   static void EraseSubstitutedKeys(const Site& site, const LoggedObservation& record,
                                    const BatchContext& context, std::vector<uint64_t>& keys);
   std::optional<PathChange> FindReplacement(Site& site, const LoggedObservation& record,
-                                            const BatchContext& context, bool has_other_staged_files);
+                                            const ObservedFile& list, const BatchContext& context,
+                                            bool has_other_staged_files);
   std::optional<PathChange> FindAddedInput(const Site& site, const LoggedObservation& record) const;
   bool HasNewFiles(const Site& site, const LoggedObservation& record) const;
   static void RecordChange(Site& site, const LoggedObservation& record, const PathChange& change);

@@ -263,6 +263,16 @@ TEST_F(ReplacementTest, ResumeThatSkipsACommonFileIsChecked) {
   EXPECT_FALSE(comparison.path_change.value().is_replacement);
 }
 
+TEST_F(ReplacementTest, ProgramOfAnotherStageReplacesNone) {
+  const auto add_stage_record = [&](const char* program, Duration change_time) {
+    LoggedObservation record = MakeCommonRecord(5, {{Kind::kProgram, program, 2, 2, change_time}});
+    record.files.back().stamp = 2;
+    return monitor_.AddRecord(record, {.can_repeat_unit = false, .is_new = true}).differences;
+  };
+  EXPECT_THAT(add_stage_record("routing", 5s), IsEmpty());
+  EXPECT_THAT(add_stage_record("other", 15s), ElementsAre("the new file other"));
+}
+
 TEST(InputFileMonitorTest, FileOfOneUnitIsNotCommon) {
   InputFileMonitor monitor({.start_time = 20s});
   monitor.ApplyRecord(MakeCommonRecord(0, {{Kind::kData, "rain/0", 1, 1, 5s}}, false));

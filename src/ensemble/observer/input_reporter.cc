@@ -17,7 +17,8 @@ constexpr size_t kMaxAwaitedBatchCount = 16;
 constexpr size_t kMaxRepeatedFileCount = 16;
 
 uint64_t ComputeKey(const ObservedFile& file) {
-  return ComputeChecksum(AsBytes(file.path), file.digest + static_cast<uint64_t>(file.kind));
+  const uint64_t stage_key = file.kind == ObservedFile::Kind::kCommonInputs ? file.stamp << 32 : 0;
+  return ComputeChecksum(AsBytes(file.path), file.digest + static_cast<uint64_t>(file.kind) + stage_key);
 }
 
 bool IsData(const ObservedFile& file) {
@@ -38,30 +39,37 @@ void InputReporter::AddProcessFiles(const std::vector<ObservedFile>& files) {
 }
 
 void InputReporter::UpdateCommonInputs() {
-  std::set<uint64_t> paths;
-  for (const ObservedFile& file : attempt_files_) {
-    if (const uint64_t key = ComputePathKey(file.path);
-        file.is_input() && (attempt_count_ == 0 || repeated_paths_.contains(key)))
-      paths.insert(key);
-  }
-  if (attempt_count_ == 0) {
+  if (common_inputs_.empty()) {
     for (const auto& [key, file] : process_files_) {
       if (file.is_input()) process_paths_.insert(ComputePathKey(file.path));
     }
   }
-  if (++attempt_count_ > 2 && paths.size() == repeated_paths_.size()) return;
-  repeated_paths_ = paths;
+  const auto stage_use =
+      std::ranges::find(attempt_files_, ObservedFile::Kind::kStageUse, &ObservedFile::kind);
+  const uint64_t stage_number = stage_use != attempt_files_.end() ? stage_use->digest + 1 : 0;
+  CommonInputs& common = common_inputs_[stage_number];
+  if (common.attempt_count >= 2 && common.repeated_paths.empty()) return;
+  std::set<uint64_t> paths;
+  for (const ObservedFile& file : attempt_files_) {
+    // The definition of a study selects its staged files, so no other file can replace one.
+    if (stage_number != 0 && file.kind == ObservedFile::Kind::kStaged) continue;
+    if (const uint64_t key = ComputePathKey(file.path);
+        file.is_input() && (common.attempt_count == 0 || common.repeated_paths.contains(key)))
+      paths.insert(key);
+  }
+  if (++common.attempt_count > 2 && paths.size() == common.repeated_paths.size()) return;
+  common.repeated_paths = paths;
   paths.insert(process_paths_.begin(), process_paths_.end());
   if (paths.size() > kMaxCommonInputCount) return;
   const ObservedFile list{ObservedFile::Kind::kCommonInputs, std::string(AsText(Serialize(paths))),
-                          attempt_count_ > 1 ? 1U : 0U, 0, start_time_.value_or(0s)};
-  process_files_.erase(common_inputs_key_);
-  unlogged_keys_.erase(std::exchange(common_inputs_key_, ComputeKey(list)));
+                          common.attempt_count > 1 ? 1U : 0U, stage_number, start_time_.value_or(0s)};
+  process_files_.erase(common.list_key);
+  unlogged_keys_.erase(std::exchange(common.list_key, ComputeKey(list)));
   AddProcessFiles({list});
 }
 
 [[gnu::hot]] void InputReporter::AcceptAttempt() {
-  if (start_time_ && (attempt_count_ < 2 || !repeated_paths_.empty())) UpdateCommonInputs();
+  if (start_time_) UpdateCommonInputs();
   if (attempt_files_.empty()) return;
   const bool repeats_data =
       std::cmp_less_equal(std::ranges::count_if(attempt_files_, IsData), kMaxRepeatedFileCount);

@@ -42,6 +42,13 @@ class InputReporter {
     uint64_t round = 0;        // Added to the key in logged_keys_.
   };
 
+  // Of the attempts of one stage of a study, or of all attempts of another job.
+  struct CommonInputs {
+    uint64_t attempt_count = 0;
+    std::set<uint64_t> repeated_paths;  // By ComputePathKey.
+    uint64_t list_key = 0;              // In process_files_.
+  };
+
   void UpdateCommonInputs();
 
   std::vector<ObservedFile> attempt_files_;
@@ -55,10 +62,8 @@ class InputReporter {
   std::string pending_admission_;
 
   std::optional<Duration> start_time_;
-  uint64_t attempt_count_ = 0;
-  // By ComputePathKey. The common inputs are these and those of the process, as of its first attempt.
-  std::set<uint64_t> repeated_paths_, process_paths_;
-  uint64_t common_inputs_key_ = 0;  // In process_files_.
+  std::map<uint64_t, CommonInputs> common_inputs_;  // By the `stamp` of their kCommonInputs.
+  std::set<uint64_t> process_paths_;  // The inputs of the process at its first attempt, which are common too.
 };
 
 }  // namespace metacomm
