@@ -23,6 +23,8 @@ enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
 // Added to the method if the payload's size, which then follows the header, differs from the previous
 // batch's.
 constexpr uint8_t kHasPayloadSize = 8;
+// Likewise for the fence epoch, which follows that size. The spools of release 0.4.0 have none.
+constexpr uint8_t kHasFenceEpoch = 16;
 
 // Returns nullopt unless the decoder would restore exactly these bytes from the parsed fields.
 std::optional<ResultBatch> ParseRestorableBatch(const SharedBytes& encoded) {
@@ -103,9 +105,12 @@ class StreamState {
     }
     const size_t payload_size = batch->payload.size();
     const bool has_size = std::exchange(payload_size_, payload_size) != payload_size;
-    writer.WriteVarint(static_cast<uint8_t>(method) + (has_size ? kHasPayloadSize : 0));
+    const bool has_epoch = std::exchange(fence_epoch_, batch->fence_epoch) != batch->fence_epoch;
+    writer.WriteVarint(static_cast<uint8_t>(method) + (has_size ? kHasPayloadSize : 0) +
+                       (has_epoch ? kHasFenceEpoch : 0));
     headers_.Write(*batch, writer);
     if (has_size) writer.WriteVarint(payload_size);
+    if (has_epoch) writer.WriteVarint(fence_epoch_);
     if (has_checksum) writer.WriteRaw(encoded.view().last(kChecksumSize));
     const size_t header_size = writer.bytes().size();
     if (method == Method::kStored) {
@@ -136,7 +141,7 @@ class StreamState {
       }
       predictor_ = PredictionCodec(reader.ReadVarint(kMaxHistorySize));
     }
-    const uint64_t code = reader.ReadVarint(2 * kHasPayloadSize - 1);
+    const uint64_t code = reader.ReadVarint(2 * kHasFenceEpoch - 1);
     const auto method = static_cast<Method>(code % kHasPayloadSize);
     if (method > Method::kPrediction) throw Error(ErrorCode::kProtocol, "malformed frame: unknown method");
     if (method == Method::kVerbatim) {
@@ -144,7 +149,9 @@ class StreamState {
       return SharedBytes::Copy(reader.remaining());
     }
     ResultBatch batch = headers_.Read(reader);
-    if (code >= kHasPayloadSize) payload_size_ = reader.ReadVarint(kMaxCodedPayloadSize);
+    if ((code & kHasPayloadSize) != 0) payload_size_ = reader.ReadVarint(kMaxCodedPayloadSize);
+    if ((code & kHasFenceEpoch) != 0) fence_epoch_ = reader.ReadVarint(UINT32_MAX);
+    batch.fence_epoch = fence_epoch_;
     const ByteView checksum = reader.ReadRaw(has_checksum ? kChecksumSize : 0);
     batch.payload = DecodePayload(method, batch, payload_size_, reader);
     SharedBytes encoded = EncodeResultBatch(batch);
@@ -196,7 +203,8 @@ class StreamState {
   size_t history_size_;
   PredictionCodec predictor_;
   bool has_started_ = false;
-  size_t payload_size_ = 0;  // Of the previous batch.
+  size_t payload_size_ = 0;   // Of the previous batch.
+  uint32_t fence_epoch_ = 0;  // Likewise.
   std::map<uint64_t, TypeState> types_;
   HeaderCodec headers_;
   ZstdStream zstd_{1, history_size_};

@@ -215,6 +215,18 @@ TEST(ResultCodecTest, CostsArriveUnchanged) {
   EXPECT_LT(stream.Transfer(EncodeResultBatch(batch)), first_size + 16);
 }
 
+TEST(ResultCodecTest, FenceEpochsArriveUnchanged) {
+  Stream stream({});
+  ResultBatch batch{.units = {0, 2}};
+  size_t index = 0;
+  for (const uint32_t epoch : {1U, 1U, 0U, 0U, UINT32_MAX, 2U, 1U}) {
+    batch.fence_epoch = epoch;
+    batch.payload = Bytes(16 * (1 + index++ / 2));
+    for (int level = 0; level < kLevelCount; ++level)
+      stream.Transfer(EncodeResultBatch(batch), static_cast<CompressionLevel>(level));
+  }
+}
+
 TEST(ResultCodecTest, ObservationOfAnotherWorkerCostsAlmostNothing) {
   Stream stream({});
   ResultBatch batch{.units = RangeSet::Of(0), .observation = ResultGenerator(1).MakeNoise(200'000)};

@@ -425,6 +425,10 @@ void LeaseScheduler::EndStartupIfDue(TimePoint now) {
   uint64_t end = log_.saved_units.empty() ? 0 : log_.saved_units.back();
   for (const SiteRecord& site : sites_)
     end = std::max(end, site.leases.units().empty() ? 0 : site.leases.units().back());
+  // A unit that a check was repeating has finished at its site, and may fail in another execution.
+  for (const auto& [id, context] : log_.contexts.contexts()) {
+    if (const auto unit_id = context.record.GetRepeatedUnit()) end = std::max(end, *unit_id + 1);
+  }
   const RangeSet unclaimed_units = round_.unleased_units.Intersect({0, end});
   for (SiteRecord& site : sites_ | std::views::filter(IsWaiting)) {
     site.leases.SetState(unclaimed_units, kStarted);
