@@ -13,6 +13,13 @@ constexpr uint32_t kMaxCreditGrant = uint32_t{4} << 20;
 // Further batches are held on disk.
 constexpr size_t kMaxHeldSize = size_t{64} << 20;
 
+void ThrowIfSuperseded(uint64_t latest_epoch, uint64_t own_epoch) {
+  if (latest_epoch <= own_epoch) return;
+  throw Error(ErrorCode::kFenced,
+              fmt::format("another master has taken over the job: its epoch is {}, this one's is {}",
+                          latest_epoch, own_epoch));
+}
+
 }  // namespace
 
 MasterNode::MasterNode(const JobDescription& job, ResultLog& log, EnsembleDescription ensemble,
@@ -73,11 +80,7 @@ void MasterNode::HandleInputs(const InputRequest& request, std::vector<InputBloc
 }
 
 void MasterNode::HandleMasterCheck(uint16_t gateway_index, const MasterCheck& check) {
-  if (check.latest_epoch > log_.epoch()) {
-    throw Error(ErrorCode::kFenced,
-                fmt::format("another master has taken over the job: its epoch is {}, this one's is {}",
-                            check.latest_epoch, log_.epoch()));
-  }
+  ThrowIfSuperseded(check.latest_epoch, log_.epoch());
   CheckCommitPoint(gateway_index, check.commit_point);
   environment_.Send(gateway_index, MasterEpoch{log_.epoch()});
   gateways_.at(gateway_index).is_admitted = true;
@@ -88,6 +91,8 @@ void MasterNode::CheckCommitPoint(uint16_t gateway_index, const CommitPoint& poi
   // The gateway may have served the master whose last results `metacomm takeover` has given up.
   const bool may_be_given_up = log_.state().takeover_count > 0 && HolderSites(job_).HasFollowingSite();
   if (!accepts_loss_ && !may_be_given_up) {
+    // After a cut, another site's commit point may arrive before any other news of a later master.
+    ThrowIfSuperseded(point.epoch, log_.epoch());
     throw Error(
         ErrorCode::kCorruption,
         fmt::format(
