@@ -75,3 +75,9 @@ cores, and the build was at -O1.
 
 The loss is about 3 s for each job, whatever its limit. In the second run, half of it was a worker that waited for its
 neighbour's last member at the limit. Ending the members at their final checkpoint would remove that, but it is under 0.01% of a job of 12 hours.
+
+## Requeued jobs under Grid Engine
+
+If a job is requeued just after its start, Grid Engine may list it as running again within seconds, and never end its first pilot. That happened in 4 of 12
+trials. The tracker ignored the pending state, since a list may precede the start by 10 s. The letter `R` in the state is certain, so it now
+ends the request at once: 12 of 12 jobs were replaced.

@@ -37,7 +37,8 @@ enum class BatchJobState : uint8_t {
 struct ListedJob {
   std::string id, name;
   BatchJobState state = BatchJobState::kPending;
-  std::string reason;  // Why it does not run, in the system's words; may be empty.
+  std::string reason;         // Why it does not run, in the system's words; may be empty.
+  bool was_requeued = false;  // False if the system does not tell.
   bool operator==(const ListedJob&) const = default;
 };
 

@@ -69,11 +69,14 @@ TEST(BatchSystemTest, ParsesTheStatesOfGridEngine) {
                                                                             {"hqw", kHeld},
                                                                             {"Eqw", kFailed},
                                                                             {"t", kRunning},
+                                                                            {"Rr", kRunning},
                                                                             {"s", kRunning}}) {
     const std::string output =
         "<job_info><job_list state=\"x\"><JB_job_number>7</JB_job_number><JB_name>a</JB_name><state>" +
         state + "</state></job_list></job_info>";
     EXPECT_EQ(GetGridEngine().ParseJobList(true, output, "").value().at(0).state, expected) << state;
+    EXPECT_EQ(GetGridEngine().ParseJobList(true, output, "").value().at(0).was_requeued,
+              state.starts_with('R'));
     EXPECT_EQ(GetGridEngine().ParseJobList(true, output.substr(0, 80), ""), std::nullopt);
   }
 }

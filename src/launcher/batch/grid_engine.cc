@@ -70,6 +70,7 @@ class GridEngineSystem : public BatchSystem {
       } else if (state.find('h') != std::string::npos) {
         job = {job.id, job.name, BatchJobState::kHeld, "hold state " + state};
       }
+      job.was_requeued = state.find('R') != std::string::npos;
       jobs.push_back(std::move(job));
     }
     return jobs;

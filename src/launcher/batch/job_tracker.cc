@@ -141,7 +141,10 @@ void JobTracker::UpdateEntry(RequestId id, Entry& entry, const ListedJob& job, T
   entry.stage = Stage::kAccepted;
   entry.was_listed = true;
   if (entry.is_removed) return;
-  if (job.state == BatchJobState::kRunning) {
+  if (job.was_requeued && job.state != BatchJobState::kFailed) {
+    // Grid Engine may list it as running again before the next list, and never end its first pilot.
+    EndRequest(id, !entry.has_started, "was requeued by the batch system", now);
+  } else if (job.state == BatchJobState::kRunning) {
     if (!entry.has_started && has_changed) {
       RecordChange(now);
       callbacks_.on_pending(id, BatchJobState::kPending, "");

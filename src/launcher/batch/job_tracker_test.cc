@@ -210,6 +210,29 @@ TEST(JobTrackerTest, FaultsLeakNoJobAndLeaveEveryShareRunning) {
   }
 }
 
+TEST(JobTrackerTest, RequeuedJobThatRunsAgainIsCancelled) {
+  using enum JobTracker::Command::Kind;
+  const JobNames names{"run"};
+  const TimePoint now(1h);
+  std::optional<bool> has_request_failed;
+  JobTracker tracker(
+      names, false,
+      {.on_pending = [](RequestId, BatchJobState, const std::string&) {},
+       .on_end = [&](RequestId, bool has_failed, const std::string&) { has_request_failed = has_failed; }});
+  tracker.AddRequest(1);
+  ASSERT_EQ(tracker.TakeCommand(now).value().kind, kList);
+  tracker.HandleList({}, now);
+  ASSERT_EQ(tracker.TakeCommand(now).value().kind, kSubmit);
+  tracker.HandleSubmission("7", "", now);
+  tracker.HandleStart(1, now);
+  ASSERT_EQ(tracker.TakeCommand(now + 2s).value().kind, kList);
+  tracker.HandleList(
+      {{.id = "7", .name = names.FormatName(1), .state = BatchJobState::kRunning, .was_requeued = true}},
+      now + 2s);
+  EXPECT_EQ(has_request_failed, false);
+  EXPECT_EQ(tracker.TakeCommand(now + 2s).value().job_ids, std::vector<std::string>{"7"});
+}
+
 TEST(JobTrackerTest, ImpossibleRequestIsReportedAndNotRepeatedWithoutEnd) {
   BatchSimulation simulation(0);
   simulation.refuses_requests = true;
