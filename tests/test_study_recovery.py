@@ -146,3 +146,17 @@ def test_run_warns_of_a_summary_that_omits_rows_or_has_none(workspace):
     assert "summary all leaves out 1 failed or blocked rows" in job.read_output()
     assert "summary high has no file" in job.read_output()
     assert [path.name for path in job.output_directory.glob("summaries/*")] == ["all.nc"]
+
+
+def test_fields_of_an_abandoned_site_are_lost_although_its_store_is_readable(workspace):
+    write_files(workspace, [1, 2], "site")
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
+    run_study(workspace, configuration=workspace.write_configuration(sites))
+    workspace.run_metacomm("drain", "output", "--site", "away", "--abandon")
+    sites[0]["workers"] = 2
+    configuration = workspace.write_configuration(sites)
+    run_study(workspace, configuration=configuration)
+    assert workspace.run_metacomm("retry", "output", "--lost-fields").stdout.startswith("2 saved")
+    run_study(workspace, configuration=configuration)
+    workspace.run_metacomm("verify", "output", "--stored-fields")
+    assert read_total(workspace) == 3
