@@ -23,7 +23,7 @@ enum class Method : uint8_t { kVerbatim, kStored, kZstd, kDelta, kPrediction };
 // Added to the method if the payload's size, which then follows the header, differs from the previous
 // batch's.
 constexpr uint8_t kHasPayloadSize = 8;
-// Likewise for the fence epoch, which follows that size. The spools of release 0.4.0 have none.
+// Likewise for the fence epoch, which follows that size.
 constexpr uint8_t kHasFenceEpoch = 16;
 
 // Returns nullopt unless the decoder would restore exactly these bytes from the parsed fields.
