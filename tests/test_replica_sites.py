@@ -302,11 +302,12 @@ def test_replica_sites_are_added_to_a_run_and_removed_again(campaign):
         campaign.job = campaign.repeat_command()
         holders = campaign.wait_for_takeover_availability()["takeover"]["holders"]
         campaign.save_and_record_results()
-        return {holder["host"] for holder in holders if holder["role"] == "voter"}
+        return sorted(holder["host"] for holder in holders if holder["role"] == "voter")
 
     without_sites = {"replica_sites": None, "site_takeover_timeout": None}
     campaign.start_job(**without_sites)
-    assert resume_job() == {"legacy-login0", "arm-login0"}
+    # Each site has one vote, which goes to the first of its holders that has caught up.
+    assert [host.rstrip("0123456789") for host in resume_job()] == ["arm-login", "legacy-login"]
     assert all(host.startswith("home-") for host in resume_job(**without_sites))
     campaign.finish_table_job()
 
