@@ -27,6 +27,8 @@ stop_processes() {
   wait_until 5 has_no_background_jobs || kill -KILL $(jobs -pr)
 }
 has_no_background_jobs() { jobs > /dev/null; [ -z "$(jobs -pr)" ]; }
+# is_job_running PID is for a background job of this shell. Unlike `kill -0`, it ignores a process that has reused the id.
+is_job_running() { jobs > /dev/null; grep -qx "$1" <<< "$(jobs -pr)"; }
 finish_case() {
   ((BASHPID == $$)) || exit  # A background process has the traps until its exec.
   trap '' INT TERM

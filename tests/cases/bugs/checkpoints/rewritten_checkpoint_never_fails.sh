@@ -30,7 +30,7 @@ wait_until 100 has_ended_or_looped || report_setup_error "only $(count_continuat
 
 summary="$(count_continuations) attempts started at step 5;"
 summary+=" $(query_status out "'state {state}, saved_count {saved_count}, failed_count {failed_count}'.format(**status)")"
-kill -0 $run_pid 2> /dev/null && report_failure "$summary"
+is_job_running $run_pid && report_failure "$summary"
 wait $run_pid
 (($? == 1)) || report_setup_error "unexpected end: $summary"
 report_pass "$summary"

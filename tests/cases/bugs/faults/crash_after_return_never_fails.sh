@@ -36,7 +36,7 @@ wait_until 100 has_ended_or_looped
 
 summary="unit 200 ran $(wc -l < starts) times;"
 summary+=" $(query_status out "'state {state}, saved_count {saved_count}, failed_count {failed_count}'.format(**status)")"
-kill -0 $run_pid 2> /dev/null && report_failure "$summary"
+is_job_running $run_pid && report_failure "$summary"
 wait $run_pid
 (($? <= 1 && $(count_saved_rows out) >= 599)) && report_pass "$summary"
 report_failure "$summary"

@@ -13,7 +13,7 @@ timeout -k 5 100 metacomm run --quiet --output out --config sites.toml -- \
 run_pid=$!
 
 peak_size=0
-while kill -0 $run_pid 2> /dev/null; do
+while is_job_running $run_pid; do
   size=$(du -sb out/gateways/*/inputs 2> /dev/null | sort -n | awk 'END { print $1 }')
   ((${size:-0} > peak_size)) && peak_size=$size
   sleep 0.5

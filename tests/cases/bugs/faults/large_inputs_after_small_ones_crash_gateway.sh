@@ -15,6 +15,6 @@ has_ended_or_crashed_repeatedly() { ! kill -0 $run_pid 2> /dev/null || (($(count
 wait_until 90 has_ended_or_crashed_repeatedly
 summary="$(query_status out "status['saved_count']") of 4000 saved after $SECONDS s; the gateway exited $(count_gateway_exits) times"
 (($(count_gateway_exits) == 0)) || report_failure "$summary: $(grep -m 1 -o 'last error output.*' out/logs/far.log)"
-kill -0 $run_pid 2> /dev/null && report_setup_error "the job has not ended: $summary"
+is_job_running $run_pid && report_setup_error "the job has not ended: $summary"
 wait $run_pid || report_failure "exit status $?: $summary"
 report_pass "$summary"

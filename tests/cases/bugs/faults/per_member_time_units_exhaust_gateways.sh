@@ -69,6 +69,6 @@ if ((peak_memory_kb > memory_limit_kb)); then
   kill -KILL $gateway_pids
   report_failure "$summary"
 fi
-kill -0 $run_pid 2> /dev/null && report_setup_error "the job has not ended within 280 s: $summary"
+is_job_running $run_pid && report_setup_error "the job has not ended within 280 s: $summary"
 wait $run_pid || report_failure "exit status $?: $summary"
 report_pass "$summary"

@@ -17,7 +17,7 @@ run_script "${CONTROL:-0}" &
 script_pid=$!
 : > saved_ids
 list_saved_ids() { metacomm export out 2> /dev/null | awk -F, '$2 == "saved" { print $1 }'; }
-while kill -0 $script_pid 2> /dev/null; do
+while is_job_running $script_pid; do
   list_saved_ids >> saved_ids
   query_status out "status['saved_count']" >> saved_counts
   sleep 0.5
