@@ -1,7 +1,8 @@
 // As declared_resources.c, with the C++ interface.
-#include <omp.h>
-
 #include <metacomm.hpp>
+
+// clang-tidy has no omp.h.
+extern "C" int omp_get_max_threads();
 
 int main() {
   mc::Ensemble<int, int> ensemble;

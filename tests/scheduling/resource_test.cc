@@ -63,7 +63,7 @@ TEST(ResourceTest, EachClassWaitsABoundedTime) {
   const std::vector<ResourceNeeds> all_needs = {{1},       {3},          {8}, {1, uint64_t{7} << 30},
                                                 {1, 0, 1}, {8, 0, {}, 3}};
   for (uint64_t seed = 0; seed < all_needs.size() * all_needs.size(); ++seed) {
-    const UnitClass common_class{all_needs[seed / all_needs.size()]},
+    UnitClass common_class{all_needs[seed / all_needs.size()]},
         rare_class{all_needs[seed % all_needs.size()]};
     if (common_class == rare_class) continue;
     JobShape shape = MakeClassShape({WithHosts({32}, {8, uint64_t{8} << 30, 1})}, 5000, 1,

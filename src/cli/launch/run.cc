@@ -1,5 +1,7 @@
 #include "launcher/supervisor/run.h"
 
+#include <fmt/format.h>
+
 #include "base/quantity.h"
 #include "base/system/processor_count.h"
 #include "cli/command.h"

@@ -120,7 +120,8 @@ HostCounts WorkerPool::CountHosts() const {
     if (host.id == previous_id || host.size.core_count == 0 || !IsAvailable(worker) ||
         IsOpen(*worker.breaker))
       continue;
-    if (host_ids.insert(previous_id = host.id).second) ++hosts[host.size];
+    previous_id = host.id;
+    if (host_ids.insert(host.id).second) ++hosts[host.size];
   }
   return hosts;
 }
