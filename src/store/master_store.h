@@ -15,7 +15,7 @@ struct StoreUsage {
   uint64_t capacity = UINT64_MAX;
   uint64_t blob_count = 0;
   uint64_t fetched_size = 0;  // Received from other sites since its gateways started, before compression.
-  std::string refused_field;  // Its latest write found no room, and none has been freed since.
+  std::string refused_field;  // Its latest write found no room, and would still find none.
   bool is_reported = false;
   METACOMM_FIELDS(is_reported, used_size, copy_size, capacity, blob_count, fetched_size, refused_field)
 };

@@ -1,6 +1,7 @@
 #include "store/store_collector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace metacomm {
 namespace {
@@ -117,6 +118,7 @@ StoreDirective StoreCollector::HandleReport(const StoreReport& report, TimePoint
   gateway.usage = report.usage;
   if (is_in_session && report.sequence > gateway.sequence) {
     gateway.sequence = report.sequence;
+    gateway.received_listing_count = std::exchange(gateway.directed_listing_count, listing_count_);
     gateway.undecided_files.insert(report.added_files.begin(), report.added_files.end());
     std::erase_if(gateway.undecided_files, [&](const BlobFile& file) {
       const Verdict verdict = JudgeFile(report.gateway.site, file);
@@ -130,7 +132,8 @@ StoreDirective StoreCollector::HandleReport(const StoreReport& report, TimePoint
          gateway.garbage.pop_front())
       gateway.deleted_files.push_back(gateway.garbage.front().second);
   }
-  return {report.gateway, gateway.session, report.sequence, gateway.deleted_files};
+  return {report.gateway, gateway.session, report.sequence, gateway.deleted_files,
+          gateway.directed_listing_count > gateway.received_listing_count};
 }
 
 // Writes go to the first gateway. Others have a store of their own only if they do not share its directory.
@@ -174,7 +177,7 @@ bool StoreCollector::IsSettled(TimePoint live_time, TimePoint time) const {
     const Gateway& gateway = entry.second;
     return gateway.report_time < live_time || gateway.is_passive ||
            (gateway.report_time >= time && gateway.garbage.empty() && gateway.deleted_files.empty() &&
-            !gateway.has_more_files);
+            !gateway.has_more_files && gateway.received_listing_count == listing_count_);
   });
 }
 

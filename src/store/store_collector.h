@@ -26,6 +26,9 @@ class StoreCollector {
   void ReleaseUnits(const RangeSet& units, std::optional<uint32_t> field_index);
   // The blobs of these units are kept, although they are released.
   void SetPinnedUnits(const RangeSet& units);
+  // Has each store listed once more, which finds the files that no gateway has reported: those of a dead
+  // writer, or of a gateway that has since become passive. It also removes the unfinished writes.
+  void RequestFinalListings() { ++listing_count_; }
   void SetLossHandler(std::function<void(const BlobReference&)> handle_loss) {
     handle_loss_ = std::move(handle_loss);
   }
@@ -44,6 +47,8 @@ class StoreCollector {
     uint64_t session = 0, sequence = 0;
     TimePoint report_time;
     bool is_passive = false, has_more_files = false;
+    // The values of listing_count_ in the latest directive, and in the latest that the gateway has received.
+    uint64_t directed_listing_count = 0, received_listing_count = 0;
     StoreUsage usage;
     std::set<BlobFile> undecided_files, kept_files;
     std::deque<std::pair<uint64_t, BlobFile>> garbage;  // With the log position that must be committed first.
@@ -66,6 +71,7 @@ class StoreCollector {
   const LogState& state_;
   uint64_t next_session_;
   uint64_t committed_position_ = 0;
+  uint64_t listing_count_ = 0;  // Calls of RequestFinalListings.
   size_t generation_count_ = state_.generations.generations().size();
   std::map<GatewayId, Gateway> gateways_;
   std::map<uint64_t, SavedBlobs> saved_blobs_;                  // By unit.

@@ -93,7 +93,8 @@ struct StoreDirective {
   uint64_t session = 0;  // If it is not the report's, the master has ignored added_files, and knows no file.
   uint64_t sequence = 0;
   std::vector<BlobFile> deleted_files;
-  METACOMM_FIELDS(gateway, session, sequence, deleted_files)
+  bool requests_listing = false;  // Later reports have has_more_files until a new listing has ended.
+  METACOMM_FIELDS(gateway, session, sequence, deleted_files, requests_listing)
 };
 
 // The index of an alternative is its tag on the wire: append only.

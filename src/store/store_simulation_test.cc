@@ -66,8 +66,17 @@ class StoreSimulation {
     cut_site_.reset();
     RunFor(20s, false);
     ASSERT_EQ(committed_.state.saved_units.size(), kUnitCount);
-    // The listings find what dead workers have left.
-    RunFor(130s, false);
+    // The listings find what dead workers and passive gateways have left.
+    if (Draw(2) == 0) {
+      RunFor(130s, false);
+    } else {
+      const TimePoint finish_time = now_;
+      collector_->RequestFinalListings();
+      while (!collector_->IsSettled(TimePoint(), finish_time)) {
+        ASSERT_LT(now_, finish_time + 10s);
+        RunFor(20ms, false);
+      }
+    }
     CheckFinalStores();
     for (const auto& [unit_id, reference] : committed_.references) {
       if (!committed_.released_units.Contains(unit_id))

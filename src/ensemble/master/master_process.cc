@@ -104,7 +104,7 @@ class MasterProcess : private MasterResources, private MasterCore {
         {ensemble_.attributes, std::bind_front(&MasterProcess::ExtendsTable, this)});
     const uint64_t committed_position = opened_log->state().end_position;
     Start(*opened_log, std::move(description), start_time);
-    store_.emplace(loop, context_, ensemble_, log_->state(), node_->scheduler().sites(),
+    store_.emplace(loop, context_, ensemble_, log_->state(), node_->scheduler(),
                    std::bind_front(&MasterProcess::Send, this));
     store_->HandleCommit(committed_position);
     guard_->contexts().SetBlobReader(store_->GetReader());

@@ -5,6 +5,7 @@
 
 #include "base/quantity.h"
 #include "ensemble/master/contexts/reference_units.h"
+#include "ensemble/master/leases/lease_scheduler.h"
 #include "ensemble/master/run_stopped.h"
 #include "result_log/reader/result_reader.h"
 
@@ -24,12 +25,13 @@ constexpr Duration kScanRetryDelay = 1s;
 
 MasterStoreService::MasterStoreService(EventLoop& loop, const ProcessContext& context,
                                        const EnsembleDefinition& ensemble, const LogState& state,
-                                       const std::vector<SiteRecord>& sites,
+                                       LeaseScheduler& scheduler,
                                        StoreConnection::SendFunction send)
     : loop_(loop),
       context_(context),
       state_(state),
-      sites_(sites),
+      scheduler_(scheduler),
+      sites_(scheduler.sites()),
       releases_temporary_fields_(!ensemble.accept_store),
       send_(std::move(send)),
       connection_(std::make_shared<StoreConnection>(loop, context, std::nullopt, send_)),
@@ -133,11 +135,23 @@ bool MasterStoreService::HandleMessage(uint16_t gateway_index, const Message& me
     const TimePoint now = loop_.GetTime();
     PinReferenceUnit();
     send_(gateway_index, EncodeStoreMessage(collector_.HandleReport(*report, now)));
+    UpdateFullStores(now);
     StopIfStoresAreFull(now);
   } else {
     client().HandleMessage(gateway_index, store_message);
   }
   return true;
+}
+
+// A study's planner instead restricts each stage, since its readers and folds make room.
+void MasterStoreService::UpdateFullStores(TimePoint now) {
+  for (size_t site = 0; releases_temporary_fields_ && site < context_.job.sites.size(); ++site) {
+    if (collector_.GetUsage(site).refused_field.empty() || collector_.HasPendingDeletions(site))
+      refusal_times_.erase(site);
+    else
+      refusal_times_.try_emplace(site, now);
+    scheduler_.SetStoreFull(site, refusal_times_.contains(site) && now >= refusal_times_[site] + kFullStoreTimeout);
+  }
 }
 
 void MasterStoreService::StopIfStoresAreFull(TimePoint now) {
@@ -177,7 +191,10 @@ bool MasterStoreService::FinishCollection() {
     settled_time_.reset();
     return false;
   }
-  if (!settled_time_) settled_time_ = now;
+  if (!settled_time_) {
+    settled_time_ = now;
+    collector_.RequestFinalListings();
+  }
   for (const SiteIndex site : storing_sites_) {
     const bool is_report_expected = collector_.HasReportedSince(site, TimePoint())
                                         ? sites_.at(site).IsActive()

@@ -9,12 +9,14 @@
 
 namespace metacomm {
 
+class LeaseScheduler;
+
 // Connects a StoreCollector to the master's log and gateways. Used on the progress thread.
 class MasterStoreService : public MasterStore {
  public:
   // The records of `state` need not be committed yet.
   MasterStoreService(EventLoop& loop, const ProcessContext& context, const EnsembleDefinition& ensemble,
-                     const LogState& state, const std::vector<SiteRecord>& sites,
+                     const LogState& state, LeaseScheduler& scheduler,
                      StoreConnection::SendFunction send);
   // Call it without the loop's mutex.
   ~MasterStoreService() override;
@@ -55,11 +57,13 @@ class MasterStoreService : public MasterStore {
   // Reads the results of `units` from the log in the background.
   void ScanSavedResults(const RangeSet& units);
   void PinReferenceUnit();
+  void UpdateFullStores(TimePoint now);
   void StopIfStoresAreFull(TimePoint now);
 
   EventLoop& loop_;
   const ProcessContext& context_;
   const LogState& state_;
+  LeaseScheduler& scheduler_;
   const std::vector<SiteRecord>& sites_;
   const bool releases_temporary_fields_;
   const StoreConnection::SendFunction send_;
@@ -73,6 +77,7 @@ class MasterStoreService : public MasterStore {
   bool is_scanning_ = false;
   std::set<SiteIndex> storing_sites_;  // Of the saved results.
   std::optional<TimePoint> finish_time_, settled_time_, full_time_;
+  std::map<SiteIndex, TimePoint> refusal_times_;  // Since which a store is full, without garbage.
   uint64_t full_saved_count_ = 0;
   std::atomic<bool> is_destroyed_ = false;
   std::optional<TaskThread> scan_thread_;

@@ -10,8 +10,6 @@
 namespace metacomm {
 namespace {
 
-// The deletion of released blobs takes about a second to reach a store.
-constexpr Duration kFullStoreTimeout = 5s;
 constexpr Duration kWriteRetryDelay = 200ms;
 
 }  // namespace

@@ -8,6 +8,9 @@
 
 namespace metacomm {
 
+// A write waits this long for room. The deletion of released blobs takes about a second to reach a store.
+constexpr Duration kFullStoreTimeout = 5s;
+
 // A rank's access to the stores. The Handle methods and client() are for the loop. ReadRange and WriteBlob
 // block another thread, which must not hold the loop's mutex.
 class StoreConnection : public BlobReader {

@@ -45,13 +45,14 @@ void LocalStore::ListFiles() {
   // A listing that comes early says nothing about the progress of a write.
   auto previous_writes =
       environment_.GetTime() >= next_listing_time_ ? unfinished_writes_ : std::set<UnfinishedWrite>();
+  const bool is_final = std::exchange(is_final_listing_due_, false);
   const auto listing = std::make_shared<Listing>();
   RunTask(
-      [this, listing, previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
+      [this, listing, is_final, previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
         listing->files = directory.ListBlobs();
         // A file that has not grown since the previous listing is abandoned.
         for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {
-          if (previous_writes.contains(write)) {
+          if (is_final || previous_writes.contains(write)) {
             directory.RemoveUnfinishedWrite(write);
           } else {
             listing->unfinished_writes.insert(write);
@@ -75,6 +76,7 @@ void LocalStore::ListFiles() {
         if (failure) return;
         unfinished_writes_ = std::move(listing->unfinished_writes);
         disk_size_ = usage_.used_size + listing->free_size;
+        ReviseRefusal();
         for (size_t index = 0; index < context_.job.sites[context_.site].gateways.size(); ++index)
           AnnounceToSibling({context_.site, static_cast<uint16_t>(index)});
       });
@@ -107,7 +109,12 @@ void LocalStore::Tick() {
     is_listed_ = false;
     ListFiles();
   }
-  if (!is_listing_ && environment_.GetTime() >= next_listing_time_) ListFiles();
+  if (!is_listing_ && (is_final_listing_due_ || environment_.GetTime() >= next_listing_time_)) ListFiles();
+}
+
+void LocalStore::RequestFinalListing() {
+  is_final_listing_due_ = true;
+  Tick();
 }
 
 void LocalStore::AddFile(const BlobFile& file) {
@@ -126,8 +133,17 @@ void LocalStore::RemoveFile(const BlobFile& file) {
   if (copies_.erase(file) > 0) {
     usage_.copy_size -= file.id.size;
   } else {
-    usage_.refused_field.clear();
+    ReviseRefusal();
   }
+}
+
+void LocalStore::RecordRefusal(uint64_t size, const std::string& field_name) {
+  refused_size_ = size;
+  usage_.refused_field = field_name;
+}
+
+void LocalStore::ReviseRefusal() {
+  if (HasRoomForOriginal(refused_size_)) usage_.refused_field.clear();
 }
 
 // A tenth of a small disk is left to the log, the spool and the scratch directories.
@@ -138,8 +154,8 @@ uint64_t LocalStore::GetCapacity() const {
 }
 
 bool LocalStore::ReserveSpace(uint64_t size, const std::string& field_name) {
-  if (usage_.used_size - usage_.copy_size + reserved_size_ + size > GetCapacity()) {
-    RecordRefusal(field_name);
+  if (!HasRoomForOriginal(size)) {
+    RecordRefusal(size, field_name);
     return false;
   }
   std::vector<BlobFile> evicted_files;

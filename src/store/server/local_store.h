@@ -16,6 +16,9 @@ class LocalStore {
   void Open();
   bool is_open() const { return is_open_; }
   bool is_listed() const { return is_listed_; }
+  // Lists the directory again, and removes all unfinished writes.
+  void RequestFinalListing();
+  bool IsListing() const { return is_listing_ || is_final_listing_due_; }
   void Tick();
   void AnnounceToSibling(GatewayId sibling);
   void HandleAnnouncement(GatewayId sibling, const StoreAnnouncement& announcement);
@@ -30,7 +33,8 @@ class LocalStore {
   // Evicts copies if that makes room. Returns false, and remembers the field, if the store is full.
   bool ReserveSpace(uint64_t size, const std::string& field_name);
   void ReleaseSpace(uint64_t size) { reserved_size_ -= size; }
-  void RecordRefusal(const std::string& field_name) { usage_.refused_field = field_name; }
+  // The refusal lasts until a write of `size` bytes would find room.
+  void RecordRefusal(uint64_t size, const std::string& field_name);
   // Call it from the completion of a task, so that an earlier listing does not undo it.
   void AddFile(const BlobFile& file);
   // Keeps a chunk from another site if there is room.
@@ -48,18 +52,24 @@ class LocalStore {
   void ListFiles();
   void RemoveFile(const BlobFile& file);
   uint64_t GetCapacity() const;
+  bool HasRoomForOriginal(uint64_t size) const {
+    return usage_.used_size - usage_.copy_size + reserved_size_ + size <= GetCapacity();
+  }
+  void ReviseRefusal();
   bool HasRoom(uint64_t size) const { return usage_.used_size + reserved_size_ + size <= GetCapacity(); }
 
   const ProcessContext& context_;
   const std::string path_;
   StoreEnvironment& environment_;
   bool is_open_ = false, is_listed_ = false, is_listing_ = false, is_passive_ = false;
+  bool is_final_listing_due_ = false;
   TimePoint next_listing_time_;
   std::set<BlobFile> files_, unreported_files_, copies_;
   std::set<BlobFile> copies_added_in_listing_;
   std::set<UnfinishedWrite> unfinished_writes_;  // Of the previous listing.
   StoreUsage usage_;                             // Without the reserved size and the capacity.
   uint64_t reserved_size_ = 0;
+  uint64_t refused_size_ = 0;  // Of usage_.refused_field.
   uint64_t disk_size_ = UINT64_MAX;  // The files and the free space, at the latest measurement.
   std::set<uint16_t> sharing_gateways_;
 };

@@ -92,7 +92,7 @@ void StoreServer::SendReport() {
       report_->lost_blobs.push_back(lost_blobs.extract(lost_blobs.begin()).value());
   }
   report_->is_passive = store_.is_passive();
-  report_->has_more_files = !store_.is_passive() && store_.HasUnreportedFiles();
+  report_->has_more_files = !store_.is_passive() && (store_.HasUnreportedFiles() || store_.IsListing());
   report_->usage = store_.GetUsage();
   report_time_ = environment_.GetTime() + resend_delay_;
   if (!master_connections_.empty())
@@ -116,7 +116,8 @@ void StoreServer::HandleDirective(const StoreDirective& directive) {
   if (!report_ || directive.sequence != report_->sequence) return;
   report_.reset();
   if (std::exchange(session_, directive.session) != directive.session) store_.RestartReports();
-  const bool has_backlog = !store_.is_passive() && store_.HasUnreportedFiles();
+  if (directive.requests_listing) store_.RequestFinalListing();
+  const bool has_backlog = !store_.is_passive() && (store_.HasUnreportedFiles() || directive.requests_listing);
   report_time_ =
       environment_.GetTime() + (has_backlog || !directive.deleted_files.empty() ? 0s : kReportInterval);
   if (directive.deleted_files.empty()) return;

@@ -83,7 +83,7 @@ void WriteAcceptor::HandleWrittenChunk(uint64_t connection, const WriteRequest& 
   if (write == writes_.end() || write->second.request.write_id != request.write_id) return;
   if (failure) {
     const bool is_full = failure->code() == ErrorCode::kDiskFull;
-    if (is_full) store_.RecordRefusal(request.field_name);
+    if (is_full) store_.RecordRefusal(request.id.size, request.field_name);
     EndWrite(connection, WriteReply{.status = is_full ? WriteReply::kFull : WriteReply::kFailed,
                                     .message = failure->what()});
   } else if (is_stored) {

@@ -651,7 +651,7 @@ TimePoint LeaseScheduler::ScheduleUnits(TimePoint now) {
     stalls_.UpdateDuration(interval, outages_.progress_time(), now);
   }
   for (size_t index = 0; index < sites_.size(); ++index) {
-    sites_[index].is_draining = log_.steering.IsSiteDraining(index);
+    sites_[index].is_draining = log_.steering.IsSiteDraining(index) || sites_[index].has_full_store;
     sites_[index].is_abandoned = log_.steering.IsSiteAbandoned(index);
     CheckSilence(sites_[index], now);
   }

@@ -99,6 +99,8 @@ class LeaseScheduler {
   Duration GetUnitTime(SiteIndex site) const { return planner_.GetMeasuredUnitTime(site); }
   std::optional<double> PredictUnitSeconds(SiteIndex site) const { return planner_.PredictUnitSeconds(site); }
   const std::vector<SiteRecord>& sites() const { return sites_; }
+  // The site drains while its store has no room for a result's fields.
+  void SetStoreFull(SiteIndex site, bool is_full) { sites_[site].has_full_store = is_full; }
   // Copies and expired leases. SiteRecord::counters has the re-issues by the dispatchers.
   uint64_t reissue_count() const { return reissue_count_; }
 
