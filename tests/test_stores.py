@@ -343,6 +343,20 @@ def test_members_move_from_a_full_store_to_another_site(study):
     study.check_depths()
 
 
+def test_site_with_a_full_store_returns_its_units(study):
+    study.prologue = f'[ "$METACOMM_SITE" = away ] || flock --shared {study.gate.name} true\n'
+    job = study.start_job(row_count=24, home={"workers": 1}, away={"workers": 2, "store_size": "500kB"})
+
+    def is_away_empty(status):
+        away = status["sites"][1]
+        return away["store_refused_field"] == "depth" and away["queued_count"] + away["running_count"] == 0
+
+    assert job.wait_for_status(is_away_empty)["failed_count"] == 0
+    study.open_gate()
+    job.wait_for_exit()
+    study.check_depths()
+
+
 def test_large_field_is_uploaded_and_fetched_in_many_chunks(workspace, ssh_site):
     """A store that does not exist yet is not seen by its worker."""
     contents = numpy.random.default_rng(2).bytes(20_000_001)

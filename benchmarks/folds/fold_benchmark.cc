@@ -9,8 +9,8 @@
 #include <ctime>
 #include <random>
 
-#include "summary/fold/exact_sums.h"
 #include "summary/fold/fold.h"
+#include "summary/fold/wide_lanes.h"
 
 namespace metacomm {
 namespace {
@@ -71,6 +71,9 @@ void MeasureSums(std::string_view name, const std::vector<Grid>& grids, MakeStat
 // Each design adds the values and their squares.
 void CompareSums(const std::vector<Grid>& grids) {
   MeasureSums(
+      "reading the members (the roofline)", grids, [] { return std::vector<float>(kTileWidth); },
+      [](auto& copy, const float* values) { std::memcpy(copy.data(), values, 4 * kTileWidth); });
+  MeasureSums(
       "doubles (depend on the order)", grids, [] { return Plane(2 * kTileWidth); },
       [](Plane& sums, const float* values) {
         for (size_t index = 0; index < kTileWidth; ++index) {
@@ -107,17 +110,6 @@ void CompareSums(const std::vector<Grid>& grids) {
           add(kSumDigitCount + 1, mantissa * mantissa >> 32, 2 * exponent);
         }
       });
-  Plane terms(kTileWidth), squares(kTileWidth);
-  MeasureSums(
-      "planes of digits (ExactSums)", grids, [] { return std::vector(2, ExactSums(kTileWidth)); },
-      [&](auto& sums, const float* values) {
-        for (size_t index = 0; index < kTileWidth; ++index) {
-          terms[index] = values[index];
-          squares[index] = terms[index] * terms[index];
-        }
-        sums[0].AddTerms(terms, 16, 0);
-        sums[1].AddTerms(squares, 256, 0);
-      });
 }
 
 void MeasureFolds(const std::vector<Grid>& grids) {
@@ -139,7 +131,7 @@ void MeasureFolds(const std::vector<Grid>& grids) {
     }
     PrintRates(entry.first, [&] {
       double size = 0;
-      FoldToPartial(entry.second, inputs, {},
+      FoldToPartial(entry.second, inputs, {.may_list_members = true},
                     [&](ByteView bytes) { size += static_cast<double>(bytes.size()); });
       return fmt::format("partial: {:.1f} bytes per cell", size / kCellCount);
     });
@@ -179,6 +171,10 @@ int main(int argument_count, char** arguments) {
     while (grids.size() < kMemberCount) grids.push_back(MakeDepths(grids.size() + 1, is_wet));
     fmt::print("{} members of {} cells, {}\n", kMemberCount, kCellCount, is_wet ? "all wet" : "mostly dry");
     CompareSums(grids);
-    MeasureFolds(grids);
+    for (const bool is_wide : {true, false}) {
+      uses_wide_lanes = is_wide;
+      fmt::print("{}\n", is_wide ? "The widest vectors" : "Vectors of 16 bytes");
+      MeasureFolds(grids);
+    }
   }
 }

@@ -14,7 +14,9 @@
 
 namespace metacomm {
 
+struct BlobId;
 class BlobReader;
+struct BlobReference;
 struct LogState;
 class MasterStore;
 class UnitSource;
@@ -160,6 +162,9 @@ struct EnsembleDefinition {
   // Optional. Called first. The reader is for the thread of compute_result, and lasts until the process
   // exits.
   std::function<void(BlobReader& reader)> accept_blob_reader;
+  // Optional. Called first, with a BlobWriter by which compute_result may store fields before it returns.
+  std::function<void(std::function<BlobReference(BlobId, const std::string&, const SharedBytes&)>)>
+      accept_blob_writer;
   std::function<void(SharedFileReader reader)> accept_shared_file_reader;  // Optional. Called first.
   // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;

@@ -120,7 +120,7 @@ RunResults::RunResults(const RunResults& other)
 }
 
 void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs,
-                               SharedBytes placeholder) {
+                               SparseValue placeholder) {
   const JobRecord& job = *state().job;
   stored_fields_ = std::make_shared<StoredFieldSelection>(state(), std::move(stored_names), std::move(blobs),
                                                           std::move(placeholder));

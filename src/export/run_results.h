@@ -78,7 +78,7 @@ class RunResults {
   }
   // Includes only that stored field, and gives it `value`, with its coordinates, without reading a blob. Only
   // results of that value's type may then be read.
-  void IncludePlaceholder(const std::string& name, SharedBytes value) {
+  void IncludePlaceholder(const std::string& name, SparseValue value) {
     DefineLayouts({name}, nullptr, std::move(value));
   }
   // Includes those with store=site.
@@ -114,7 +114,7 @@ class RunResults {
  private:
   // Sets the included stored fields, and makes the layouts.
   void DefineLayouts(std::set<std::string> stored_names, std::shared_ptr<RunBlobReader> blobs,
-                     SharedBytes placeholder = {});
+                     SparseValue placeholder = {});
   void RemoveOtherStagesLayouts();
   void UniteLayouts();
   // Returns the ids of the remaining layouts, in the order of their first results.

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
+
+#include "datatype/packed_value.h"
 
 namespace metacomm {
 namespace {
@@ -21,10 +24,20 @@ constexpr size_t kMaxFetchedBlobCount = 1 << 20;
                           other_count > 0 ? fmt::format(", and {} more", other_count) : "", cause, remedy));
 }
 
+// The pages of a large calloc take no memory until they are written.
+SharedBytes InsertZeros(ByteView bytes, size_t offset, size_t count) {
+  const std::shared_ptr<uint8_t> storage(static_cast<uint8_t*>(std::calloc(bytes.size() + count, 1)),
+                                         std::free);
+  if (!storage) throw std::bad_alloc();
+  std::ranges::copy(bytes.first(offset), storage.get());
+  std::ranges::copy(bytes.subspan(offset), storage.get() + offset + count);
+  return {storage, {storage.get(), bytes.size() + count}};
+}
+
 }  // namespace
 
 StoredFieldSelection::StoredFieldSelection(const LogState& state, std::set<std::string> names,
-                                           std::shared_ptr<RunBlobReader> blobs, SharedBytes placeholder)
+                                           std::shared_ptr<RunBlobReader> blobs, SparseValue placeholder)
     : names_(std::move(names)), blobs_(std::move(blobs)), placeholder_(std::move(placeholder)) {
   for (const auto& [type_id, description] : state.types) {
     if (TypePtr type = ParseType(description); HasStoredFields(*type))
@@ -41,13 +54,22 @@ SharedBytes StoredFieldSelection::RestoreResult(uint64_t unit_id, const StoredRe
   if (type == storing_types_.end()) return result.bytes;
   const auto read_value = [&](const StoredField& field) {
     try {
-      return blobs_ ? ReadStoredField(field.reference, *blobs_).bytes : placeholder_;
+      return blobs_ ? ReadStoredField(field.reference, *blobs_).bytes : placeholder_.bytes;
     } catch (const BlobUnavailable& error) {
       ThrowUnavailableField(unit_id, field, error.code() == ErrorCode::kNotFound, error.what());
     }
   };
-  return metacomm::RestoreResult(*type->second, result.bytes, read_value,
-                                 [this](const std::string& name) { return names_.contains(name); });
+  Bytes restored = metacomm::RestoreResult(*type->second, result.bytes, read_value,
+                                           [this](const std::string& name) { return names_.contains(name); });
+  if (placeholder_.zero_count == 0) return restored;
+  const TypePtr restored_type = RestoreType(type->second);
+  size_t offset = 0;
+  for (const Field& field : restored_type->fields()) {
+    if (names_.contains(field.name))
+      return InsertZeros(restored, offset + placeholder_.zero_offset, placeholder_.zero_count);
+    offset += MeasureValue(*field.type, ByteView(restored).subspan(offset));
+  }
+  return restored;
 }
 
 void StoredFieldSelection::VisitFields(ResultReader& logged_reader, const RangeSet& units,

@@ -6,13 +6,19 @@
 
 namespace metacomm {
 
+// A packed value that is `bytes` with `zero_count` zeros inserted at `zero_offset`. Those take no memory.
+struct SparseValue {
+  SharedBytes bytes;
+  size_t zero_offset = 0, zero_count = 0;
+};
+
 // The stored fields that a reader has asked for. Its results have those as they were computed, and lack the
 // others. The const methods are thread-safe.
 class StoredFieldSelection {
  public:
   // Without `blobs`, each selected field has the value `placeholder`.
   StoredFieldSelection(const LogState& state, std::set<std::string> names,
-                       std::shared_ptr<RunBlobReader> blobs, SharedBytes placeholder);
+                       std::shared_ptr<RunBlobReader> blobs, SparseValue placeholder);
 
   const std::set<std::string>& names() const { return names_; }
   const std::shared_ptr<RunBlobReader>& blobs() const { return blobs_; }
@@ -31,7 +37,7 @@ class StoredFieldSelection {
  private:
   const std::set<std::string> names_;
   const std::shared_ptr<RunBlobReader> blobs_;
-  const SharedBytes placeholder_;
+  const SparseValue placeholder_;
   std::map<uint64_t, TypePtr> storing_types_;
 };
 

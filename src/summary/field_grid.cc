@@ -63,15 +63,13 @@ FoldMember FieldGrid::MakeEmptyMember() const {
           .precision = variable.precision};
 }
 
-Bytes FieldGrid::PackZeros(const Type& array) const {
+SparseValue FieldGrid::DescribeZeros(const Type& array) const {
   Bytes packed;
-  packed.reserve(kArrayLengthSize + coordinates.size() +
-                 (array.has_fixed_size() ? array.size() : shape[0] * array.element()->size()));
   if (!array.has_fixed_size()) PackVariableArray(shape[0], {}, packed);
-  packed.resize(array.has_fixed_size() ? array.size()
-                                       : kArrayLengthSize + shape[0] * array.element()->size());
+  const size_t zero_offset = packed.size();
   packed.insert(packed.end(), coordinates.view().begin(), coordinates.view().end());
-  return packed;
+  return {std::move(packed), zero_offset,
+          static_cast<size_t>(array.has_fixed_size() ? array.size() : shape[0] * array.element()->size())};
 }
 
 GridArray OpenGridArray(uint64_t unit_id, const TypePtr& type, const ByteSource& packed) {

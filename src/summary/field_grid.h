@@ -3,6 +3,7 @@
 #pragma once
 
 #include "datatype/type.h"
+#include "export/stored_field_selection.h"
 #include "summary/fold/fold.h"
 
 namespace metacomm {
@@ -18,7 +19,7 @@ struct FieldGrid {
   // A member without values, which rounds thresholds as this field does.
   FoldMember MakeEmptyMember() const;
   // Returns a packed record of the coordinates, preceded by zeros of the type `array`, which has this shape.
-  Bytes PackZeros(const Type& array) const;
+  SparseValue DescribeZeros(const Type& array) const;
 };
 
 struct GridArray {

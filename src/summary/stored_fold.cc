@@ -145,11 +145,13 @@ GroupMaximum ComputeGroupMaximum(std::span<const StoredArray> arrays, BlobReader
   field.attributes[kGridUnitAttribute] = std::to_string(grid.unit_id);
   SetStorePolicy(field, StorePolicy::kTemporary);
   GroupMaximum maximum{Type::MakeRecord(std::move(fields))};
-  maximum.packed = grid.PackZeros(*maximum.type->fields().front().type);
+  const SparseValue zeros = grid.DescribeZeros(*maximum.type->fields().front().type);
+  maximum.packed.assign(zeros.bytes.view().begin(), zeros.bytes.view().end());
+  maximum.packed.insert(maximum.packed.begin() + static_cast<ptrdiff_t>(zeros.zero_offset), zeros.zero_count,
+                        0);
   (member.is_single_precision
        ? StoreMaxima<float>
-       : StoreMaxima<double>)(member, grid.CountElements(),
-                              maximum.packed.data() + (grid.shape.empty() ? 0 : kArrayLengthSize));
+       : StoreMaxima<double>)(member, grid.CountElements(), maximum.packed.data() + zeros.zero_offset);
   return maximum;
 }
 

@@ -25,8 +25,7 @@ constexpr Duration kScanRetryDelay = 1s;
 
 MasterStoreService::MasterStoreService(EventLoop& loop, const ProcessContext& context,
                                        const EnsembleDefinition& ensemble, const LogState& state,
-                                       LeaseScheduler& scheduler,
-                                       StoreConnection::SendFunction send)
+                                       LeaseScheduler& scheduler, StoreConnection::SendFunction send)
     : loop_(loop),
       context_(context),
       state_(state),
@@ -150,7 +149,8 @@ void MasterStoreService::UpdateFullStores(TimePoint now) {
       refusal_times_.erase(site);
     else
       refusal_times_.try_emplace(site, now);
-    scheduler_.SetStoreFull(site, refusal_times_.contains(site) && now >= refusal_times_[site] + kFullStoreTimeout);
+    scheduler_.SetStoreFull(site,
+                            refusal_times_.contains(site) && now >= refusal_times_[site] + kFullStoreTimeout);
   }
 }
 

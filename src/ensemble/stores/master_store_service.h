@@ -16,8 +16,7 @@ class MasterStoreService : public MasterStore {
  public:
   // The records of `state` need not be committed yet.
   MasterStoreService(EventLoop& loop, const ProcessContext& context, const EnsembleDefinition& ensemble,
-                     const LogState& state, LeaseScheduler& scheduler,
-                     StoreConnection::SendFunction send);
+                     const LogState& state, LeaseScheduler& scheduler, StoreConnection::SendFunction send);
   // Call it without the loop's mutex.
   ~MasterStoreService() override;
 

@@ -30,6 +30,12 @@ class StoreConnection : public BlobReader {
   // Returns when the blob is durable. Throws kDiskFull if the store has no room for a few seconds, or
   // kSystem.
   BlobReference WriteBlob(const BlobId& id, const std::string& field_name, const SharedBytes& contents);
+  // The same as a BlobWriter, for the execution that was set last.
+  BlobReference WriteFieldBlob(BlobId id, const std::string& field_name, const SharedBytes& contents) {
+    std::tie(id.unit_id, id.generation) = execution_;
+    return WriteBlob(id, field_name, contents);
+  }
+  void SetExecution(uint64_t unit_id, uint64_t generation) { execution_ = {unit_id, generation}; }
   // Reads throw from now on, and nothing is sent. Call it without the loop's mutex.
   void CancelReads();
 
@@ -51,6 +57,7 @@ class StoreConnection : public BlobReader {
   StoreClient client_;
   std::condition_variable answered_;
   bool is_cancelled_ = false;
+  std::pair<uint64_t, uint64_t> execution_;
 };
 
 }  // namespace metacomm

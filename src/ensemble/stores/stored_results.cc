@@ -17,15 +17,11 @@ ExecutionOutcome ComputeUnit(const EnsembleDefinition& ensemble, uint64_t unit_i
   }
 }
 
-ExecutionOutcome StoreResultFields(StoreConnection& store, uint64_t unit_id, uint64_t generation,
-                                   const Type& type, Bytes& result, ExecutionOutcome success) {
+ExecutionOutcome StoreResultFields(StoreConnection& store, const Type& type, Bytes& result,
+                                   ExecutionOutcome success) {
   try {
     success.result_type =
-        StoreFields(type, result, [&](BlobId id, const std::string& field_name, const SharedBytes& contents) {
-          id.unit_id = unit_id;
-          id.generation = generation;
-          return store.WriteBlob(id, field_name, contents);
-        });
+        StoreFields(type, result, std::bind_front(&StoreConnection::WriteFieldBlob, &store));
     return success;
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kDiskFull && error.code() != ErrorCode::kSystem) throw;

@@ -13,7 +13,7 @@ ExecutionOutcome ComputeUnit(const EnsembleDefinition& ensemble, uint64_t unit_i
 
 // Moves the stored fields of `result`, which has `type`, to the store. Returns `success` with the type to
 // log, or a host fault if a write fails.
-ExecutionOutcome StoreResultFields(StoreConnection& store, uint64_t unit_id, uint64_t generation,
-                                   const Type& type, Bytes& result, ExecutionOutcome success);
+ExecutionOutcome StoreResultFields(StoreConnection& store, const Type& type, Bytes& result,
+                                   ExecutionOutcome success);
 
 }  // namespace metacomm

@@ -126,6 +126,8 @@ class WorkerProcess : private WorkerEnvironment {
     node_.SetContextId(admission_.context_id());
     WatchDrainSignal();
     if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(store_);
+    if (ensemble.accept_blob_writer)
+      ensemble.accept_blob_writer(std::bind_front(&StoreConnection::WriteFieldBlob, &store_));
     if (ensemble.accept_shared_file_reader)
       ensemble.accept_shared_file_reader(std::bind_front(&SharedFileClient::ReadFile, &shared_files_));
   }
@@ -296,12 +298,13 @@ class WorkerProcess : private WorkerEnvironment {
     // It stays set until the result has left: a unit that corrupts the heap may crash the code that follows
     // it.
     record_.SetRunningUnit(unit.id);
+    store_.SetExecution(unit.id, generation);
     observation_.BeginAttempt(unit.id);
     ExecutionOutcome outcome = ComputeUnit(ensemble_, unit.id, input_type_, unit.input, result);
     observation_.EndAttempt(outcome);
     if (const TypePtr& type = outcome.result_type ? outcome.result_type : ensemble_.result_type;
         outcome.kind == ExecutionOutcome::Kind::kSuccess && HasStoredFields(*type))
-      outcome = StoreResultFields(store_, unit.id, generation, *type, result, outcome);
+      outcome = StoreResultFields(store_, *type, result, outcome);
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess && result.size() > kMaxResultSize) {
       outcome = {ExecutionOutcome::Kind::kFailure,
                  fmt::format("the result exceeds the limit of 2 GiB\nsize: {} bytes", result.size())};

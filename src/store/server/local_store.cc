@@ -48,7 +48,8 @@ void LocalStore::ListFiles() {
   const bool is_final = std::exchange(is_final_listing_due_, false);
   const auto listing = std::make_shared<Listing>();
   RunTask(
-      [this, listing, is_final, previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
+      [this, listing, is_final,
+       previous_writes = std::move(previous_writes)](const BlobDirectory& directory) {
         listing->files = directory.ListBlobs();
         // A file that has not grown since the previous listing is abandoned.
         for (const UnfinishedWrite& write : directory.ListUnfinishedWrites()) {

@@ -69,7 +69,7 @@ class LocalStore {
   std::set<UnfinishedWrite> unfinished_writes_;  // Of the previous listing.
   StoreUsage usage_;                             // Without the reserved size and the capacity.
   uint64_t reserved_size_ = 0;
-  uint64_t refused_size_ = 0;  // Of usage_.refused_field.
+  uint64_t refused_size_ = 0;        // Of usage_.refused_field.
   uint64_t disk_size_ = UINT64_MAX;  // The files and the free space, at the latest measurement.
   std::set<uint16_t> sharing_gateways_;
 };

@@ -117,7 +117,8 @@ void StoreServer::HandleDirective(const StoreDirective& directive) {
   report_.reset();
   if (std::exchange(session_, directive.session) != directive.session) store_.RestartReports();
   if (directive.requests_listing) store_.RequestFinalListing();
-  const bool has_backlog = !store_.is_passive() && (store_.HasUnreportedFiles() || directive.requests_listing);
+  const bool has_backlog =
+      !store_.is_passive() && (store_.HasUnreportedFiles() || directive.requests_listing);
   report_time_ =
       environment_.GetTime() + (has_backlog || !directive.deleted_files.empty() ? 0s : kReportInterval);
   if (directive.deleted_files.empty()) return;

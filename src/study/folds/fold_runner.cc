@@ -4,15 +4,12 @@
 
 #include <filesystem>
 
-#include "base/quantity.h"
 #include "table/output/output_declaration.h"
-#include "wire/result_batch.h"
 
 namespace metacomm {
 namespace {
 
-// Leaves room for the blob's type description.
-constexpr uint64_t kMaxPartialSize = kMaxResultSize - (1 << 20);
+constexpr std::string_view kPartialField = "partial_summary";
 
 Field MakeBytesField(std::string_view name) {
   return {std::string(name), Type::MakeVariableArray(Type::MakeScalar(CType::kByte, Abi{}))};
@@ -23,35 +20,71 @@ TypePtr PackBytesField(std::string_view name, ByteView bytes, Bytes& output) {
   return Type::MakeRecord({MakeBytesField(name)});
 }
 
-ByteSource OpenStoredPartial(const BlobReference& reference, BlobReader& reader) {
-  const ByteSource blob = OpenBlob(reference, reader);
-  return blob.Slice(kArrayLengthSize, LoadBigEndian<uint32_t>(blob.read_range(0, kArrayLengthSize).data()));
+ByteSource OpenStoredPartial(const std::vector<BlobReference>& segments, BlobReader& reader) {
+  std::vector<ByteSource> sources;
+  for (const BlobReference& segment : segments) {
+    const ByteSource blob = OpenBlob(segment, reader);
+    sources.push_back(
+        blob.Slice(kArrayLengthSize, LoadBigEndian<uint32_t>(blob.read_range(0, kArrayLengthSize).data())));
+  }
+  return ByteSource::Concatenate(std::move(sources));
 }
 
-TypePtr FoldStatistics(const FoldInput& input, BlobReader& reader, Bytes& output) {
-  FieldFolder folder(input.definition, {}, std::filesystem::temp_directory_path());
-  for (const BlobReference& partial : input.partials) folder.AddPartial(OpenStoredPartial(partial, reader));
-  for (const StoredMember& member : input.members) folder.AddMember(member, reader);
-  const size_t offset = output.size() + kArrayLengthSize;
-  output.resize(offset);
-  folder.WritePartial([&](ByteView bytes) {
-    if (output.size() - offset + bytes.size() > kMaxPartialSize) {
-      throw Error(
-          ErrorCode::kInvalidArgument,
-          fmt::format("a partial summary exceeds {}. Divide its statistics among several [[summary]] tables, "
-                      "or choose a coarser resolution or lower ranks",
-                      FormatSize(kMaxResultSize)));
+// Stores the segments of a partial, and appends their references to a result.
+class SegmentWriter {
+ public:
+  SegmentWriter(const FoldStore& store, Bytes& output) : store_(store), output_(output) {}
+
+  void Write(ByteView bytes) {
+    while (!bytes.empty()) {
+      if (segment_.size() == kArrayLengthSize + store_.segment_size) StoreSegment();
+      const ByteView part =
+          bytes.first(std::min(bytes.size(), kArrayLengthSize + store_.segment_size - segment_.size()));
+      segment_.insert(segment_.end(), part.begin(), part.end());
+      bytes = bytes.subspan(part.size());
     }
-    output.insert(output.end(), bytes.begin(), bytes.end());
-  });
-  StoreBigEndian(&output[offset - kArrayLengthSize], static_cast<uint32_t>(output.size() - offset));
-  Field field = MakeBytesField("partial_summary");
-  SetStorePolicy(field, StorePolicy::kTemporary);
-  return Type::MakeRecord({field});
+  }
+
+  // Returns the type of the result.
+  TypePtr Finish() {
+    StoreSegment();
+    return Type::MakeRecord(std::move(fields_));
+  }
+
+ private:
+  void StoreSegment() {
+    StoreBigEndian(segment_.data(), static_cast<uint32_t>(segment_.size() - kArrayLengthSize));
+    Field field = MakeBytesField(kPartialField);
+    SetStorePolicy(field, StorePolicy::kTemporary);
+    const TypePtr type = StoreFields(*Type::MakeRecord({field}), segment_,
+                                     [&](BlobId id, const std::string& name, const SharedBytes& contents) {
+                                       id.field_index = fields_.size();
+                                       return store_.write_blob(id, name, contents);
+                                     });
+    fields_.push_back(type->fields().front());
+    if (fields_.size() > 1) fields_.back().name += fmt::format("_{}", fields_.size());
+    output_.insert(output_.end(), segment_.begin(), segment_.end());
+    segment_.assign(kArrayLengthSize, 0);
+  }
+
+  const FoldStore& store_;
+  Bytes& output_;
+  Bytes segment_ = Bytes(kArrayLengthSize);
+  std::vector<Field> fields_;
+};
+
+TypePtr FoldStatistics(const FoldInput& input, const FoldStore& store, Bytes& output) {
+  FieldFolder folder(input.definition, {.may_list_members = true}, std::filesystem::temp_directory_path());
+  for (const auto& segments : input.partials) folder.AddPartial(OpenStoredPartial(segments, store.reader));
+  for (const StoredMember& member : input.members) folder.AddMember(member, store.reader);
+  SegmentWriter writer(store, output);
+  folder.WritePartial([&](ByteView bytes) { writer.Write(bytes); });
+  return writer.Finish();
 }
 
-TypePtr ComputeFoldResult(const FoldInput& input, BlobReader& reader, Bytes& output) {
-  if (input.kind == FoldPlan::Kind::kStatistics) return FoldStatistics(input, reader, output);
+TypePtr ComputeFoldResult(const FoldInput& input, const FoldStore& store, Bytes& output) {
+  BlobReader& reader = store.reader;
+  if (input.kind == FoldPlan::Kind::kStatistics) return FoldStatistics(input, store, output);
   if (input.kind == FoldPlan::Kind::kGroupMaximum) {
     const GroupMaximum maximum = ComputeGroupMaximum(input.members.at(0).arrays, reader);
     output.insert(output.end(), maximum.packed.begin(), maximum.packed.end());
@@ -65,11 +98,11 @@ TypePtr ComputeFoldResult(const FoldInput& input, BlobReader& reader, Bytes& out
 
 }  // namespace
 
-ExecutionOutcome RunFold(ByteView serialized_input, BlobReader& reader, Bytes& output) {
+ExecutionOutcome RunFold(ByteView serialized_input, const FoldStore& store, Bytes& output) {
   const auto input = Deserialize<FoldInput>(SharedBytes::Copy(serialized_input));
   const size_t initial_size = output.size();
   try {
-    return {.result_type = ComputeFoldResult(input, reader, output)};
+    return {.result_type = ComputeFoldResult(input, store, output)};
   } catch (const BlobUnavailable&) {
     throw;
   } catch (const Error& error) {
@@ -77,9 +110,8 @@ ExecutionOutcome RunFold(ByteView serialized_input, BlobReader& reader, Bytes& o
     const std::string message = fmt::format("summary {}: {}", input.summary_name, error.what());
     if (error.code() == ErrorCode::kInvalidArgument)
       return {.result_type = PackBytesField(kFoldRefusalField, AsBytes(message), output)};
-    return {error.code() == ErrorCode::kDiskFull ? ExecutionOutcome::Kind::kHostFault
-                                                 : ExecutionOutcome::Kind::kFailure,
-            message};
+    const bool is_host_fault = error.code() == ErrorCode::kDiskFull || error.code() == ErrorCode::kSystem;
+    return {is_host_fault ? ExecutionOutcome::Kind::kHostFault : ExecutionOutcome::Kind::kFailure, message};
   }
 }
 

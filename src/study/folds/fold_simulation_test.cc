@@ -28,13 +28,16 @@ class SimulatedStores : public BlobReader {
 
   UpstreamResult StoreResult(uint64_t unit_id, SiteIndex site, const TypePtr& type, Bytes packed) {
     if (!HasStoredFields(*type)) return {type, std::move(packed)};
-    const TypePtr logged_type =
-        StoreFields(*type, packed, [&](BlobId id, const std::string&, const SharedBytes& contents) {
-          id.unit_id = unit_id;
-          blobs[{id, site}] = contents;
-          return BlobReference{id, site};
-        });
+    const TypePtr logged_type = StoreFields(*type, packed, MakeWriter(unit_id, site));
     return {logged_type, std::move(packed)};
+  }
+
+  BlobWriter MakeWriter(uint64_t unit_id, SiteIndex site) {
+    return [=, this](BlobId id, const std::string&, const SharedBytes& contents) {
+      id.unit_id = unit_id;
+      blobs[{id, site}] = contents;
+      return BlobReference{id, site};
+    };
   }
 
   void ReleaseUnit(uint64_t unit_id) {
@@ -219,7 +222,9 @@ class FoldSimulation {
     stores_.reading_site = has_faults_ && Draw(10) == 0 ? Draw(kSimulatedSiteCount) : plan.site;
     try {
       Bytes output;
-      const ExecutionOutcome outcome = RunFold(input, stores_, output);
+      const ExecutionOutcome outcome = RunFold(
+          input, {stores_, stores_.MakeWriter(unit_id, stores_.reading_site), size_t{150} << unit_id % 6},
+          output);
       ASSERT_EQ(outcome.kind, ExecutionOutcome::Kind::kSuccess) << outcome.message;
       results_in_transit_.emplace_back(unit_id, stores_.StoreResult(unit_id, stores_.reading_site,
                                                                     outcome.result_type, std::move(output)));

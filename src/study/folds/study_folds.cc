@@ -83,21 +83,26 @@ Bytes BuildFoldInput(const StudyDefinition& study, const FoldPlan& plan, const J
               FindStoredField(read_result(*member_unit_id++), study.GetField(summary->field).name));
   });
   for (const uint64_t unit_id : plan.input_unit_ids) {
-    const BlobReference reference = FindStoredField(read_result(unit_id));
+    const UpstreamResult result = read_result(unit_id);
     FoldPlan source = read_plan(unit_id);
     if (source.kind == FoldPlan::Kind::kStatistics) {
-      input.partials.push_back(reference);
+      std::vector<BlobReference>& segments = input.partials.emplace_back();
+      for (const StoredField& field : ListStoredFields(*result.type, result.bytes))
+        segments.push_back(field.reference);
       continue;
     }
     while (source.members.empty()) source = read_plan(source.input_unit_ids.at(0));
-    add_array(source.members.front(), reference);
+    add_array(source.members.front(), FindStoredField(result));
   }
   return Serialize(input);
 }
 
 FoldOutcome DecodeFoldResult(const UpstreamResult& result) {
-  if (const std::vector<StoredField> fields = ListStoredFields(*result.type, result.bytes); !fields.empty())
-    return {fields[0].reference.site, fields[0].reference.id.size};
+  if (const std::vector<StoredField> fields = ListStoredFields(*result.type, result.bytes); !fields.empty()) {
+    FoldOutcome outcome{fields[0].reference.site};
+    for (const StoredField& field : fields) outcome.size += field.reference.id.size;
+    return outcome;
+  }
   const ByteView contents = result.bytes.view().subspan(kArrayLengthSize);
   if (result.type->fields().at(0).name == kFoldRefusalField)
     return {.refusal = std::string(AsText(contents))};

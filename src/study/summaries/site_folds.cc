@@ -124,7 +124,9 @@ Bytes AnswerFoldRequest(const BlobDirectory& directory, const SharedBytes& seria
                         const std::function<void(ByteView)>& write) {
   const auto request = Deserialize<SiteFoldRequest>(serialized_request);
   DirectoryBlobReader reader(directory);
-  FieldFolder folder(request.definition, {std::min<unsigned>(GetProcessorCount(), kMaxSiteFoldThreadCount)},
+  FieldFolder folder(request.definition,
+                     {.thread_count = std::min<unsigned>(GetProcessorCount(), kMaxSiteFoldThreadCount),
+                      .may_list_members = true},
                      directory.path());
   SiteFoldReply reply;
   try {

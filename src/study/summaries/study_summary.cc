@@ -13,7 +13,7 @@ void IncludeGrid(RunResults& results, const std::string& field_name, const Field
   const uint64_t type_id = results.logged_reader().ReadResult(grid.unit_id).type_id;
   const TypePtr type = RestoreType(ParseType(results.state().types.at(type_id)));
   const Field& field = *std::ranges::find(type->fields(), field_name, &Field::name);
-  results.IncludePlaceholder(field_name, grid.PackZeros(*field.type));
+  results.IncludePlaceholder(field_name, grid.DescribeZeros(*field.type));
 }
 
 }  // namespace
@@ -57,24 +57,18 @@ uint64_t StudySummaryReader::ComputeChecksum() const {
 }
 
 ByteSource StudySummaryReader::OpenPartial(const std::vector<uint64_t>& chunk_unit_ids) const {
-  std::vector<uint64_t> offsets = {0};
-  for (const uint64_t unit_id : chunk_unit_ids)
-    offsets.push_back(offsets.back() + snapshot_.state().GetFolds().at(unit_id).outcome.value().size);
-  const auto latest_chunk = std::make_shared<std::pair<size_t, SharedBytes>>(SIZE_MAX, SharedBytes());
-  return {offsets.back(), [=, &reader = snapshot_.reader()](uint64_t offset, uint64_t size) {
-            Bytes bytes;
-            while (bytes.size() < size) {
-              const uint64_t position = offset + bytes.size();
-              const size_t index = std::ranges::upper_bound(offsets, position) - offsets.begin() - 1;
-              if (latest_chunk->first != index)
-                *latest_chunk = {index, reader.ReadResult(chunk_unit_ids[index]).bytes};
-              const ByteView part =
-                  latest_chunk->second.view().subspan(kArrayLengthSize + position - offsets[index],
-                                                      std::min(offset + size, offsets[index + 1]) - position);
-              bytes.insert(bytes.end(), part.begin(), part.end());
-            }
-            return SharedBytes(std::move(bytes));
-          }};
+  const auto latest_chunk = std::make_shared<std::pair<uint64_t, SharedBytes>>(UINT64_MAX, SharedBytes());
+  std::vector<ByteSource> chunks;
+  chunks.reserve(chunk_unit_ids.size());
+  for (const uint64_t unit_id : chunk_unit_ids) {
+    chunks.push_back({snapshot_.state().GetFolds().at(unit_id).outcome.value().size,
+                      [=, &reader = snapshot_.reader()](uint64_t offset, uint64_t size) {
+                        if (latest_chunk->first != unit_id)
+                          *latest_chunk = {unit_id, reader.ReadResult(unit_id).bytes};
+                        return latest_chunk->second.Slice(kArrayLengthSize + offset, size);
+                      }});
+  }
+  return ByteSource::Concatenate(std::move(chunks));
 }
 
 SummarySet StudySummaryReader::ComputeSummary(RunResults& results, const SummaryResources& resources) const {

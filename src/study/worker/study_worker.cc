@@ -41,9 +41,11 @@ int RunStudyWorker(const ProcessContext& context, const std::string& thread_sett
   static MemberWorker worker(context);
   std::deque<StageRunner> stages;
   BlobReader* blobs = nullptr;
+  BlobWriter write_blob;
   EnsembleDefinition ensemble = worker.DefineEnsemble();
   ensemble.thread_setting = thread_setting;
   ensemble.accept_blob_reader = [&](BlobReader& reader) { blobs = &reader; };
+  ensemble.accept_blob_writer = [&](BlobWriter writer) { write_blob = std::move(writer); };
   ensemble.accept_shared_input = [&](const TypePtr&, ByteView packed) {
     for (StageDescription& stage :
          Deserialize<std::vector<StageDescription>>(SharedBytes::Copy(packed.subspan(kArrayLengthSize)))) {
@@ -67,9 +69,9 @@ int RunStudyWorker(const ProcessContext& context, const std::string& thread_sett
   ensemble.scale_input = [](const Type&, Bytes& input, double factor) { ScaleStageInput(input, factor); };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView packed, Bytes& output) {
     const std::optional<StageInput> input = UnpackStageInput(packed);
-    ExecutionOutcome outcome = input
-                                   ? stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output)
-                                   : RunFold(packed.subspan(kArrayLengthSize + 1), *blobs, output);
+    ExecutionOutcome outcome =
+        input ? stages.at(input->stage_index).RunMember(unit_id, *input, *blobs, output)
+              : RunFold(packed.subspan(kArrayLengthSize + 1), {*blobs, write_blob}, output);
     if (!input) outcome.observation.emplace();
     if (outcome.kind == ExecutionOutcome::Kind::kSuccess) MergeStagedListings(stages, *outcome.observation);
     worker.LogSiteProblem(outcome);

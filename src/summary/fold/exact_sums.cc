@@ -8,7 +8,7 @@ namespace {
 constexpr double kDigitBase = 0x1p40;
 constexpr uint64_t kDigitMask = (uint64_t{1} << ExactSums::kDigitBits) - 1;
 // Each adds at most kDigitBase to a digit, and Normalize needs two more of a double's 53 bits.
-constexpr int kMaxAdditionCount = 1 << 10;
+constexpr size_t kMaxAdditionCount = 1 << 10;
 // Beyond those of the product of three doubles.
 constexpr int kMaxDigitIndex = 128;
 
@@ -28,28 +28,24 @@ Plane& ExactSums::GetDigitPlane(int digit_index) {
   return digits_[digit_index - first_digit_index_];
 }
 
-void ExactSums::CountAddition() {
-  if (++addition_count_ == kMaxAdditionCount) Normalize();
+void ExactSums::CountAdditions(size_t count) {
+  addition_count_ += count;
+  if (addition_count_ >= kMaxAdditionCount) Normalize();
 }
 
-void ExactSums::AddTerms(std::span<double> terms, double bound, int digit_offset) {
-  if (bound == 0) return;
-  int digit_index = static_cast<int>(std::floor(std::logb(bound) / kDigitBits));
-  double scale = std::ldexp(1, -kDigitBits * digit_index);
-  for (bool has_remainder = true; has_remainder; --digit_index, scale = kDigitBase) {
-    double* const digits = GetDigitPlane(digit_index + digit_offset).data();
-    auto is_inexact = Lanes{} != 0;
-    const size_t width = width_;
-#pragma GCC unroll 4
-    for (size_t index = 0; index < width; index += kLaneCount) {
-      const Lanes scaled = LoadLanes(&terms[index]) * scale, digit = RoundLanes(scaled);
-      StoreLanes(&digits[index], LoadLanes(&digits[index]) + digit);
-      StoreLanes(&terms[index], scaled - digit);
-      is_inexact |= scaled != digit;
-    }
-    has_remainder = (is_inexact[0] | is_inexact[1]) != 0;
+std::vector<ExactSums::Level> ExactSums::PrepareLevels(TermRange range, int digit_offset) {
+  const auto get_digit_index = [](int exponent) {
+    return static_cast<int>(std::floor(1.0 * exponent / kDigitBits));
+  };
+  const int top_index = get_digit_index(range.top - 1);
+  const int bottom_index = std::min(get_digit_index(range.lowest), top_index - 1);
+  std::vector<Level> levels;
+  for (int index = top_index; index >= bottom_index; --index) {
+    levels.push_back({GetDigitPlane(index + digit_offset).data(), std::ldexp(0x1.8p52, kDigitBits * index),
+                      std::ldexp(1, -kDigitBits * index)});
   }
-  CountAddition();
+  METACOMM_CHECK(levels.size() <= kMaxLevelCount);
+  return levels;
 }
 
 void ExactSums::Merge(const ExactSums& other, CellMapping mapping) {
@@ -58,7 +54,7 @@ void ExactSums::Merge(const ExactSums& other, CellMapping mapping) {
     Plane& digits = GetDigitPlane(digit_index++);
     for (size_t index = 0; index < width_; ++index) digits[index] += source[mapping.GetSourceIndex(index)];
   }
-  CountAddition();
+  CountAdditions(1);
 }
 
 void ExactSums::Normalize() {

@@ -9,15 +9,15 @@
 #include "base/checksum.h"
 #include "datatype/precision.h"
 #include "datatype/scalar.h"
-#include "summary/fold/tile_summary.h"
+#include "summary/fold/tile_builder.h"
 
 namespace metacomm {
 namespace {
 
-constexpr uint64_t kPartialVersion = 1;
+constexpr uint64_t kPartialVersion = 2;
 // The planes of such a tile fit in the second-level cache, and its temporary ones in the first.
 constexpr uint64_t kMaxTileWidth = 1024;
-constexpr uint64_t kMaxTileRankCount = 1 << 21;
+constexpr uint64_t kMaxTileRankCount = 1 << 22;
 // A band is the tiles whose inputs are read together.
 constexpr uint64_t kMaxBandTileCount = 1024;
 constexpr uint64_t kPartialReadSize = 1 << 20;
@@ -26,7 +26,7 @@ constexpr uint64_t kPartialReadSize = 1 << 20;
 // elements of longer arrays that later folds add.
 struct TileLayout {
   TileLayout(const SummaryDefinition& definition, uint64_t element_count)
-      : cell_count((element_count / kLaneCount + 1) * kLaneCount),
+      : cell_count((element_count / kCellGranularity + 1) * kCellGranularity),
         tile_width(
             std::min(kMaxTileWidth,
                      std::bit_floor(kMaxTileRankCount /
@@ -95,7 +95,7 @@ class PartialReader {
 class TileFolder {
  public:
   // Called on several threads at once. Its result is passed to the writer, in the order of the tiles.
-  using TileHandler = std::function<Bytes(uint64_t first_cell, size_t width, const TileSummary& tile)>;
+  using TileHandler = std::function<Bytes(uint64_t first_cell, size_t width, const TileBuilder& tile)>;
 
   TileFolder(const SummaryDefinition& definition, const FoldInputs& inputs, FoldResources resources)
       : definition_(definition), inputs_(inputs), resources_(resources) {
@@ -159,41 +159,41 @@ class TileFolder {
     return band;
   }
 
-  TileSummary FoldTile(const TileLayout& layout, const Band& band, uint64_t tile_index) const {
+  TileBuilder FoldTile(const TileLayout& layout, const Band& band, uint64_t tile_index) const {
     const size_t width = layout.GetWidth(tile_index),
                  first_index = (tile_index - band.first_tile) * layout.tile_width;
-    TileSummary tile(definition_, width);
+    TileBuilder tile(definition_, width);
     for (size_t index = 0; index < partials_.size(); ++index) {
       const TileLayout& source = partials_[index].layout();
       const uint64_t source_index = std::min(tile_index, source.CountTiles() - 1);
-      const size_t source_width = source.GetWidth(source_index);
-      tile.Merge(TileSummary::Decode(definition_, source_width,
-                                     band.partial_tiles[tile_index - band.first_tile][index]),
-                 {source_index == tile_index ? 0 : source_width, source_width - 1});
+      tile.AddPartialTile(band.partial_tiles[tile_index - band.first_tile][index],
+                          source.GetWidth(source_index), source_index < tile_index);
     }
-    Plane values(width), other_values(width);
+    Plane other_values;
     auto elements = band.elements.begin();
     for (size_t index = 0; index < inputs_.members.size(); ++index) {
-      size_t own_count = 0;
-      for (const FoldArray& array : inputs_.members[index].arrays) {
-        const ByteView bytes = *elements++;
-        const size_t offset = std::min(first_index * array.format.size, bytes.size());
-        const size_t count = std::min(width, (bytes.size() - offset) / array.format.size);
-        Plane& output = own_count == 0 ? values : other_values;
-        array.ConvertElements(bytes.subspan(offset, count * array.format.size), output.data());
-        std::ranges::fill(std::span(output).subspan(count), NAN);
-        if (own_count > 0) {
-          TransformPlane(values, other_values, [](Lanes left, Lanes right) {
-            return (right > left) | ~SelectPresent(left) ? right : left;
-          });
+      tile.AddMember(parameters_[index], [&](std::span<double> values) {
+        size_t own_count = 0;
+        for (const FoldArray& array : inputs_.members[index].arrays) {
+          const ByteView bytes = *elements++;
+          const size_t offset = std::min(first_index * array.format.size, bytes.size());
+          const size_t count = std::min(width, (bytes.size() - offset) / array.format.size);
+          if (own_count > 0) other_values.resize(width);
+          const std::span<double> output = own_count == 0 ? values : other_values;
+          array.ConvertElements(bytes.subspan(offset, count * array.format.size), output.data());
+          std::ranges::fill(output.subspan(count), NAN);
+          if (own_count > 0) {
+            TransformPlane(values, other_values, [](Lanes left, Lanes right) {
+              return (right > left) | ~SelectPresent(left) ? right : left;
+            });
+          }
+          own_count = std::max(own_count, count);
         }
-        own_count = std::max(own_count, count);
-      }
-      if (own_count == 0) std::ranges::fill(values, NAN);
-      tile.AddMember(values, own_count, parameters_[index]);
+        return own_count;
+      });
     }
-    tile.Normalize();
-    if (const std::optional<size_t> cell = tile.FindRefusedCell())
+    tile.Finish();
+    if (const std::optional<size_t> cell = tile.summary().FindRefusedCell())
       throw RefusedElement(tile_index * layout.tile_width + *cell);
     return tile;
   }
@@ -234,13 +234,29 @@ void ConvertPackedNumbers(ByteView packed, bool is_swapped, ByteView missing_val
       if (load(source + index * sizeof(Number), swaps) == marker) output[index] = NAN;
     }
   };
-  is_swapped ? convert(std::true_type()) : convert(std::false_type());
+  RunOnLanes([&](auto) { is_swapped ? convert(std::true_type()) : convert(std::false_type()); });
 }
 
 }  // namespace
 
 ByteSource ByteSource::FromBytes(const SharedBytes& bytes) {
   return {bytes.size(), [bytes](uint64_t offset, uint64_t size) { return bytes.Slice(offset, size); }};
+}
+
+ByteSource ByteSource::Concatenate(std::vector<ByteSource> parts) {
+  if (parts.size() == 1) return parts.front();
+  std::vector<uint64_t> offsets = {0};
+  for (const ByteSource& part : parts) offsets.push_back(offsets.back() + part.size);
+  return {offsets.back(), [offsets, parts = std::move(parts)](uint64_t offset, uint64_t size) {
+            Bytes bytes;
+            for (uint64_t position = offset; position < offset + size; position = offset + bytes.size()) {
+              const size_t index = std::ranges::upper_bound(offsets, position) - offsets.begin() - 1;
+              const SharedBytes range = parts.at(index).read_range(
+                  position - offsets[index], std::min(offset + size, offsets[index + 1]) - position);
+              bytes.insert(bytes.end(), range.view().begin(), range.view().end());
+            }
+            return SharedBytes(std::move(bytes));
+          }};
 }
 
 ByteSource ByteSource::Slice(uint64_t offset, uint64_t slice_size) const {
@@ -285,7 +301,8 @@ void FoldToPartial(const SummaryDefinition& definition, const FoldInputs& inputs
   TileFolder folder(definition, inputs, resources);
   write(EncodePartialHeader(definition, folder.element_count()));
   folder.FoldTiles(
-      folder.element_count(), [](uint64_t, size_t, const TileSummary& tile) { return tile.Encode(); },
+      folder.element_count(),
+      [&](uint64_t, size_t, const TileBuilder& tile) { return tile.Encode(resources.may_list_members); },
       [&](std::span<const Bytes> tiles) {
         ByteWriter writer;
         for (const Bytes& tile : tiles) {
@@ -302,9 +319,10 @@ void FoldToMaps(const SummaryDefinition& definition, const FoldInputs& inputs, F
   METACOMM_CHECK(folder.element_count() <= maps.element_count());
   folder.FoldTiles(
       maps.element_count(),
-      [&](uint64_t first_cell, size_t width, const TileSummary& tile) {
+      [&](uint64_t first_cell, size_t width, const TileBuilder& tile) {
         if (first_cell < maps.element_count())
-          tile.StoreVariables(first_cell, std::min<uint64_t>(width, maps.element_count() - first_cell), maps);
+          tile.summary().StoreVariables(first_cell,
+                                        std::min<uint64_t>(width, maps.element_count() - first_cell), maps);
         return Bytes();
       },
       [&](std::span<const Bytes>) { maps.ReleasePages(); });

@@ -18,6 +18,7 @@ struct ByteSource {
   std::function<SharedBytes(uint64_t offset, uint64_t size)> read_range;
 
   static ByteSource FromBytes(const SharedBytes& bytes);
+  static ByteSource Concatenate(std::vector<ByteSource> parts);
   ByteSource Slice(uint64_t offset, uint64_t slice_size) const;
 };
 
@@ -51,6 +52,9 @@ struct FoldInputs {
 struct FoldResources {
   unsigned thread_count = 1;
   uint64_t buffer_size = uint64_t{256} << 20;  // For the members' bytes; at least one tile of each is read.
+  // A tile of the partial has its members' values in place of their aggregate if that is smaller. The maps
+  // stay the same, but the partial's bytes then depend on the order of the folds.
+  bool may_list_members = false;
 };
 
 // The element is missing in only some members, and the definition has no missing_as.

@@ -9,6 +9,7 @@
 
 #include "base/checksum.h"
 #include "summary/fold/fold_accumulator.h"
+#include "summary/fold/wide_lanes.h"
 
 namespace metacomm {
 namespace {
@@ -81,7 +82,7 @@ class RandomEnsemble {
   }
 
   // Folds the members in a random order and tree.
-  Bytes FoldRandomly() {
+  Bytes FoldRandomly(bool may_list_members = false) {
     FoldInputs remaining = inputs;
     std::ranges::shuffle(remaining.members, random_);
     while (true) {
@@ -93,7 +94,7 @@ class RandomEnsemble {
       std::ranges::shuffle(remaining.partials, random_);
       move_some(remaining.members, step.members);
       move_some(remaining.partials, step.partials);
-      Bytes partial = MakePartial(definition, step, {2, random_() % 50'000});
+      Bytes partial = MakePartial(definition, step, {2, random_() % 50'000, may_list_members});
       if (remaining.members.empty() && remaining.partials.empty()) return partial;
       remaining.partials.push_back(ByteSource::FromBytes(std::move(partial)));
     }
@@ -121,6 +122,59 @@ TEST(FoldTest, PartialDependsOnlyOnTheSetOfMembers) {
     RandomEnsemble ensemble(seed);
     EXPECT_TRUE(ensemble.FoldRandomly() == MakePartial(ensemble.definition, ensemble.inputs))
         << "seed " << seed;
+  }
+}
+
+TEST(FoldTest, NeitherListedMembersNorTheVectorWidthChangeTheAggregate) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    RandomEnsemble ensemble(seed);
+    uses_wide_lanes = false;
+    const Bytes partial = ensemble.FoldRandomly(true);
+    uses_wide_lanes = true;
+    EXPECT_TRUE(MakePartial(ensemble.definition, {{}, {ByteSource::FromBytes(Bytes(partial))}}) ==
+                MakePartial(ensemble.definition, ensemble.inputs))
+        << "seed " << seed;
+  }
+}
+
+TEST(FoldTest, PartialIsNoLargerThanItsMembers) {
+  constexpr size_t kCellCount = 5000;
+  const SummaryDefinition definition{.thresholds = {0.5}, .weight_column = "rate"};
+  std::mt19937 random(1);
+  FoldInputs all_inputs;
+  Bytes partial;
+  for (size_t count = 1; count <= 70; ++count) {
+    std::vector<float> depths(kCellCount);
+    for (float& depth : depths) depth = static_cast<float>(random() % 1'000'000) / 300'000;
+    all_inputs.members.push_back({{PackArray(depths)}, 1 / static_cast<double>(count + 2), true});
+    FoldInputs inputs{{all_inputs.members.back()}};
+    if (count > 1) inputs.partials.push_back(ByteSource::FromBytes(std::move(partial)));
+    partial = MakePartial(definition, inputs, {.may_list_members = true});
+    EXPECT_LE(partial.size(), count * kCellCount * sizeof(float));
+  }
+  EXPECT_TRUE(partial == MakePartial(definition, all_inputs));
+}
+
+// Each set of significant bits and exponents needs other digits.
+TEST(FoldTest, BlockOfMembersEqualsSingleMembers) {
+  std::mt19937_64 random(1);
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    const auto make_generator = [&] {
+      return [&, shift = 11 + random() % 53, base = static_cast<int>(random() % 400) - 250,
+              span = 1 + random() % 60] {
+        return std::ldexp(static_cast<double>(random() >> shift), base + static_cast<int>(random() % span));
+      };
+    };
+    const auto draw_value = make_generator();
+    const auto draw_weight = make_generator();
+    const SummaryDefinition definition{.thresholds = {0}, .weight_column = iteration % 2 == 0 ? "rate" : ""};
+    FoldInputs members, partials;
+    for (uint64_t count = 1 + random() % 80; count > 0; --count) {
+      members.members.push_back({{PackArray<double>({draw_value(), -draw_value(), 0, draw_value()})},
+                                 definition.IsWeighted() ? draw_weight() : 1});
+      partials.partials.push_back(ByteSource::FromBytes(MakePartial(definition, {{members.members.back()}})));
+    }
+    ASSERT_TRUE(MakePartial(definition, members) == MakePartial(definition, partials)) << iteration;
   }
 }
 

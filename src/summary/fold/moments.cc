@@ -14,6 +14,22 @@ constexpr int kVarianceNoiseBits = 100;
 // The bits of a NaN that arithmetic gives depend on the processor.
 double AddInfinities(double left, double right) { return std::isnan(left + right) ? NAN : left + right; }
 
+bool IsUnscaled(const MagnitudeSurvey& survey) {
+  return survey.minimum >= kMinUnscaledMagnitude && survey.maximum < kMaxUnscaledMagnitude;
+}
+
+// Calls add_terms(range, get_terms) for the rounded products of two sets of terms, and for their errors.
+template <typename Left, typename Right, typename Function>
+void VisitProducts(TermRange left_range, const Left& get_left, TermRange right_range, const Right& get_right,
+                   const Function& add_terms) {
+  add_terms(left_range.GetProductRange(right_range),
+            [=](auto... position) { return get_left(position...) * get_right(position...); });
+  if (left_range.HasExactProducts(right_range)) return;
+  add_terms(left_range.GetErrorRange(right_range), [=](auto... position) {
+    return MultiplyExactly(get_left(position...), get_right(position...)).second;
+  });
+}
+
 }  // namespace
 
 Moments::Moments(const SummaryDefinition& definition, size_t width)
@@ -27,102 +43,104 @@ Moments::Moments(const SummaryDefinition& definition, size_t width)
   for (Plane* plane : {&infinities_, &weighted_infinities_}) plane->resize(width);
 }
 
-void Moments::AddValues(std::span<const double> values, double weight, std::span<const double> thresholds) {
-  for (Plane* plane : {&finite_values_, &terms_, &errors_, &square_errors_}) plane->resize(values.size());
-  ScaledWeight scaled_weight{0, 0};
-  if (weight > 0) {
-    scaled_weight.digit_offset = static_cast<int>(std::floor(std::logb(weight) / ExactSums::kDigitBits));
-    scaled_weight.mantissa = std::ldexp(weight, -ExactSums::kDigitBits * scaled_weight.digit_offset);
+// Infinite numbers are in no scale.
+template <typename Function>
+void Moments::VisitScales(std::span<const double> numbers, const Function& visit) {
+  std::vector<int> scale_indices(numbers.size(), kMaxScaleIndex + 1);
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    if (numbers[index] != 0 && std::isfinite(numbers[index]))
+      scale_indices[index] = static_cast<int>(std::floor(std::logb(numbers[index]) / kScaleBits + 0.5));
   }
-  if (has_weights_ && weight > 0) AddWeights(values, scaled_weight, thresholds);
-  if (!has_values_ && !has_weighted_values_) return;
-  Lanes bound{};
-  auto is_tiny = Lanes{} != 0;
-  TransformPlane(finite_values_, values, [&](Lanes, Lanes value) {
-    const Lanes present = SelectPresent(value) ? value : 0,
-                magnitude = present > -present ? present : -present;
-    bound = bound > magnitude ? bound : magnitude;
-    is_tiny |= (magnitude < kMinUnscaledMagnitude) & (magnitude > 0);
-    return present;
-  });
-  if ((is_tiny[0] | is_tiny[1]) != 0 || std::max(bound[0], bound[1]) >= kMaxUnscaledMagnitude)
-    return AddExtremeValues(values, scaled_weight);
-  AddScaledValues(std::max(bound[0], bound[1]), 0, scaled_weight);
-}
-
-void Moments::AddWeights(std::span<const double> values, ScaledWeight weight,
-                         std::span<const double> thresholds) {
-  const Lanes mantissa = FillLanes(weight.mantissa);
-  TransformPlane(terms_, values, [=](Lanes, Lanes value) { return SelectPresent(value) ? mantissa : 0; });
-  sums_[kWeights].AddTerms(terms_, weight.mantissa, weight.digit_offset);
-  for (size_t index = 0; index < thresholds.size(); ++index) {
-    const double threshold = thresholds[index];
-    TransformPlane(terms_, values, [=](Lanes, Lanes value) { return value > threshold ? mantissa : 0; });
-    sums_[kFirstExceedance + index].AddTerms(terms_, weight.mantissa, weight.digit_offset);
-  }
-}
-
-void Moments::AddExtremeValues(std::span<const double> values, ScaledWeight weight) {
-  std::vector<int> scale_indices(values.size(), kMaxScaleIndex + 1);
-  for (size_t index = 0; index < values.size(); ++index) {
-    const double value = values[index];
-    if (std::isinf(value)) {
-      infinities_[index] = AddInfinities(infinities_[index], value);
-      if (weight.mantissa > 0)
-        weighted_infinities_[index] = AddInfinities(weighted_infinities_[index], value);
-    } else if (value != 0 && !std::isnan(value)) {
-      scale_indices[index] = static_cast<int>(std::floor(std::logb(value) / kScaleBits + 0.5));
-    }
-  }
+  Plane scaled_numbers(numbers.size());
   for (int scale_index = -kMaxScaleIndex; scale_index <= kMaxScaleIndex; ++scale_index) {
+    if (std::ranges::count(scale_indices, scale_index) == 0) continue;
     const double scale = std::ldexp(1, -kScaleBits * scale_index);
-    double bound = 0;
+    MagnitudeSurvey survey;
+    for (size_t index = 0; index < numbers.size(); ++index)
+      survey.AddNumber(scaled_numbers[index] =
+                           scale_indices[index] == scale_index ? numbers[index] * scale : 0);
+    visit(
+        ScaledNumbers{scaled_numbers.data(), TermRange::FromSurvey(survey), kScaleDigitCount * scale_index});
+  }
+}
+
+void Moments::AddMembers(const MemberBlock& block, const MagnitudeSurvey& survey) {
+  Plane weights;
+  for (const MemberBlock::Member& member : block.members()) weights.push_back(member.parameters->weight);
+  if (has_weights_) VisitScales(weights, [&](const ScaledNumbers& scaled) { AddWeights(block, scaled); });
+  if ((!has_values_ && !has_weighted_values_) || survey.maximum == 0) return;
+  if (IsUnscaled(survey))
+    return AddValues(block, {block.GetRow(0).data(), TermRange::FromSurvey(survey)}, weights);
+  AddInfiniteValues(block);
+  Plane values(block.members().size() * block.GetStride());
+  for (size_t index = 0; index < block.members().size(); ++index)
+    std::ranges::copy(block.GetRow(index), &values[index * block.GetStride()]);
+  VisitScales(values, [&](const ScaledNumbers& scaled) { AddValues(block, scaled, weights); });
+}
+
+void Moments::AddInfiniteValues(const MemberBlock& block) {
+  for (size_t member_index = 0; member_index < block.members().size(); ++member_index) {
+    const std::span<const double> values = block.GetRow(member_index);
     for (size_t index = 0; index < values.size(); ++index) {
-      finite_values_[index] = scale_indices[index] == scale_index ? values[index] * scale : 0;
-      bound = std::max(bound, std::abs(finite_values_[index]));
+      if (!std::isinf(values[index])) continue;
+      infinities_[index] = AddInfinities(infinities_[index], values[index]);
+      if (block.members()[member_index].parameters->weight > 0)
+        weighted_infinities_[index] = AddInfinities(weighted_infinities_[index], values[index]);
     }
-    AddScaledValues(bound, kScaleDigitCount * scale_index, weight);
   }
 }
 
-// Adds finite_values_, and overwrites them.
-void Moments::AddScaledValues(double bound, int digit_offset, ScaledWeight weight) {
-  if (bound == 0) return;
-  if (has_squares_ && weight.mantissa > 0) {
-    auto is_inexact = Lanes{} != 0;
-    for (size_t index = 0; index < terms_.size(); index += kLaneCount) {
-      // The square is exact if the 26 leading bits are the whole value, as in a float32.
-      const Lanes value = LoadLanes(&finite_values_[index]), scaled = value * 134217729.0;
-      is_inexact |= scaled - (scaled - value) != value;
-      StoreLanes(&terms_[index], value * value);
-    }
-    AddProducts(kWeightedSquares, terms_, bound * bound, 2 * digit_offset, weight);
-    if ((is_inexact[0] | is_inexact[1]) != 0) {
-      TransformPlane(square_errors_, finite_values_,
-                     [](Lanes, Lanes value) { return MultiplyExactly(value, value).second; });
-      AddProducts(kWeightedSquares, square_errors_, bound * bound * 0x1p-52, 2 * digit_offset, weight);
-    }
+void Moments::AddWeights(const MemberBlock& block, const ScaledNumbers& weights) {
+  const double* const values = block.GetRow(0).data();
+  const size_t stride = block.GetStride(), member_count = block.members().size();
+  sums_[kWeights].AddTerms(member_count, weights.range, weights.digit_offset,
+                           [=]<typename Vector>(Vector zeros, size_t index, size_t cell) {
+                             return SelectPresent(LoadLanes<Vector>(values + index * stride + cell))
+                                        ? FillLanes<Vector>(weights.numbers[index])
+                                        : zeros;
+                           });
+  for (size_t sum_index = kFirstExceedance; sum_index < sums_.size(); ++sum_index) {
+    const auto thresholds = block.ListThresholds(sum_index - kFirstExceedance);
+    sums_[sum_index].AddTerms(member_count, weights.range, weights.digit_offset,
+                              [=, &thresholds]<typename Vector>(Vector zeros, size_t index, size_t cell) {
+                                return LoadLanes<Vector>(values + index * stride + cell) > thresholds[index]
+                                           ? FillLanes<Vector>(weights.numbers[index])
+                                           : zeros;
+                              });
   }
-  if (has_weighted_values_ && weight.mantissa > 0) {
-    terms_ = finite_values_;
-    AddProducts(kWeightedValues, terms_, bound, digit_offset, weight);
-  }
-  if (has_values_) sums_[kValues].AddTerms(finite_values_, bound, digit_offset);
 }
 
-void Moments::AddProducts(SumIndex sum_index, Plane& terms, double bound, int digit_offset,
-                          ScaledWeight weight) {
-  digit_offset += weight.digit_offset;
-  bound *= weight.mantissa;
-  if (weight.mantissa != 1) {
-    for (size_t index = 0; index < terms.size(); index += kLaneCount) {
-      const auto [product, error] = MultiplyExactly(LoadLanes(&terms[index]), FillLanes(weight.mantissa));
-      StoreLanes(&terms[index], product);
-      StoreLanes(&errors_[index], error);
-    }
-    sums_[sum_index].AddTerms(errors_, bound * 0x1p-52, digit_offset);
-  }
-  sums_[sum_index].AddTerms(terms, bound, digit_offset);
+void Moments::AddValues(const MemberBlock& block, const ScaledNumbers& values,
+                        std::span<const double> weights) {
+  const size_t stride = block.GetStride(), member_count = block.members().size();
+  const auto get_values = [stride, numbers = values.numbers]<typename Vector>(Vector zeros, size_t index,
+                                                                              size_t cell) {
+    const auto lanes = LoadLanes<Vector>(numbers + index * stride + cell);
+    return SelectPresent(lanes) ? lanes : zeros;
+  };
+  const auto add_weighted_terms = [&](SumIndex sum_index, int digit_offset, TermRange range,
+                                      const auto& get_terms) {
+    ExactSums& sums = sums_[sum_index];
+    if (!is_weighted_) return sums.AddTerms(member_count, range, digit_offset, get_terms);
+    VisitScales(weights, [&](const ScaledNumbers& scaled) {
+      const auto get_weights = [numbers = scaled.numbers]<typename Vector>(Vector, size_t index, size_t) {
+        return FillLanes<Vector>(numbers[index]);
+      };
+      VisitProducts(range, get_terms, scaled.range, get_weights,
+                    [&](TermRange product_range, const auto& get_products) {
+                      sums.AddTerms(member_count, product_range, digit_offset + scaled.digit_offset,
+                                    get_products);
+                    });
+    });
+  };
+  if (has_values_) sums_[kValues].AddTerms(member_count, values.range, values.digit_offset, get_values);
+  if (has_weighted_values_)
+    add_weighted_terms(kWeightedValues, values.digit_offset, values.range, get_values);
+  if (!has_squares_) return;
+  VisitProducts(values.range, get_values, values.range, get_values,
+                [&](TermRange range, const auto& get_squares) {
+                  add_weighted_terms(kWeightedSquares, 2 * values.digit_offset, range, get_squares);
+                });
 }
 
 void Moments::Merge(const Moments& other, CellMapping mapping) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "summary/fold/exact_sums.h"
+#include "summary/fold/member_block.h"
 #include "summary/summary_definition.h"
 
 namespace metacomm {
@@ -10,8 +11,8 @@ class Moments {
  public:
   Moments(const SummaryDefinition& definition, size_t width);
 
-  // `values` has NaN for a missing one. `thresholds` are rounded for this member.
-  void AddValues(std::span<const double> values, double weight, std::span<const double> thresholds);
+  // `survey` is that of the block's values.
+  void AddMembers(const MemberBlock& block, const MagnitudeSurvey& survey);
   void Merge(const Moments& other, CellMapping mapping);
   // The const methods need this, as does the argument of Merge.
   void Normalize();
@@ -30,16 +31,19 @@ class Moments {
   // Indices into sums_. The weights above each threshold follow.
   enum SumIndex : uint8_t { kValues, kWeightedValues, kWeightedSquares, kWeights, kFirstExceedance };
 
-  // value = mantissa * 2^(ExactSums::kDigitBits * digit_offset)
-  struct ScaledWeight {
-    double mantissa = 1;
+  // A block's values or weights: those of one scale, divided by 2^(ExactSums::kDigitBits * digit_offset),
+  // with 0 or NaN in place of the others.
+  struct ScaledNumbers {
+    const double* numbers = nullptr;
+    TermRange range;
     int digit_offset = 0;
   };
 
-  void AddWeights(std::span<const double> values, ScaledWeight weight, std::span<const double> thresholds);
-  void AddExtremeValues(std::span<const double> values, ScaledWeight weight);
-  void AddScaledValues(double bound, int digit_offset, ScaledWeight weight);
-  void AddProducts(SumIndex sum_index, Plane& terms, double bound, int digit_offset, ScaledWeight weight);
+  template <typename Function>
+  static void VisitScales(std::span<const double> numbers, const Function& visit);
+  void AddInfiniteValues(const MemberBlock& block);
+  void AddWeights(const MemberBlock& block, const ScaledNumbers& weights);
+  void AddValues(const MemberBlock& block, const ScaledNumbers& values, std::span<const double> weights);
   WideFloat GetWeight(size_t index, double count) const;
   WideFloat GetWeightedSum(size_t index) const;
 
@@ -47,7 +51,6 @@ class Moments {
   std::vector<ExactSums> sums_;
   // The sums of the infinite values: of all, and of those with a weight above 0.
   Plane infinities_, weighted_infinities_;
-  Plane finite_values_, terms_, errors_, square_errors_;  // Only during AddValues.
 };
 
 }  // namespace metacomm

@@ -1,4 +1,4 @@
-// A plane has one number for each cell of a tile. Its length is a multiple of kLaneCount.
+// A plane has one number for each cell of a tile. Its length is a multiple of kCellGranularity.
 #pragma once
 
 #include <cmath>
@@ -16,15 +16,27 @@ using Plane = std::vector<double>;
 using Lanes = double __attribute__((vector_size(16)));
 constexpr size_t kLaneCount = sizeof(Lanes) / sizeof(double);
 
-inline Lanes LoadLanes(const double* source) {
-  Lanes lanes;
+constexpr size_t kCellGranularity = 4;  // The lanes of the widest vector.
+
+template <typename Vector = Lanes>
+Vector LoadLanes(const double* source) {
+  Vector lanes;
   std::memcpy(&lanes, source, sizeof lanes);
   return lanes;
 }
-inline void StoreLanes(double* destination, Lanes lanes) { std::memcpy(destination, &lanes, sizeof lanes); }
-inline Lanes FillLanes(double value) { return Lanes{value, value}; }
+template <typename Vector>
+void StoreLanes(double* destination, Vector lanes) {
+  std::memcpy(destination, &lanes, sizeof lanes);
+}
+template <typename Vector = Lanes>
+Vector FillLanes(double value) {
+  return value - Vector{};
+}
 // The mask of the lanes that are not NaN.
-inline auto SelectPresent(Lanes lanes) { return lanes >= -HUGE_VAL; }
+template <typename Vector>
+auto SelectPresent(Vector lanes) {
+  return lanes >= -HUGE_VAL;
+}
 
 // Replaces each of `outputs` by function(output, input). The spans may be the same.
 template <typename Function>

@@ -1,7 +1,5 @@
 #include "summary/fold/tile_summary.h"
 
-#include <fmt/format.h>
-
 namespace metacomm {
 namespace {
 
@@ -9,6 +7,24 @@ template <typename Function>
 void MergePlane(Plane& plane, const Plane& other, CellMapping mapping, Function function) {
   for (size_t index = 0; index < plane.size(); ++index)
     plane[index] = function(plane[index], other[mapping.GetSourceIndex(index)]);
+}
+
+// Adds the members for which is_counted(values, member_index) is true to `counts`.
+template <typename Function>
+void CountMembers(const MemberBlock& block, Plane& counts, const Function& is_counted) {
+  const double* const values = block.GetRow(0).data();
+  const size_t stride = block.GetStride(), member_count = block.members().size();
+  RunOnLanes([&]<typename Vector>(Vector zeros) {
+    // A true comparison is -1. The last bits of this double take a small integer.
+    constexpr double kBias = 0x1p52;
+    for (size_t cell = 0; cell < counts.size(); cell += sizeof(Vector) / sizeof(double)) {
+      auto count = std::bit_cast<decltype(zeros > 0)>(zeros + kBias);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < member_count; ++index)
+        count -= is_counted(LoadLanes<Vector>(values + index * stride + cell), index);
+      StoreLanes(&counts[cell], LoadLanes<Vector>(&counts[cell]) + (std::bit_cast<Vector>(count) - kBias));
+    }
+  });
 }
 
 }  // namespace
@@ -24,33 +40,75 @@ TileSummary::TileSummary(const SummaryDefinition& definition, size_t width)
       largest_(definition.ranks.empty() ? 0 : std::ranges::max(definition.ranks), width),
       histograms_(definition, width) {}
 
-void TileSummary::AddMember(std::span<double> values, size_t own_count, const MemberParameters& member) {
-  const Lanes one = FillLanes(1);
-  if (!missing_counts_.empty()) {
-    TransformPlane(missing_counts_, values,
-                   [=](Lanes count, Lanes value) { return count + (SelectPresent(value) ? 0 : one); });
-    // An array that ends early is no reason for a refusal.
-    for (double& count : std::span(missing_counts_).subspan(own_count)) --count;
+void TileSummary::CountMissingValues(const MemberBlock& block) {
+  CountMembers(block, missing_counts_, [](auto values, size_t) { return ~SelectPresent(values); });
+  // An array that ends early is no reason for a refusal.
+  for (const MemberBlock::Member& member : block.members()) {
+    for (double& count : std::span(missing_counts_).subspan(member.own_count)) --count;
   }
-  const Lanes replacement =
-      FillLanes(definition_.missing_as.kind == MissingAs::Kind::kReplace ? member.replacement : NAN);
-  // Adding 0 turns -0 into 0, so that the extremes do not depend on the order.
-  TransformPlane(values, values,
-                 [=](Lanes, Lanes value) { return (SelectPresent(value) ? value : replacement) + 0.0; });
-  TransformPlane(counts_, values,
-                 [=](Lanes count, Lanes value) { return count + (SelectPresent(value) ? one : 0); });
-  TransformPlane(minima_, values,
-                 [](Lanes minimum, Lanes value) { return value < minimum ? value : minimum; });
-  TransformPlane(maxima_, values,
-                 [](Lanes maximum, Lanes value) { return value > maximum ? value : maximum; });
-  for (size_t index = 0; index < exceedance_counts_.size(); ++index) {
-    const double threshold = member.thresholds[index];
-    TransformPlane(exceedance_counts_[index], values,
-                   [=](Lanes count, Lanes value) { return count + (value > threshold ? one : 0); });
+}
+
+MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
+  double* const values = block.GetRow(0).data();
+  const size_t stride = block.GetStride(), member_count = block.members().size();
+  std::array<double, MemberBlock::kMaxMemberCount> replacements{};
+  for (size_t index = 0; index < member_count; ++index) {
+    const bool is_replaced = definition_.missing_as.kind == MissingAs::Kind::kReplace;
+    replacements[index] = is_replaced ? block.members()[index].parameters->replacement : NAN;
   }
-  moments_.AddValues(values, member.weight, member.thresholds);
-  largest_.AddValues(values);
-  histograms_.AddValues(values, member.weight);
+  MagnitudeSurvey survey;
+  RunOnLanes([&]<typename Vector>(Vector zeros) {
+    using Bits = decltype(zeros > 0);
+    const auto get_minimum = [](Vector value, Vector minimum) { return value < minimum ? value : minimum; };
+    const auto get_maximum = [](Vector value, Vector maximum) { return value > maximum ? value : maximum; };
+    Vector least_predecessor = zeros + HUGE_VAL, greatest_magnitude = zeros;
+    Bits bits{};
+    for (size_t cell = 0; cell < counts_.size(); cell += sizeof(Vector) / sizeof(double)) {
+      Vector minimum = zeros + HUGE_VAL, maximum = zeros - HUGE_VAL;
+      for (size_t index = 0; index < member_count; ++index) {
+        double* const address = values + index * stride + cell;
+        const auto original = LoadLanes<Vector>(address);
+        // Adding 0 turns -0 into 0, so that the extremes do not depend on the order.
+        const Vector value =
+            (SelectPresent(original) ? original : FillLanes<Vector>(replacements[index])) + 0.0;
+        StoreLanes(address, value);
+        minimum = get_minimum(value, minimum);
+        maximum = get_maximum(value, maximum);
+        bits |= std::bit_cast<Bits>(value);
+        // The double before a magnitude of 0 is a NaN, which no minimum takes.
+        least_predecessor = get_minimum(std::bit_cast<Vector>((std::bit_cast<Bits>(value) & INT64_MAX) - 1),
+                                        least_predecessor);
+      }
+      greatest_magnitude = get_maximum(maximum, get_maximum(-minimum, greatest_magnitude));
+      if (!minima_.empty())
+        StoreLanes(&minima_[cell], get_minimum(minimum, LoadLanes<Vector>(&minima_[cell])));
+      if (!maxima_.empty())
+        StoreLanes(&maxima_[cell], get_maximum(maximum, LoadLanes<Vector>(&maxima_[cell])));
+    }
+    for (size_t lane = 0; lane < sizeof(Vector) / sizeof(double); ++lane) {
+      survey.minimum = std::min(survey.minimum, std::nextafter(least_predecessor[lane], HUGE_VAL));
+      survey.maximum = std::max<double>(survey.maximum, greatest_magnitude[lane]);
+      survey.bits |= bits[lane];
+    }
+  });
+  CountMembers(block, counts_, [](auto lanes, size_t) { return SelectPresent(lanes); });
+  return survey;
+}
+
+void TileSummary::AddMembers(MemberBlock& block) {
+  if (block.members().empty()) return;
+  if (!missing_counts_.empty()) CountMissingValues(block);
+  const MagnitudeSurvey survey = AddCountsAndExtremes(block);
+  for (size_t threshold_index = 0; threshold_index < exceedance_counts_.size(); ++threshold_index) {
+    const auto thresholds = block.ListThresholds(threshold_index);
+    CountMembers(block, exceedance_counts_[threshold_index],
+                 [&](auto values, size_t index) { return values > thresholds[index]; });
+  }
+  moments_.AddMembers(block, survey);
+  for (size_t index = 0; index < block.members().size(); ++index) {
+    largest_.AddValues(block.GetRow(index));
+    histograms_.AddValues(block.GetRow(index), block.members()[index].parameters->weight);
+  }
 }
 
 void TileSummary::Merge(const TileSummary& other, CellMapping mapping) {
@@ -125,19 +183,15 @@ Bytes TileSummary::Encode() const {
 
 TileSummary TileSummary::Decode(const SummaryDefinition& definition, size_t width, ByteView encoded) {
   TileSummary tile(definition, width);
-  try {
-    const Bytes bytes = DecompressBlock(encoded);
-    ByteReader reader(bytes);
-    for (Plane* plane : {&tile.counts_, &tile.missing_counts_})
-      ReadPlane(reader, PlaneContents::kCounts, *plane);
-    for (Plane& plane : tile.exceedance_counts_) ReadPlane(reader, PlaneContents::kCounts, plane);
-    for (Plane* plane : {&tile.minima_, &tile.maxima_}) ReadPlane(reader, PlaneContents::kNumbers, *plane);
-    tile.moments_.Read(reader);
-    tile.largest_.Read(reader);
-    tile.histograms_.Read(reader);
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kCorruption, fmt::format("a partial summary is damaged: {}", error.what()));
-  }
+  const Bytes bytes = DecompressBlock(encoded);
+  ByteReader reader(bytes);
+  for (Plane* plane : {&tile.counts_, &tile.missing_counts_})
+    ReadPlane(reader, PlaneContents::kCounts, *plane);
+  for (Plane& plane : tile.exceedance_counts_) ReadPlane(reader, PlaneContents::kCounts, plane);
+  for (Plane* plane : {&tile.minima_, &tile.maxima_}) ReadPlane(reader, PlaneContents::kNumbers, *plane);
+  tile.moments_.Read(reader);
+  tile.largest_.Read(reader);
+  tile.histograms_.Read(reader);
   return tile;
 }
 

@@ -9,21 +9,13 @@
 
 namespace metacomm {
 
-// What differs between members, apart from their values.
-struct MemberParameters {
-  double weight = 1;
-  std::vector<double> thresholds;  // These two are rounded as the member's values are.
-  double replacement = 0;
-};
-
 class TileSummary {
  public:
-  // `definition` must outlive this object. `width` is a multiple of kLaneCount.
+  // `definition` must outlive this object. `width` is a multiple of kCellGranularity.
   TileSummary(const SummaryDefinition& definition, size_t width);
 
-  // `values` has one for each cell, and is overwritten. It has NaN for a missing value, and from `own_count`
-  // on, where the member's array has ended.
-  void AddMember(std::span<double> values, size_t own_count, const MemberParameters& member);
+  // Replaces the block's missing values as the definition says. Adding it again then has the same effect.
+  void AddMembers(MemberBlock& block);
   // `other` is normalized.
   void Merge(const TileSummary& other, CellMapping mapping);
   // The const methods need this.
@@ -36,10 +28,12 @@ class TileSummary {
 
   // The encoding is compressed, has a checksum, and is the same on every ABI.
   Bytes Encode() const;
-  // Throws kCorruption.
+  // Throws kProtocol.
   static TileSummary Decode(const SummaryDefinition& definition, size_t width, ByteView encoded);
 
  private:
+  void CountMissingValues(const MemberBlock& block);
+  MagnitudeSurvey AddCountsAndExtremes(MemberBlock& block);
   void StoreOrderStatistics(uint64_t first_element, size_t cell_count, SummaryMaps& maps) const;
 
   const SummaryDefinition& definition_;
