@@ -5,22 +5,27 @@ It ends on SIGTERM, since an agent's exit does not tell the end of its allocatio
 
 import argparse
 import contextlib
+import functools
+import os
 import random
 import signal
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 
 import psutil
 
 from ..checkpoints.runs import signal_tree
 from .event_log import append_event
+from .thread_samples import profile_kernel, sample_threads
 
 # A dead host is silent for longer than the default reissue_timeout.
 REBOOT_SECONDS = 40
 # From SIGTERM to SIGKILL: the 30 s of Slurm's KillWait, with 15 s for a member of half an hour.
 KILL_DELAY_SECONDS = 0.25
+PID_INTERVAL_SECONDS = 10
 
 
 def freeze_host(process: subprocess.Popen[bytes]) -> list[int]:
@@ -29,6 +34,35 @@ def freeze_host(process: subprocess.Popen[bytes]) -> list[int]:
     with contextlib.suppress(psutil.NoSuchProcess):
         return [child.pid for child in psutil.Process(process.pid).children(recursive=True)]
     return []
+
+
+def list_host_processes(host: str) -> list[psutil.Process]:
+    for agent in psutil.Process().children():
+        with contextlib.suppress(psutil.Error):
+            if host in agent.cmdline():
+                return [agent, *agent.children(recursive=True)]
+    return []
+
+
+def record_worker_pids(events_path: Path) -> None:
+    """Never returns. Appends the new processes of each host, since a trace names only the process."""
+    known_pids: set[int] = set()
+    while True:
+        time.sleep(PID_INTERVAL_SECONDS)
+        children = defaultdict(list)
+        for process in psutil.process_iter(["ppid"]):
+            children[process.info["ppid"]].append(process.pid)
+        host_pids = {}
+        for agent_pid in children[os.getpid()]:
+            with contextlib.suppress(psutil.Error, ValueError):
+                command = psutil.Process(agent_pid).cmdline()
+                pids = list(children[agent_pid])
+                for pid in pids:
+                    pids += children[pid]
+                host_pids[command[command.index("--host") + 1]] = set(pids)
+        new_pids = {host: sorted(pids - known_pids) for host, pids in host_pids.items() if pids - known_pids}
+        append_event(events_path, "pids", hosts=new_pids)
+        known_pids = set().union(*host_pids.values())
 
 
 def run_host(
@@ -90,6 +124,12 @@ def main() -> None:
     for index in range(arguments.hosts):
         host_arguments = (arguments, index, death_times[index :: arguments.hosts], is_stopped)
         threading.Thread(target=run_host, args=host_arguments, daemon=True).start()
+    # Samples of all hosts would take more processor time than the hosts do.
+    list_processes = functools.partial(list_host_processes, f"{arguments.name}-{arguments.hosts - 1}")
+    sampler_arguments = (list_processes, arguments.events, 0.47, 20)
+    threading.Thread(target=sample_threads, args=sampler_arguments, daemon=True).start()
+    threading.Thread(target=profile_kernel, args=(arguments.events,), daemon=True).start()
+    threading.Thread(target=record_worker_pids, args=(arguments.events,), daemon=True).start()
     is_stopped.wait()
     for child in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):

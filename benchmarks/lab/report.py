@@ -5,41 +5,13 @@ import json
 import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from pathlib import Path
 
-from ..suite.execution_trace import Execution, read_executions
 from ..suite.job import Links
 from ..suite.record import Figure
 from ..suite.roofline import GOODPUT_FRACTION, WorkloadProperties
-from .event_log import Event, read_events
-
-
-@dataclass
-class LabRun:
-    events: list[Event]
-    executions: list[Execution]
-    status: Event  # The last master's last.
-    launch_time: float
-    worker_counts: Counter[str]  # By site.
-
-    @property
-    def makespan(self) -> float:
-        return float(self.status["last_saved_at"]) - self.launch_time
-
-    def find_events(self, kind: str) -> list[Event]:
-        return [event for event in self.events if event["kind"] == kind]
-
-
-def read_run(directory: Path) -> LabRun:
-    events = read_events(directory / "events")
-    statuses = [event["status"] for event in events if event["kind"] == "status"]
-    launches = [event for event in events if event["kind"] == "launch"]
-    worker_counts: Counter[str] = Counter()
-    for launch in launches:
-        worker_counts += Counter({launch.get("site", ""): launch["workers"]})
-    status = max(statuses, key=lambda status: status["updated_at"])
-    return LabRun(events, read_executions(directory / "traces"), status, launches[0]["time"], worker_counts)
+from .lab_run import LabRun, read_run
+from .time_tables import print_time_tables
 
 
 def compute_link_seconds(run: LabRun, properties: WorkloadProperties, cut_seconds: float) -> Iterator[Figure]:
@@ -195,7 +167,7 @@ def print_timeline(run: LabRun, step_seconds: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m benchmarks.lab.report", description=__doc__)
     add = parser.add_argument
-    add("directory", type=Path, help="has events/MACHINE and traces/MACHINE")
+    add("directory", type=Path, help="has events/MACHINE, traces/MACHINE and positions")
     add("specification", help="of the workload")
     add("--describe-workload", default="build/bin/describe_workload")
     add("--cut-seconds", type=float, default=0, help="for which one remote site was cut off")
@@ -211,6 +183,7 @@ def main() -> None:
     ):
         for figure in figures:
             print(figure.format_line())
+    print_time_tables(run, properties.total_seconds / run.status["unit_count"])
     if arguments.timeline:
         print_timeline(run, arguments.timeline)
 
