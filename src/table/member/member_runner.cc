@@ -183,7 +183,7 @@ ExecutionOutcome MemberRunner::RunMember(uint64_t unit_id, const LinkedMemberInp
     // On a network file system, a file that is mapped cannot be removed.
     if (options_.kept_directory.empty()) outcome_ = {};
     if (!result && !options_.kept_directory.empty()) fs::remove_all(options_.kept_directory);
-    directories_.ClearAttempt();
+    directories_.ClearAttempt(result && (result->kind == Kind::kSuccess || result->kind == Kind::kFailure));
     if (was_killed) {
       directories_.RenewPaths();
       ApplyDirectories();
@@ -227,7 +227,9 @@ std::optional<ExecutionOutcome> MemberRunner::RunAttempt(uint64_t unit_id, const
   for (const std::string& path : output_paths) scratch.ReserveOutput(path);
   for (const auto& [path, declaration] : collector_.ListValuePaths(unit_id, cells))
     scratch.MarkValueOutput(path, declaration);
-  MemberStager::CommandLine line = stager_.StageMember(unit_id, cells, input, scratch);
+  MemberStager::CommandLine line =
+      stager_.StageMember(unit_id, cells, input, scratch,
+                          options_.kept_directory.empty() ? &directories_.retained_tree() : nullptr);
   process.executable = std::move(line.executable);
   process.arguments = std::move(line.arguments);
   if (process.executable.ends_with("/srun") && UnitResources::Find() != nullptr) {

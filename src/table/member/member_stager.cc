@@ -144,10 +144,13 @@ void MemberStager::StageCellFiles(const std::string& word, ScratchDirectory& scr
 }
 
 MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
-                                                    const LinkedMemberInput& input,
-                                                    ScratchDirectory& scratch) {
+                                                    const LinkedMemberInput& input, ScratchDirectory& scratch,
+                                                    RetainedTree* retained_tree) {
   PinFiles();
   const CommandFiles& files = command_files();
+  if (retained_tree != nullptr && has_chosen_sharing_ &&
+      !(definition_.shared_inputs.empty() && files.staged.empty()))
+    scratch.UseRetainedTree(*retained_tree, sharing_.space_per_processor);
   // The more specific a file is to the member, the earlier it takes its target.
   for (size_t index = 0; index < file_templates_.size(); ++index) {
     const InputFile& file = definition_.templates[index];
@@ -180,7 +183,8 @@ MemberStager::CommandLine MemberStager::StageMember(uint64_t unit_id, std::span<
   for (const InputLinks* links : {&definition_.shared_links, &files.links})
     scratch.AddLinks(*links, targets, input.directories);
   for (const auto* common_files : {&definition_.shared_inputs, &files.staged}) {
-    for (const InputFile& file : *common_files) scratch.AddInputFile(file, FindLinkCache(file));
+    for (const InputFile& file : *common_files)
+      scratch.AddInputFile(file, FindLinkCache(file), sharing_.has_space);
   }
   if (std::vector<std::string> paths = scratch.ListSharedPaths(); !paths.empty())
     Observer::GetInstance().SetSharedInodes({std::move(paths), sharing_.has_space, scratch.path()});

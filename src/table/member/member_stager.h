@@ -42,9 +42,10 @@ class MemberStager {
   const CommandFiles& command_files() const { return pinned_files_.files(); }
 
   // Throws kSystem, filesystem_error or ModifiedFileError, and kInvalidArgument for what cannot be staged on
-  // any host.
+  // any host. With a `retained_tree`, the files that all members get stay for the next attempt.
   CommandLine StageMember(uint64_t unit_id, std::span<const std::string_view> cells,
-                          const LinkedMemberInput& input, ScratchDirectory& scratch);
+                          const LinkedMemberInput& input, ScratchDirectory& scratch,
+                          RetainedTree* retained_tree);
   bool HasArgumentPlaceholders() const;
   // Later members get a copy of the file, since one has modified its shared inode.
   void StopSharing(const std::string& target);

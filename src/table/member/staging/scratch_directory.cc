@@ -31,6 +31,15 @@ std::map<std::string, std::string> ListDestinations(const std::string& target, c
 
 }  // namespace
 
+void ScratchDirectory::UseRetainedTree(RetainedTree& tree, uint64_t max_size) {
+  if (tree.BeginStaging(path_, max_size)) retained_tree_ = &tree;
+}
+
+std::string ScratchDirectory::PrepareNewEntry(const std::string& target) {
+  if (retained_tree_ != nullptr) retained_tree_->VacateTarget(target);
+  return path_ + '/' + target;
+}
+
 void ScratchDirectory::ReserveOutput(const std::string& target) {
   outputs_.insert(target);
   if (target.find_first_of("*?[") != std::string::npos) output_globs_.push_back(target);
@@ -133,8 +142,10 @@ std::string ScratchDirectory::ResolveTarget(const std::string& target) const {
 }
 
 void ScratchDirectory::AddDirectory(const std::string& target) {
-  if (!files_.contains(target) && !IsBehindLink(target) && directories_.insert(target).second)
-    fs::create_directories(path_ + '/' + target);
+  if (directories_.contains(target) || files_.contains(target) || IsBehindLink(target)) return;
+  directories_.insert(target);
+  if (retained_tree_ != nullptr) return retained_tree_->CreateDirectories(target);
+  fs::create_directories(path_ + '/' + target);
 }
 
 bool ScratchDirectory::HasFileAt(const std::string& target) const {
@@ -192,7 +203,7 @@ void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::str
     fs::create_symlink(destination.is_absolute()
                            ? destination
                            : ("/" / destination).lexically_normal().lexically_relative("/" / directory),
-                       path_ + '/' + target);
+                       PrepareNewEntry(target));
     links_.insert(target);
   }
 }
@@ -214,14 +225,14 @@ std::optional<std::string> ScratchDirectory::ClaimInputTarget(const std::string&
 
 void ScratchDirectory::AddContents(const std::string& target, ByteView contents, bool is_executable) {
   if (!ClaimTarget(target)) return;
-  WriteNewFile(path_ + '/' + target, contents, is_executable);
+  WriteNewFile(PrepareNewEntry(target), contents, is_executable);
   own_files_.insert(target);
 }
 
 void ScratchDirectory::AddDirectoryEntry(const std::string& target, ByteView contents, bool is_executable) {
   const std::optional<std::string> claimed_target = ClaimInputTarget(target);
   if (!claimed_target) return;
-  WriteNewFile(path_ + '/' + *claimed_target, contents, is_executable);
+  WriteNewFile(PrepareNewEntry(*claimed_target), contents, is_executable);
   own_files_.insert(*claimed_target);
   RecordOutputMatch(*claimed_target);
 }
@@ -232,18 +243,42 @@ bool ScratchDirectory::AddCopy(const std::string& target, const std::string& sou
   const InputFile file{.target = *claimed_target,
                        .is_executable = access(source_path.c_str(), X_OK) == 0,
                        .metadata = ReadFileMetadata(source_path)};
-  CopyToNewFile(OpenForReading(source_path), path_ + '/' + file.target, file.is_executable);
+  CopyToNewFile(OpenForReading(source_path), PrepareNewEntry(file.target), file.is_executable);
   ApplyMetadata(file, file.target);
   return true;
 }
 
-void ScratchDirectory::AddInputFile(const InputFile& file, const FileCache* link_cache) {
+bool ScratchDirectory::HasInputContents(const FileDescriptor& copy, const InputFile& file,
+                                        const FileCache* link_cache) const {
+  if (file.is_inline()) return HasBytesAt(copy, 0, file.contents);
+  if (link_cache == nullptr)
+    return HasSameContents(copy, cache_ != nullptr ? cache_->StoreFile(file) : file.source_path);
+  // Another member may modify the cache's inode meanwhile.
+  const std::string shared_path = link_cache->StoreLinkedFile(file);
+  const std::optional<uint64_t> inode_number = link_cache->FindLinkedInode(file);
+  return inode_number && HasSameContents(copy, shared_path) &&
+         link_cache->FindLinkedInode(file) == inode_number;
+}
+
+void ScratchDirectory::AddInputFile(const InputFile& file, const FileCache* link_cache, bool may_copy_link) {
   const std::optional<std::string> target = ClaimInputTarget(file.target);
   if (!target) return;
-  if (link_cache != nullptr && !MatchesOutputGlob(file.target) && !IsOutputAlias(file.target) &&
-      target == file.target)
-    return ShareInputFile(file, *link_cache);
-  const std::string path = path_ + '/' + *target;
+  const bool is_only_input =
+      !MatchesOutputGlob(file.target) && !IsOutputAlias(file.target) && target == file.target;
+  RetainedTree* tree = is_only_input ? retained_tree_ : nullptr;
+  const auto has_contents = [&](const FileDescriptor& copy) {
+    return HasInputContents(copy, file, link_cache);
+  };
+  if (tree != nullptr && tree->ReuseFile(file, std::ref(has_contents))) {
+    newest_time_ = std::max(newest_time_, file.metadata.modification_time);
+    return;
+  }
+  if (link_cache != nullptr && is_only_input) {
+    ShareInputFile(file, *link_cache);
+    if (tree != nullptr && may_copy_link) tree->RecordFile(file, true);
+    return;
+  }
+  const std::string path = PrepareNewEntry(*target);
   if (file.is_inline()) {
     WriteNewFile(path, file.contents, file.is_executable);
   } else {
@@ -251,6 +286,7 @@ void ScratchDirectory::AddInputFile(const InputFile& file, const FileCache* link
                   file.is_executable);
   }
   ApplyMetadata(file, *target);
+  if (tree != nullptr) tree->RecordFile(file, false);
 }
 
 void ScratchDirectory::ApplyMetadata(const InputFile& file, const std::string& target) {
@@ -264,7 +300,7 @@ void ScratchDirectory::ApplyMetadata(const InputFile& file, const std::string& t
 }
 
 void ScratchDirectory::ShareInputFile(const InputFile& file, const FileCache& cache) {
-  const std::string path = path_ + '/' + file.target, shared_path = cache.StoreLinkedFile(file);
+  const std::string path = PrepareNewEntry(file.target), shared_path = cache.StoreLinkedFile(file);
   shared_inodes_.push_back({&file, &cache, shared_path, cache.FindLinkedInode(file)});
   newest_time_ = std::max(newest_time_, file.metadata.modification_time);
   if (link(shared_path.c_str(), path.c_str()) == 0) return;
@@ -274,6 +310,7 @@ void ScratchDirectory::ShareInputFile(const InputFile& file, const FileCache& ca
 
 // Otherwise make takes an old product for up to date with the member's own files.
 void ScratchDirectory::DateOwnFiles(const RankedTargets& ranked_targets) {
+  if (retained_tree_ != nullptr) retained_tree_->FinishStaging();
   Duration own_time = start_time_;
   if (newest_time_ >= start_time_) {
     own_time = newest_time_ + kMaxTimeResolution;

@@ -6,6 +6,7 @@
 
 #include "base/files/file_version.h"
 #include "table/member/staging/file_cache.h"
+#include "table/member/staging/retained_tree.h"
 
 namespace metacomm {
 
@@ -19,6 +20,9 @@ class ScratchDirectory {
   // Without a `cache`, large files are copied from their source_path.
   ScratchDirectory(std::string path, const FileCache* cache) : path_(std::move(path)), cache_(cache) {}
 
+  // Call before any file is added. The directory may then have what `tree` has retained, and AddInputFile
+  // reuses that. `tree` must outlive this object. See RetainedTree::BeginStaging for `max_size`.
+  void UseRetainedTree(RetainedTree& tree, uint64_t max_size);
   // The member must write `target`, so AddCopy and AddInputFile add nothing there or below it. If it is a
   // glob, or a link leads to it, what they add is subject to ListUnchangedOutputs.
   void ReserveOutput(const std::string& target);
@@ -46,7 +50,8 @@ class ScratchDirectory {
   // Returns whether it has added the file.
   bool AddCopy(const std::string& target, const std::string& source_path);
   // With a `link_cache`, the file is a link to the copy there. Both must outlive this object.
-  void AddInputFile(const InputFile& file, const FileCache* link_cache);
+  // With `may_copy_link`, the observer may replace the link by a copy, which later attempts then reuse.
+  void AddInputFile(const InputFile& file, const FileCache* link_cache, bool may_copy_link = false);
   // Call last. Makes the member's own files newer than the others, whose host may have a fast clock. Those in
   // `ranked_targets` are the oldest of them, and get times in the order of their keys.
   using RankedTargets = std::map<uint32_t, std::vector<std::string>>;
@@ -100,6 +105,9 @@ class ScratchDirectory {
   std::vector<std::string> ListOutputsAt(const std::string& target) const;
   // Returns where to add the file for `target`, or nullopt if it is an old output or ClaimTarget fails.
   std::optional<std::string> ClaimInputTarget(const std::string& target);
+  // Returns the absolute path at which to create a file or a link for `target`.
+  std::string PrepareNewEntry(const std::string& target);
+  bool HasInputContents(const FileDescriptor& copy, const InputFile& file, const FileCache* link_cache) const;
   void ShareInputFile(const InputFile& file, const FileCache& cache);
   void ApplyMetadata(const InputFile& file, const std::string& target);
   void RecordOutputMatch(const std::string& target);
@@ -107,6 +115,7 @@ class ScratchDirectory {
   std::string path_;
   Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   const FileCache* cache_;
+  RetainedTree* retained_tree_ = nullptr;
   std::set<std::string> files_, own_files_, directories_, outputs_, links_, cache_links_;
   // The outputs to which targets lead. A member may read the old version through a link, or the new one.
   std::map<std::string, std::string> linked_outputs_;

@@ -32,7 +32,7 @@ InodeSharing ChooseSharedInodes(std::vector<const InputFile*> files, const fs::p
   const uint64_t space = GetSpacePerProcessor(scratch_root);
   const uint64_t max_size = intercepts_writes ? std::min(space, kMaxCopiedSize) : space;
   std::ranges::stable_sort(files, {}, &InputFile::size);
-  InodeSharing sharing;
+  InodeSharing sharing{.space_per_processor = space};
   uint64_t total_size = 0;
   for (const InputFile* file : files) {
     total_size += file->size;

@@ -11,6 +11,7 @@ struct InodeSharing {
   std::set<std::string> targets;  // Members get links to one inode.
   uint64_t size = 0;              // Of those.
   bool has_space = true;          // The scratch file system could hold a copy of each for every processor.
+  uint64_t space_per_processor = 0;
 };
 
 // With `intercepts_writes`, the observer replaces a link by a copy before a member opens it for writing.

@@ -108,6 +108,7 @@ bool WorkerDirectories::MarkUnused(const std::string& path) const {
 
 void WorkerDirectories::PrepareAttempt() {
   if (std::exchange(is_prepared_, false)) return;
+  retained_tree_.ForgetEntries();
   RemoveAll();
   // Not in place of an output directory that was removed.
   fs::create_directories(ResolvePinnedPath(fs::path(private_path_).parent_path()));
@@ -127,17 +128,22 @@ std::vector<std::string> WorkerDirectories::ListUsedPaths() const {
 }
 
 // The directories are reused, because removing and creating them takes several journalled operations.
-void WorkerDirectories::ClearAttempt() {
+void WorkerDirectories::ClearAttempt(bool retains_files) {
   const auto clear = [&](const std::string& path, std::string_view kept_name, bool has_files) {
     return (!has_files && IsUnused(path)) || (ClearDirectory(path, kept_name) && MarkUnused(path));
   };
   const bool has_staged_files = std::exchange(has_staged_files_, false);
   is_prepared_ = clear(private_path_, fs::path(scratch_path_).filename().native(), false) &&
-                 clear(scratch_path_, {}, has_staged_files) && clear(temporary_path_, {}, false);
-  if (!is_prepared_) RemoveAll();
+                 (retained_tree_.is_in_use() ? retains_files && retained_tree_.RemoveOtherEntries()
+                                             : clear(scratch_path_, {}, has_staged_files)) &&
+                 clear(temporary_path_, {}, false);
+  if (is_prepared_) return;
+  retained_tree_.ForgetEntries();
+  RemoveAll();
 }
 
 void WorkerDirectories::RenewPaths() {
+  retained_tree_.ForgetEntries();
   RemoveAll();
   is_prepared_ = false;
   scratch_path_ = fmt::format("{}/{}{}", private_path_, kScratchName, ++renewal_count_);

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <vector>
 
+#include "table/member/staging/retained_tree.h"
+
 namespace metacomm {
 
 // Failures throw kSystem or std::filesystem::filesystem_error.
@@ -16,14 +18,15 @@ class WorkerDirectories {
   WorkerDirectories& operator=(const WorkerDirectories&) = delete;
   ~WorkerDirectories();
 
-  // Creates the directories unless they exist, empty.
+  // Creates the directories unless they exist with only the entries of retained_tree().
   void PrepareAttempt();
   // Makes ListUsedPaths disregard what is in the scratch directory now.
   void MarkStaged();
   // Returns private_path() and temporary_path(), unless the attempt has certainly created nothing below them.
   std::vector<std::string> ListUsedPaths() const;
-  // Removes everything that the attempt has left. Ignores failures, which the next PrepareAttempt reports.
-  void ClearAttempt();
+  // Removes everything that the attempt has left, except the entries of retained_tree() if `retains_files`.
+  // Ignores failures, which the next PrepareAttempt reports.
+  void ClearAttempt(bool retains_files);
   // Gives the next attempt other paths. A process that is no descendant, such as a task of srun, may outlive
   // a killed attempt.
   void RenewPaths();
@@ -45,6 +48,7 @@ class WorkerDirectories {
   const std::string& temporary_path() const { return temporary_path_; }
   // Every temporary_path() is at or below it.
   const std::string& temporary_root() const { return temporary_root_; }
+  RetainedTree& retained_tree() { return retained_tree_; }
 
  private:
   bool IsUnused(const std::string& path) const;
@@ -53,6 +57,7 @@ class WorkerDirectories {
   // The modification time of a directory in which nothing was created.
   const timespec unused_time_;
   std::string private_path_, scratch_path_, temporary_root_, temporary_path_;
+  RetainedTree retained_tree_;
   uint64_t renewal_count_ = 0;
   bool is_prepared_ = false;
   bool has_staged_files_ = false;
