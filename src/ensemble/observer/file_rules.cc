@@ -28,8 +28,6 @@ constexpr uint64_t kMaxLockFileSize = 256;
 constexpr int kMaxOpenFileListingCount = 32;
 // Most of the further ones belong to single units, so they count only once a second attempt tests them.
 constexpr size_t kMaxStatusCount = 5000;
-// An attempt that tests a path this often polls it.
-constexpr int kMinPollCount = 3;
 constexpr int kMaxFollowedLinkCount = 40;  // As in path_resolution(7).
 constexpr std::string_view kBytecodeDirectory = "/__pycache__";
 
@@ -263,17 +261,25 @@ void FileRules::ReadStatus(const std::string& path) {
     return;
   FileState file = environment_.ReadState(path);
   // Most paths are as an earlier attempt has reported them.
-  if (const auto reported = reported_listings_.find(name);
-      reported == reported_listings_.end() || file.type == Type::kOther || !held_locks_.empty() ||
+  const auto reported = reported_listings_.find(name);
+  const bool is_new = reported == reported_listings_.end();
+  if (is_new || file.type == Type::kOther || !held_locks_.empty() ||
       reported->second.digest != ComputeStatusDigest(file)) {
     file = environment_.ReadState(environment_.ResolvePath(path, true));
     if (IsInSharedMemory(path) || (file.path != path && HasOwnLink(path))) return;
   }
-  const int test_count = listings_[name].test_count + 1;
+  if (is_new ||
+      (!reported->second.IsOwnPath() && (reported->second.digest == 0) != (file.type == Type::kMissing)))
+    unconfirmed_path_ = path;
   listings_[name] = {
       path, file, ComputeStatusDigest(file),
-      file.type != Type::kRegular || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path),
-      test_count};
+      file.type != Type::kRegular || held_locks_.empty() ? std::nullopt : environment_.ReadMark(file.path)};
+}
+
+void FileRules::ConfirmExistence(const std::string& path, bool exists) {
+  const auto status = listings_.find(GetStatusPath(path));
+  if (status != listings_.end() && (status->second.digest != 0) != exists) ReadStatus(path);
+  unconfirmed_path_.reset();
 }
 
 Duration FileRules::ReadChangeTime(const FileState& file) {
@@ -303,12 +309,7 @@ bool FileRules::IsOwnPath(const FileState& file) {
 }
 
 // A log that only grows keeps the size that was reported first.
-void FileRules::FinishStatus(const std::string& name, Listing status) {
-  // The last poll may have seen a change that came between its stop and the kernel's lookup.
-  if (status.test_count >= kMinPollCount) {
-    status.state = environment_.ReadState(status.state.path);
-    status.digest = ComputeStatusDigest(status.state);
-  }
+void FileRules::FinishStatus(const std::string& name, const Listing& status) {
   const auto [entry, is_new] = reported_listings_.try_emplace(name);
   ObservedFile& reported = entry->second;
   if (is_new || (!reported.IsOwnPath() && reported.digest != status.digest &&

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 
 #include "ensemble/observer/observed_files.h"
 #include "ensemble/observer/path_patterns.h"
@@ -175,6 +176,10 @@ class FileRules {
     report_.files.push_back({ObservedFile::Kind::kUnobserved, std::move(reason)});
   }
   void ReadStatus(const std::string& path);
+  // A path may appear or go before the kernel looks it up. If the latest operation has tested one whose
+  // existence no earlier attempt has reported, this returns it, and the caller passes on the call's result.
+  std::optional<std::string> TakeUnconfirmedPath() { return std::exchange(unconfirmed_path_, {}); }
+  void ConfirmExistence(const std::string& path, bool exists);
   void RenameFile(const std::string& old_path, const std::string& new_path);
   void RemoveFile(const std::string& path);
   void CreateDirectory(const std::string& path) { CreateEntry(path); }
@@ -221,7 +226,6 @@ class FileRules {
     FileState state;
     uint64_t digest = 0;
     std::optional<WriterMark> writer;  // Of a file that was tested under a lock.
-    int test_count = 0;
   };
   struct KnownDigest {
     uint64_t stamp = 0, digest = 0;
@@ -277,7 +281,7 @@ class FileRules {
   // It precedes the job's first change of the path.
   void RecordOwnPath(const std::string& resolved_path);
   bool IsOwnPath(const FileState& file);
-  void FinishStatus(const std::string& name, Listing status);
+  void FinishStatus(const std::string& name, const Listing& status);
   void FinishListing(const std::string& name, const Listing& listing);
   void RecordExemptRead(const std::string& path);
   std::optional<WriterMark> FindCoveringMark(const FileState& file);
@@ -349,6 +353,7 @@ class FileRules {
   std::unordered_map<std::string, KnownDigest> known_digests_;       // By resolved path.
   std::unordered_map<std::string, ObservedFile> reported_listings_;  // By name.
   size_t status_count_ = 0;
+  std::optional<std::string> unconfirmed_path_;
   std::unordered_map<uint64_t, uint64_t> first_tester_ids_;  // The attempts, by ComputePathKey.
   std::set<std::string> previous_inputs_;                    // Of the previous attempt, and one that is gone.
   std::string contended_path_;                               // An attempt was repeated because of it.

@@ -206,6 +206,22 @@ TEST_F(FileRulesTest, AfterManyTestedPathsOnlyThoseOfTwoAttemptsAreReported) {
   EXPECT_THAT(first_.TakeReport().files, ElementsAre(ObservedFile{Kind::kTestedPath, "/gate (status)", 1}));
 }
 
+TEST_F(FileRulesTest, TestedPathHasTheStateOfItsLastLookup) {
+  const auto take_digest = [&] { return first_.TakeReport().files.at(0).digest; };
+  for (int count = 0; count < 5; ++count) first_.ReadStatus("/late");
+  files_.WriteFile("/late", "");
+  EXPECT_EQ(take_digest(), 0U);
+
+  first_.ReadStatus("/gate");
+  EXPECT_EQ(first_.TakeUnconfirmedPath(), "/gate");
+  files_.WriteFile("/gate", "");
+  first_.ConfirmExistence("/gate", true);
+  EXPECT_EQ(take_digest(), 1U);
+  first_.ReadStatus("/gate");
+  EXPECT_EQ(first_.TakeUnconfirmedPath(), std::nullopt);
+  EXPECT_EQ(take_digest(), 1U);
+}
+
 TEST_F(FileRulesTest, TestedPathIsAnInputUnlessTheJobHasChangedIt) {
   const auto test_path = [&](const char* path) {
     second_.ReadStatus(path);

@@ -78,6 +78,7 @@ struct Tracee {
   std::optional<uint64_t> signal_buffer_address;  // While it reads from a signalfd.
   int outside_signal = 0;                   // The latest termination signal or warning from outside the job.
   std::optional<std::string> opening_path;  // Of a descriptor that will be followed.
+  std::optional<std::string> tested_path;   // See FileRules::TakeUnconfirmedPath.
   std::map<int, FollowedDescriptor> descriptors;
   TruncationFilter truncation_filter;
   // These three are for PrivateFiles. The paths are those of the running call.
@@ -270,7 +271,7 @@ class Tracer {
   }
 
   bool NeedsSteps(pid_t thread_id, const Tracee& tracee) const {
-    return tracee.is_forking || tracee.opening_path || !tracee.descriptors.empty() ||
+    return tracee.is_forking || tracee.opening_path || tracee.tested_path || !tracee.descriptors.empty() ||
            tracee.interrupted_call.is_writing() || tracee.redirection.is_active() ||
            tracee.signal_information_address || tracee.signal_buffer_address || tracee.created_path ||
            tracee.old_output_path || !tracee.old_output_descriptors.empty() ||
@@ -519,12 +520,14 @@ class Tracer {
       return call->operation == Operation::kVfork ? Binding::kVfork : Binding::kNone;
     }
     commit_gate_.BeginCall(thread_id, stop, *call);
+    rules_.TakeUnconfirmedPath();  // That of a snapshot belongs to no call.
     const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
     if (UsesCodeView()) {
       HandleViewedPathCall(thread_id, tracee, stop, *call, path);
     } else if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty()) {
       HandlePathCall(thread_id, tracee, stop, *call, host_path);
     }
+    tracee.tested_path = rules_.TakeUnconfirmedPath();
     // /proc shows the affinity, and exec changes the id of any thread but a process's first.
     const bool changes_id = call->operation == Operation::kExecute && !IsThreadOf(thread_id, thread_id);
     return path.starts_with("/proc/") || changes_id ? Binding::kNone : Binding::kAllowed;
@@ -773,6 +776,8 @@ class Tracer {
       }
       if (std::optional<std::string> path = std::exchange(tracee.opening_path, {}); path && result >= 0)
         tracee.descriptors[result] = {std::move(*path)};
+      if (const auto path = std::exchange(tracee.tested_path, {}); path && (result >= 0 || result == -ENOENT))
+        rules_.ConfirmExistence(*path, result >= 0);
       if (std::optional<std::string> path = std::exchange(tracee.old_output_path, {}); path && result >= 0)
         tracee.old_output_descriptors[result] = std::move(*path);
       if (const std::optional<std::string> path = std::exchange(tracee.created_path, {}))
