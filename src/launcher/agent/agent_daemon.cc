@@ -206,6 +206,11 @@ class AgentDaemon {
         return supervisor_->Send(
             AgentMessageType::kRefusal,
             *location + " has continued this run, and has its replicas; repeat the command");
+      // The supervisor of a launch that is ending may still be telling its hosts to stop.
+      if (!agent_ && request.directive.stop_stage != StopStage::kRunning) {
+        if (const uint64_t session = ReadJobFilesSession(); session > request.session)
+          return supervisor_->Send(AgentMessageType::kHello, AgentHello{getpid(), session});
+      }
       if (!agent_) StartAgent(request);
       if (request.session != session_) return StopAgent();
       const bool has_more_sites =
@@ -230,7 +235,11 @@ class AgentDaemon {
     agent_->ApplyDirective(directive);
   }
 
+  uint64_t ReadJobFilesSession() const { return ReadLaunchRecord(directory_, kJobFilesRecordName).session; }
+
   void StartAgent(const StartRequest& request) {
+    if (request.plan.is_remote && ReadJobFilesSession() != request.session)
+      WriteLaunchRecord(directory_, kJobFilesRecordName, {request.session});
     if (request.plan.is_remote) WriteJobFiles(directory_ / kJobDirectory, request.files);
     if (HasRole(request.plan, ProcessRole::kMaster)) master_input_ = TakeStandardInput(directory_);
     NodeAgent::Callbacks callbacks{

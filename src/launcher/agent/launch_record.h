@@ -16,6 +16,9 @@ struct LaunchRecord {
   }
 };
 
+// In place of an agent's name: the launch whose job files the directory has. A site's hosts may share it.
+inline const std::string kJobFilesRecordName;
+
 // Returns an empty record if there is none.
 LaunchRecord ReadLaunchRecord(const Path& directory, const std::string& agent_name);
 // Logs a failure: an agent works on a full disk.
