@@ -384,3 +384,26 @@ def test_memory_request_shrinks_to_what_a_node_has(workspace, system, size, attr
     wait_until(has_only_expected_job)
     job.wait_for_saved_count(job.get_status()["saved_count"] + 2)
     finish_held_table(job, hold_path, cluster, 300)
+
+
+@select_systems(HtCondor)
+def test_allocation_that_precedes_the_demand_makes_room_for_a_larger_one(workspace, cluster):
+    """The first request has the default of 2 GiB. The node's 4 GiB do not hold its successor beside it."""
+    hold_path = workspace.write_file("hold", "")
+    master_prefix = ["sh", "-c", f'while test -e {hold_path}; do sleep 0.1; done; exec "$@"', "sh"]
+    configuration = workspace.write_configuration(
+        [
+            *assign_ports([{"name": "home", "workers": 0, "command_prefix": master_prefix}]),
+            cluster.describe_site(),
+        ],
+        ignored_paths=[hold_path],
+    )
+    command = ["sh", "-c", "printf {x}"]
+    options = ["--memory", "3000MiB"]
+    table = format_numbered_table(2)
+    job = start_table(workspace, table, *command, configuration=configuration, options=options)
+    wait_until(lambda: "JobStatus = 2" in cluster.describe_job(wait_for_only_job(cluster)))
+    hold_path.unlink()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    assert list_column(job, "stdout") == ["0", "1"]
+    assert "can run none of the waiting members" in (job.output_directory / "logs/htcondor.log").read_text()

@@ -78,7 +78,8 @@ class Pilot {
                     .slot_count = placement.hosts.front().slot_count,
                     .total_slot_count = 0,
                     .slots_are_cores = placement.slots_are_cores,
-                    .host = placement.hosts.front().name};
+                    .host = placement.hosts.front().name,
+                    .memory_size = placement.memory_size};
     for (const JobHost& host : placement.hosts) first.total_slot_count += host.slot_count;
     const JobNames names{ticket_.name_prefix, hello_.agent_id};
     const Path script_path =

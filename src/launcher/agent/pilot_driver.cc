@@ -291,7 +291,8 @@ class PilotDriver : public AllocationDriver {
     };
     const uint32_t core_count = plan.share.has_additional_workers ? 0 : plan.GetCoresPerNode();
     set_limit("CORES", task.slots_are_cores ? task.slot_count : scale_to_task(core_count));
-    set_limit("MEMORY", scale_to_task(request.submission.resources.memory_size));
+    const uint64_t requested_memory_size = scale_to_task(request.submission.resources.memory_size);
+    set_limit("MEMORY", requested_memory_size != 0 ? requested_memory_size : task.memory_size);
     set_limit("GPUS", scale_to_task(request.submission.resources.gpu_count));
     // The node's GPUs are other jobs'.
     if (config_.gpu_count != 0 && request.submission.resources.gpu_count == 0)

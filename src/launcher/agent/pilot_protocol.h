@@ -41,7 +41,8 @@ struct PilotTask {
   uint32_t first_slot = 0, slot_count = 1, total_slot_count = 1;
   bool slots_are_cores = false;
   std::string host;
-  METACOMM_FIELDS(index, count, first_slot, slot_count, total_slot_count, slots_are_cores, host)
+  uint64_t memory_size = 0;  // See JobPlacement.
+  METACOMM_FIELDS(index, count, first_slot, slot_count, total_slot_count, slots_are_cores, host, memory_size)
 };
 
 struct PilotHello {

@@ -70,6 +70,12 @@ std::string AllocationManager::CheckRequest(Share& share, Request& request, Time
   if (!request.start_time && sizer_.IsRefused(request.resources))
     return "asks for more memory than a node has";
   const Duration idle_timeout = share.plan.config.idle_timeout;
+  // Its successor may be waiting for its nodes.
+  if (!request.start_time || is_busy || &request == &share.requests.back() ||
+      !sizer_.SuitsNoClass(share.plan, request.resources))
+    request.suitable_time = now;
+  if (now - request.suitable_time >= (request.has_been_busy ? idle_timeout : 2 * kWorkerStartTime))
+    return "can run none of the waiting members";
   if (now - request.needed_time >= idle_timeout) return "has had no work for idle_timeout";
   // Failing health checks do not restart this timeout, but a running one may succeed.
   if (now - request.usable_time >= idle_timeout &&
@@ -121,7 +127,7 @@ void AllocationManager::RequestAllocations(TimePoint now, const std::function<bo
     const NodeResources resources = sizer_.SelectResources(share.plan);
     expected_worker_count += share.plan.share.worker_count;
     sizer_.AddCapacities(share.plan, resources, capacities);
-    share.requests.push_back({++latest_id_, resources, now, now, now});
+    share.requests.push_back({++latest_id_, resources, now, now, now, now});
     share_indexes_[latest_id_] = index;
     actions.submissions.push_back({latest_id_, index, resources, share.excluded_nodes});
   }

@@ -82,7 +82,8 @@ class AllocationManager {
     RequestId id = 0;
     NodeResources resources;
     TimePoint request_time, needed_time;  // The latter is the latest time at which it had or could get work.
-    TimePoint usable_time;  // The latest time at which not all of its workers were excluded or quarantined.
+    TimePoint usable_time;    // The latest time at which not all of its workers were excluded or quarantined.
+    TimePoint suitable_time;  // The latest time at which it suited a waiting member, or had no successor.
     std::optional<TimePoint> start_time;
     TimePoint deadline = TimePoint::max();
     std::map<Rank, std::string> worker_hosts;

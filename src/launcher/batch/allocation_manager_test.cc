@@ -77,6 +77,16 @@ TEST_F(AllocationManagerTest, OnlyTheAllocationsThatGpuMembersNeedAreReplaced) {
   EXPECT_THAT(AdvanceTime().submissions, testing::IsEmpty());
 }
 
+TEST_F(AllocationManagerTest, AllocationThatFitsNoMemberIsReleasedForItsSuccessor) {
+  CreateManager(1);
+  const RequestId first = TakeRequest().id;
+  manager_->HandleStart(first, now_);
+  demand_.waiting_classes = {{.memory_size = kGibibyte, .unit_count = 1000}};
+  TakeRequest();
+  EXPECT_THAT(AdvanceTime(5s).releases, testing::IsEmpty());
+  EXPECT_EQ(AdvanceTime(5s).releases.at(0).id, first);
+}
+
 TEST_F(AllocationManagerTest, OneMemberOfThreeNodesGetsThreeAllocations) {
   CreateManager(5);
   demand_ = {.startable_count = 1, .waiting_classes = {{.core_count = 8, .node_count = 3, .unit_count = 1}}};

@@ -53,6 +53,7 @@ struct JobHost {
 struct JobPlacement {
   std::vector<JobHost> hosts;  // This node is the first. Empty if the system names none.
   bool slots_are_cores = true;
+  uint64_t memory_size = 0;  // Of each host's share, if the system names it.
 };
 
 // Returns the contents of a file, or an empty string.

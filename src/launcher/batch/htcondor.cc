@@ -110,7 +110,9 @@ class HtCondorSystem : public BatchSystem {
     const std::string attributes = read_text(GetVariable(variables, "_CONDOR_MACHINE_AD"));
     const std::string name = MatchLine(attributes, R"re(Machine = "(.+)")re");
     if (name.empty()) return {};
-    return {{{name, ParseNumber<uint32_t>(MatchLine(attributes, R"(Cpus = (\d+))")).value_or(1)}}};
+    return {.hosts = {{name, ParseNumber<uint32_t>(MatchLine(attributes, R"(Cpus = (\d+))")).value_or(1)}},
+            .memory_size = ParseNumber<uint64_t>(MatchLine(attributes, R"(Memory = (\d+))")).value_or(0)
+                           << 20};
   }
 
   CommandLine MakeRemotePrefix(const JobHost& /*host*/) const override { return {}; }

@@ -84,6 +84,12 @@ bool RequestSizer::IsUndersized(const AllocationPlan& plan, const NodeResources&
   return false;
 }
 
+bool RequestSizer::SuitsNoClass(const AllocationPlan& plan, const NodeResources& resources) const {
+  return classes_ && !classes_->empty() && std::ranges::none_of(*classes_, [&](const WaitingClass& needs) {
+           return CountMembersPerNode(plan, resources, needs) != 0;
+         });
+}
+
 void RequestSizer::HandleGrant(const NodeResources& resources) {
   granted_memory_size_ = std::max(granted_memory_size_, resources.memory_size);
   has_other_refusal_ = false;

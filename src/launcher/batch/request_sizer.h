@@ -30,6 +30,8 @@ class RequestSizer {
   // Whether SelectResources would at least double the capacity for a class that `capacities` leaves waiting.
   bool IsUndersized(const AllocationPlan& plan, const NodeResources& resources,
                     const std::vector<uint64_t>& capacities) const;
+  // Whether members wait, and none of them has declared needs that `resources` cover.
+  bool SuitsNoClass(const AllocationPlan& plan, const NodeResources& resources) const;
 
   void HandleGrant(const NodeResources& resources);
   // Returns whether the next request will ask for less memory.
