@@ -5,7 +5,9 @@ import signal
 import sys
 from pathlib import Path
 
-from harness import wait_until
+import psutil
+from harness import DEFAULT_TIMEOUT, wait_until
+from resource_support import write_host_configuration, write_rows
 from table_support import format_numbered_table, start_table
 
 # The first execution keeps writing through its open descriptor. The observer ignores paths below /proc.
@@ -34,4 +36,24 @@ def test_member_of_a_silent_worker_is_killed_before_its_successor_writes(workspa
         if any(Path(f"/proc/{pid}/task/{pid}/children").read_text() for pid in children):
             os.kill(worker["pid"], signal.SIGSTOP)
     job.wait_for_exit()
+    assert (workspace.directory / "peak.txt").read_text() == "second\n"
+
+
+def test_further_node_of_a_silent_member_is_killed_before_its_successor_writes(workspace):
+    workspace.write_file("member.py", MEMBER)
+    remote_command = f"{sys.executable} -S {workspace.directory}/member.py {workspace.directory}"
+    command = ["sh", "-c", f'metacomm-rsh $(tail -n 1 "$METACOMM_HOST_FILE") {remote_command}']
+    configuration = write_host_configuration(workspace, {"count": 4, "cores": 1}, reissue_timeout="6s")
+    write_rows(workspace, [{"x": 0}])
+    options = ["--table", "rows.csv", "--nodes", "2"]
+    job = workspace.start_job(*command, configuration=configuration, options=options)
+    wait_until((workspace.directory / "first").exists)
+    job.wait_for_status(lambda status: status["running_units"])
+    # The further node's server would end the member once the first node is silent.
+    for worker in [psutil.Process(worker["pid"]) for worker in job.find_processes("worker")]:
+        if any(process.name() == "metacomm-rsh" for process in worker.children(recursive=True)):
+            worker.suspend()
+        for server in filter(lambda child: child.name() == "metacomm-nodes", worker.children()):
+            server.suspend()
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
     assert (workspace.directory / "peak.txt").read_text() == "second\n"

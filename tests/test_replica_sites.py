@@ -142,6 +142,25 @@ def test_site_whose_master_would_make_other_inputs_does_not_keep_it(campaign, ot
     assert values == [7 * row + 1 for row in range(ROW_COUNT)]
 
 
+def test_site_with_other_contents_at_another_path_does_not_keep_the_master(campaign):
+    workspace = campaign.workspace
+    workspace.write_file("factor.txt", "7")
+    site_keys = {}
+    for site in SITES:
+        path = workspace.write_file(f"{site}_offset.txt", "2000" if site == "legacy" else "1000")
+        program = workspace.compile_program("programs/gated_ensemble.c", f'-DOFFSET_PATH="{path}"')
+        site_keys[site] = {"program": [str(program.rename(f"{program}_{site}"))]}
+    campaign.start_program("./gated_ensemble_home", campaign.gate.name, ROW_COUNT, site_keys=site_keys)
+    campaign.save_more_results()
+    # That makes the other site the first to be elected.
+    workspace.run_metacomm("drain", "output", "--site", "arm")
+    campaign.kill_site("home")
+    campaign.wait_for_status(lambda status: status["master_host"].startswith("arm-"))
+    campaign.end_fault("home")
+    campaign.finish_job()
+    assert f"sum {1000 + sum(7 * row + 1 for row in range(ROW_COUNT))} on" in campaign.job.read_output()
+
+
 def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campaign):
     run_metacomm = campaign.workspace.run_metacomm
     job = campaign.start_job(sites=SITES[:2])

@@ -140,3 +140,19 @@ def test_job_resumes_without_a_site_that_is_down_and_gets_it_back(sites):
     sites.restore_host(ARM)
     sites.append_rows()
     assert sites.finish_job(sites.start_command(ORIGIN)).items() >= saved_results.items()
+
+
+def test_job_starts_and_resumes_while_one_site_is_down(workspace):
+    sites = SshSites(workspace)
+    workspace.write_file(f"hosts/down-{ARM}", "")
+    job = sites.start_command(ORIGIN)
+    job.wait_for_status(lambda status: status["running_units"], LONG_TIMEOUT)
+    workspace.run_metacomm("cancel", job.output_directory, timeout=LONG_TIMEOUT)
+    job.wait_for_exit(3, LONG_TIMEOUT)
+    sites.restore_host(ARM)
+    sites.start_command(ORIGIN)
+    sites.wait_for_takeover_availability(ORIGIN)
+    saved_results = sites.finish_job(sites.get_job(ORIGIN))
+    workspace.write_file(f"hosts/down-{LEGACY}", "")
+    sites.append_rows()
+    assert sites.finish_job(sites.start_command(ORIGIN)).items() >= saved_results.items()

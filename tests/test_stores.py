@@ -269,6 +269,28 @@ def test_c_program_stores_a_field_in_another_abi(workspace, ssh_site):
     assert list(job.export_rows()[0]).count("peak") == 1
 
 
+def test_drain_says_that_stored_fields_stay(study, workspace):
+    job = study.start_job(gate_row=4)
+    job.wait_for_status(lambda status: status["sites"][1]["store_bytes"] > 0)
+    assert "They do not move" in workspace.run_metacomm("drain", "output", "--site", "away").stdout
+
+
+def test_worker_with_another_store_is_refused(workspace):
+    program = workspace.compile_program("programs/stored_ensemble.c")
+    away = {"name": "away", "workers": 1, "command_prefix": ["env", "DEPTH_STORE=temporary"]}
+    configuration = workspace.write_configuration([{"name": "home", "workers": 0}, away], LINKS)
+    job = workspace.run_job(program, configuration=configuration, expected_status=2)
+    assert "store of the field depth (temporary instead of site)" in job.read_output()
+
+
+def test_check_without_the_deleted_fields_is_named(study, workspace):
+    sites = {"home": {"workers": 1}, "away": {"workers": 0}, "live_variables": ["RAIN"]}
+    study.run_job(row_count=2, store="temporary", **sites)
+    workspace.environment["RAIN"] = "1"
+    job = study.run_job(row_count=4, store="temporary", options=["--append"], **sites)
+    assert "was not checked in the stored fields of unit" in job.read_output()
+
+
 def test_resume_with_another_store_is_refused(workspace):
     program = workspace.compile_program("programs/stored_ensemble.c")
     workspace.run_job(program)

@@ -1,5 +1,6 @@
 """The rules of a table run in a study: changed inputs, differing sites, and two executions of one row."""
 
+import fcntl
 import os
 import signal
 import sys
@@ -76,6 +77,20 @@ def test_accepted_variable_repeats_the_stage_that_names_it(workspace, has_edited
     assert accept_change(workspace, job, refusal) == ([12, 14] if has_edited_script else [6, 7], "bc")
 
 
+@pytest.mark.parametrize("has_edited_script", [False, True])
+def test_accepted_variable_that_no_stage_names_keeps_no_result(workspace, has_edited_script):
+    write_three_stages(workspace)
+    edit_file(workspace, "b.sh", "* 1", "+ 100 * $(env | grep -c ^RAIN_)")
+    nonces = read_nonces(run_study(workspace))
+    workspace.environment["RAIN_FACTOR"] = "2"
+    if has_edited_script:
+        edit_file(workspace, "c.sh", "* 1", "/ 1")
+    job = run_study(workspace, "--accept-changes", expected_status=2)
+    assert 'live_variables = ["RAIN_FACTOR"]' in job.read_output()
+    assert list_cells(job, "b", "nonce")[:2] == nonces["b"]
+    assert list_cells(run_study(workspace, "--recompute"), "c", "y") == ["101", "102"]
+
+
 def write_away_configuration(workspace, **settings):
     sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2}]
     return workspace.write_configuration(sites, LINKS, **settings)
@@ -106,6 +121,49 @@ def test_changes_that_only_a_site_sees_repeat_their_stages(workspace):
     job = run_study(workspace, "--append", "--accept-changes", configuration=configuration)
     assert list_cells(job, "c", "y") == ["22", "24", "26"]
     assert read_nonces(job)["a"] == nonces["a"]
+
+
+@pytest.mark.parametrize("name", ["other.sh", "data/b.txt"])
+def test_change_at_a_late_site_repeats_its_stage_of_a_finished_study(workspace, name):
+    write_three_stages(workspace)
+    workspace.write_file("other.sh", (workspace.directory / "b.sh").read_text(), 0o755)
+    edit_file(workspace, "study.toml", 'name = "b"', 'name = "b"\nprogram = { away = ["./other.sh"] }')
+    gate = workspace.write_file("gate", "").open()
+    prefix = ["sh", "-c", f'flock --shared /proc/self/root{gate.name} true; exec "$@"', "sh"]
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2, "command_prefix": prefix}]
+    configuration = workspace.write_configuration(sites, LINKS, site_files=["data"])
+    nonces = read_nonces(run_study(workspace, configuration=configuration))
+    edit_file(workspace, name, *(["* 1", "+ 10"] if name == "other.sh" else ["0", "10"]))
+    fcntl.flock(gate, fcntl.LOCK_EX)
+    job = start_study(workspace, "--accept-changes", configuration=configuration)
+    job.wait_for_status(lambda status: "waiting for a worker of site away" in status["message"])
+    gate.close()
+    job.wait_for_exit()
+    assert list_cells(job, "c", "y") == ["11", "12"]
+    assert read_nonces(job)["a"] == nonces["a"]
+
+
+def test_lost_site_data_of_a_row_with_side_effects_is_not_computed_again(workspace):
+    text = f"""
+        table = "rows.csv"
+        [[stage]]
+        name = "a"
+        command = ["sh", "-c", "{NONCE}; cp nonce {workspace.directory}/note; echo {{x}} > data"]
+        output_file = ["data=data,store=site"]
+        [[stage]]
+        name = "b"
+        command = ["cat", "{{a.data}}"]
+        """
+    write_study(workspace, text, "x\n1\n")
+    run_study(workspace)
+    note = (workspace.directory / "note").read_text()
+    (blob,) = workspace.directory.glob(f"output/**/*-{'?' * 16}/[0-9]*/*-{'?' * 32}-*")
+    blob.unlink()
+    workspace.run_metacomm("retry", "output", "--stage", "b", "--units", "0")
+    assert "retry DIR --stage a --units 0" in run_study(workspace, expected_status=1).read_output()
+    assert (workspace.directory / "note").read_text() == note
+    workspace.run_metacomm("retry", "output", "--stage", "a", "--units", "0")
+    assert list_cells(run_study(workspace), "b", "stdout") == ["1\n"]
 
 
 def run_on_two_sites(workspace, command, expected_status, away_variable, **site_settings):
@@ -255,6 +313,49 @@ def test_new_file_in_a_listing_is_checked_in_its_stage(workspace, term):
     assert list_cells(job, "b", "y") == [str(x + 1 + term) for x in range(1, 5)]
 
 
-def test_check_of_members_with_side_effects_is_named(workspace):
-    command = f"wc -c < $1 | tee {workspace.directory}/size.$METACOMM_UNIT_ID"
-    assert "was not checked" in run_on_two_sites(workspace, command, 0, "UNUSED=1")
+def write_rendezvous_stage(workspace, name, argument, term, keys=""):
+    """No member of the stage ends before both sites run one. The observer ignores paths below /proc."""
+    marker = f"/proc/self/root{workspace.directory}/started.{name}"
+    script = f"""#!/bin/sh
+        touch {marker}.$METACOMM_SITE
+        until test -e {marker}.home -a -e {marker}.away; do sleep 0.1; done
+        sleep 0.1
+        echo $(($1 + {term}))
+        """
+    workspace.write_file(f"{name}.sh", script, 0o755)
+    return f"""
+        [[stage]]
+        name = "{name}"
+        command = ["./{name}.sh", "{argument}"]
+        output_column = ["y=-,shape=scalar"]
+        {keys}
+        """
+
+
+# It is 1000 at the site away. No script names the variable.
+SITE_TERM = "1000 * $(env | grep -c ^RAIN_)"
+
+
+@pytest.mark.parametrize("differing_stage", ["a", "b", None])
+def test_each_stage_is_checked_although_one_has_side_effects(workspace, differing_stage):
+    terms = {stage: SITE_TERM if stage == differing_stage else "0" for stage in "ab"}
+    side_effect = f"$(echo 0 | tee {workspace.directory}/note.$METACOMM_UNIT_ID)"
+    text = '        table = "rows.csv"' + write_rendezvous_stage(workspace, "a", "{x}", terms["a"])
+    text += write_rendezvous_stage(workspace, "b", "{a.y}", f"{terms['b']} + {side_effect}")
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 21)))
+    away = {"name": "away", "workers": 1, "command_prefix": ["env", "RAIN_FACTOR=2"]}
+    configuration = workspace.write_configuration([{"name": "home", "workers": 1}, away], LINKS)
+    job = run_study(workspace, configuration=configuration, expected_status=2 if differing_stage else 0)
+    assert "was not checked" not in job.read_output()
+    assert differing_stage is None or f"of stage {differing_stage}" in job.read_output()
+
+
+def test_stage_on_several_nodes_is_checked(workspace):
+    text = '        table = "rows.csv"' + write_rendezvous_stage(
+        workspace, "a", "{x}", SITE_TERM, "nodes = 2"
+    )
+    write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 9)))
+    hosts = {"emulate_hosts": {"count": 2, "cores": 1}}
+    sites = [{"name": "home"} | hosts, {"name": "away", "command_prefix": ["env", "RAIN_FACTOR=2"]} | hosts]
+    job = run_study(workspace, configuration=workspace.write_configuration(sites, LINKS), expected_status=2)
+    assert "does not reproduce a saved result" in job.read_output()

@@ -240,7 +240,8 @@ class Dispatcher:
             functions, kinds, _, rows, resources = zip(*group, strict=True)
             column = make_argument_column(list(rows)) if kinds[0] == CallKind.SUBMITTED else rows[0]
             call = self.session.describe_call(functions[0], [column])
-            self.session.send_call("add_call", call, call_id=call_id, kind=kinds[0], resources=resources[0])
+            fields = {"resources": resources[0], "thread_key": self.session.compute_thread_key(resources[0])}
+            self.session.send_call("add_call", call, call_id=call_id, kind=kinds[0], **fields)
             call_id += len(rows)
             # Units are released in their order, so a map or a more urgent call releases those before it.
             priority = float(resources[0].get("priority", 0))

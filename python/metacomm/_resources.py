@@ -53,6 +53,10 @@ def parse_constants(client: Client, options: Mapping[str, Any]) -> ResourceTexts
     return texts
 
 
+def has_row_values(value: Any) -> bool:
+    return not isinstance(value, str) and hasattr(value, "__len__") and getattr(value, "ndim", 1) > 0
+
+
 def list_row_texts(
     name: str, value: Any, table: Any, column_names: list[str]
 ) -> tuple[str, list[str]] | None:
@@ -68,8 +72,7 @@ def list_row_texts(
         )
 
     if not isinstance(value, str):
-        has_rows = hasattr(value, "__len__") and getattr(value, "ndim", 1) > 0
-        return ("", [format_value(name, cell) for cell in value]) if has_rows else None
+        return ("", [format_value(name, cell) for cell in value]) if has_row_values(value) else None
     parts = ["", value, ""] if value in column_names else PLACEHOLDER.split(value)
     if len(parts) == 1:
         return None
@@ -117,6 +120,16 @@ def describe_thread_setting(classes: Iterable[ResourceTexts]) -> str:
     """Returns a digest of the values of cores and nodes, or an empty string if there are none."""
     values = {(texts.get("cores", ""), texts.get("nodes", "")) for texts in classes} - {("", "")}
     return hashlib.sha256(repr(sorted(values)).encode()).hexdigest()[:16] if values else ""
+
+
+def describe_thread_options(options: Mapping[str, Any]) -> str:
+    """Like describe_thread_setting, for a worker that has only the script's own values."""
+
+    def format_values(value: Any) -> str:
+        return ",".join(sorted(set(map(str, value)))) if has_row_values(value) else str(value)
+
+    names = [name for name in ("cores", "nodes") if options.get(name) is not None]
+    return describe_thread_setting([{name: format_values(options[name]) for name in names}])
 
 
 def store_row_classes(output_directory: Path, classes: list[tuple[ResourceTexts, list[list[int]]]]) -> None:

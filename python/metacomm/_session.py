@@ -18,7 +18,7 @@ from ._function_cache import FunctionCache
 from ._job import EnclosingJob, LaunchedJob
 from ._library import Client
 from ._pickling import remove_exception_line, restore_exception
-from ._resources import ResourceOptions, ResourceTexts, describe_thread_setting
+from ._resources import ResourceOptions, ResourceTexts, describe_thread_options, describe_thread_setting
 from ._upgrade.translation import open_translator, restore_stored_calls
 from ._values import infer_schema, list_strings, make_encoder, parse_declaration
 from .errors import Error, RefusedError, UnitsFailedError
@@ -92,6 +92,7 @@ class Session:
         if _worker.is_worker:
             raise Error('a worker cannot start a job; is the call outside `if __name__ == "__main__":`?')
         if os.environ.get("METACOMM_RANK", "0") != "0":
+            os.environ["METACOMM_THREAD_SETTING"] = describe_thread_options(options)
             _worker.run_worker(runs_script=True)
         arguments, precision = list_run_arguments(options), options.get("precision") or {}
         for name, step in precision.items():
@@ -126,6 +127,7 @@ class Session:
         self.client = Client(self.output_directory)
         self.options, self.script_arguments = options, list(sys.argv)
         self.is_open = self.has_first_resources = False
+        self.checked_thread_setting: str | None = None  # Another one starts the check of a resume.
 
     def open(self) -> None:
         """Takes the output directory from other scripts, before the first call. Later, it has no effect."""
@@ -249,9 +251,18 @@ class Session:
 
     def set_first_resources(self, classes: list[ResourceTexts]) -> None:
         """A resume is checked if the first call has other cores or nodes. A later call has no effect."""
-        if not self.has_first_resources and isinstance(self.job, LaunchedJob):
-            self.job.thread_setting = describe_thread_setting(classes)
-        self.has_first_resources = True
+        if self.has_first_resources:
+            return
+        self.has_first_resources, setting = True, describe_thread_setting(classes)
+        if isinstance(self.job, LaunchedJob):
+            self.checked_thread_setting = self.job.thread_setting = setting
+        elif setting == describe_thread_options(self.options):
+            self.checked_thread_setting = setting
+
+    def compute_thread_key(self, resources: ResourceTexts) -> int:
+        """Returns CallRecord::thread_key of the library."""
+        setting = describe_thread_setting([resources])
+        return 0 if setting == self.checked_thread_setting else int(setting or "0", 16) | 1
 
     def start_job(self, start_count: int) -> None:
         """Raises the error of the previous job. `start_count` jobs have brought no outcome."""

@@ -76,6 +76,11 @@ struct EnsembleStage {
   std::function<void(VariableScan&)> scan_code;
 };
 
+struct StageRow {
+  uint32_t stage_index = 0;
+  uint64_t row_index = 0;
+};
+
 // A callback that throws stops the master resumably, or ends the worker.
 struct EnsembleDefinition {
   uint64_t unit_count = 0;
@@ -170,6 +175,8 @@ struct EnsembleDefinition {
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.
   std::function<void(const Type& type, Bytes& input, double factor)> scale_input;
+  // Only for a study. Returns the row that a packed input belongs to, or nullopt for a fold.
+  std::function<std::optional<StageRow>(ByteView input)> find_stage_row;
   // Optional. What sets the units' threads in place of OMP_NUM_THREADS. Another value is another context.
   std::string thread_setting;
   bool isolates_units = false;  // Each execution is a process of its own, so a worker has no state.

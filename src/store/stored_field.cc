@@ -127,6 +127,20 @@ bool HasStoredFields(const Type& type) {
          });
 }
 
+std::optional<std::string> CompareStorePolicies(const Type& expected_type, const Type& type) {
+  if (!HasStoredFields(expected_type) && !HasStoredFields(type)) return std::nullopt;
+  for (size_t index = 0; index < std::min(expected_type.fields().size(), type.fields().size()); ++index) {
+    const Field& field = type.fields()[index];
+    const StorePolicy policy = GetStorePolicy(field),
+                      expected_policy = GetStorePolicy(expected_type.fields()[index]);
+    if (policy != expected_policy) {
+      return fmt::format("store of the field {} ({} instead of {})", field.name, GetStorePolicyName(policy),
+                         GetStorePolicyName(expected_policy));
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<StoredField> ListStoredFields(const Type& type, ByteView packed) {
   std::vector<StoredField> stored_fields;
   if (!HasStoredFields(type)) return stored_fields;

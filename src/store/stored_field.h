@@ -23,6 +23,8 @@ void DeclareStorePolicy(Field& field, std::string_view name);
 StorePolicy GetStorePolicy(const Field& field);
 // Whether `type` is a record with such a field.
 bool HasStoredFields(const Type& type);
+// Describes the first field whose policy differs between two types of one signature.
+std::optional<std::string> CompareStorePolicies(const Type& expected_type, const Type& type);
 
 struct StoredField {
   std::string name;

@@ -1,6 +1,7 @@
 /* An ensemble whose units wait for the lock on the file GATE.
    Arguments: GATE UNIT_COUNT. The master reads factor.txt, and prints the sum of the results.
-   BUILD_NAME makes the executables of two sites differ. */
+   BUILD_NAME makes the executables of two sites differ. With OFFSET_PATH, the sum begins with the number in
+   that file. */
 #include <fcntl.h>
 #include <metacomm.h>
 #include <stdio.h>
@@ -46,6 +47,9 @@ static int handle_result(uint64_t unit_id, int status, const void* result, void*
 int main(int argument_count, char** argument_values) {
   if (argument_count != 3) return 2;
   arguments = argument_values;
+#ifdef OFFSET_PATH
+  if (atoi(getenv("METACOMM_RANK")) == 0 && fscanf(fopen(OFFSET_PATH, "r"), "%ld", &sum) != 1) return 2;
+#endif
   const mc_ensemble ensemble = {.unit_count = strtoull(arguments[2], NULL, 10),
                                 .input_type = MPI_LONG,
                                 .result_type = MPI_LONG,

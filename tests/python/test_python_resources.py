@@ -1,6 +1,7 @@
 """The options cores, memory, gpus, nodes and priority of metacomm.map and Pool."""
 
 import pytest
+from python_scripts import write_script
 from resource_support import write_host_configuration
 
 HOSTS = {"count": 2, "cores": 4, "memory": "2GiB", "gpus": 2}
@@ -106,3 +107,37 @@ def test_resume_with_other_cores_is_checked(workspace, run_script, statement):
     assert run_script(script, 1, 2).stdout == ""
     assert "OMP_NUM_THREADS" in run_script(script, 2, 4).stdout
     assert run_script(script, 1, 4).stdout == ""
+
+
+COUNT_THREADS = """
+        def count_threads(x):
+            return 1000.0 * int(os.environ.get("METACOMM_CORES", 1)) + x
+"""
+
+
+@pytest.mark.parametrize("call", ["submit(count_threads, 1).result()", "map(count_threads, [1])[0]"])
+def test_later_call_with_other_cores_is_computed_again(workspace, run_script, call):
+    write_host_configuration(workspace, {"count": 1, "cores": 3})
+    script = f"""{COUNT_THREADS}
+        with metacomm.Pool(output="output", config="job.toml") as pool:
+            pool.map(abs, [0])
+            print(pool.with_options(cores=int(sys.argv[1])).{call})
+    """
+    # The script's own check of a call has no cores.
+    script = script.replace("return 1000.0 *", "return 1e-6 *")
+    outputs = [run_script(script, core_count).stdout for core_count in (2, 3, 2)]
+    assert outputs == ["1.000002\n", "1.000003\n", "1.000002\n"]
+    assert len(workspace.run_metacomm("export", "output").stdout.splitlines()) == 1 + 3
+
+
+def test_resume_under_metacomm_run_with_other_cores_is_checked(workspace, python):
+    configuration = write_host_configuration(workspace, {"count": 1, "cores": 2})
+    for core_count, row_count, expected_status in [(1, 2, 0), (2, 4, 2)]:
+        workspace.write_file("counts.txt", f"{core_count} {row_count}")
+        script = f"""{COUNT_THREADS}
+        core_count, row_count = map(int, open("/proc/self/cwd/counts.txt").read().split())
+        metacomm.map(count_threads, {{"x": range(row_count)}}, cores=core_count)
+        """
+        job = workspace.start_job(python, write_script(workspace, script), configuration=configuration)
+        job.wait_for_exit(expected_status)
+    assert "OMP_NUM_THREADS" in job.read_output()

@@ -18,8 +18,6 @@ Before each call, the script compares its own versions of the files that other s
 the workers, as `cache_clear` does, and what the new ones read is compared as usual. Reporting all of a process's files in each call
 would refuse a later stage that does not use the file (`pool_refuses_site_for_unused_outdated_file.sh`).
 
-A file is watched under the other site's name for it, so one that the script's host has at another absolute path is not.
-
 ## Cost
 
 With several sites, a `stat` for each such file at each call, and new workers at all sites after a change. They are also replaced once

@@ -33,8 +33,9 @@ CallMatcher::CallMatcher(std::string output_directory, StoredCall first_call, Op
       visitor_(std::move(visitor)),
       scanner_(directory_) {}
 
-CallMatcher::CallKey CallMatcher::ComputeKey(uint64_t definition_key, const InputBlock& rows) {
-  const Bytes bytes = Serialize(std::pair(definition_key, rows));
+CallMatcher::CallKey CallMatcher::ComputeKey(uint64_t definition_key, uint64_t thread_key,
+                                             const InputBlock& rows) {
+  const Bytes bytes = Serialize(std::pair(std::pair(definition_key, thread_key), rows));
   return {ComputeChecksum(bytes), ComputeChecksum(bytes, 0x9e3779b97f4a7c15)};
 }
 
@@ -65,14 +66,15 @@ void CallMatcher::ReadAddition(const Record& record) {
   if (calls.endpoint) endpoint_ = calls.endpoint;
   if (calls.sequence_number > 0 && calls.sequence_number <= sequential_calls_.size() + 1) {
     sequential_calls_.resize(calls.sequence_number - 1);
-    sequential_calls_.emplace_back(first_unit, record.position);
+    sequential_calls_.push_back({first_unit, record.position, calls.thread_key});
   }
   uint64_t unit_id = first_unit;
   for (const InputBlock& rows : calls.calls) {
     if (const auto sent = assigned_parts_.find(unit_id + rows.unit_count); sent != assigned_parts_.end()) {
       sent->second->rows.payload = {};
     } else {
-      AddUnclaimedCall(ComputeKey(calls.definition_key, rows), {unit_id, unit_id + rows.unit_count});
+      AddUnclaimedCall(ComputeKey(calls.definition_key, calls.thread_key, rows),
+                       {unit_id, unit_id + rows.unit_count});
     }
     unit_id += rows.unit_count;
   }
@@ -86,7 +88,7 @@ void CallMatcher::AddUnclaimedCall(const CallKey& key, UnitRange units) {
 // A script may rightly make other calls from the new outcomes of retried units.
 void CallMatcher::ReadGeneration() {
   const RangeSet& units = state().generations.generations().back().record.discarded_units;
-  while (!units.empty() && !sequential_calls_.empty() && sequential_calls_.back().first > units.front())
+  while (!units.empty() && !sequential_calls_.empty() && sequential_calls_.back().first_unit > units.front())
     sequential_calls_.pop_back();
 }
 
@@ -133,7 +135,8 @@ void CallMatcher::VisitOutcome(uint64_t unit_id, uint64_t type_id, ByteView valu
   parts_.erase({part.call_id, part.rows.first_unit});
 }
 
-void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class) {
+void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class,
+                          uint64_t thread_key) {
   is_sequential_ = is_sequential_ && kind == CallKind::kSequentialMap;
   if (kind == CallKind::kSequentialMap && !is_sequential_) kind = CallKind::kMap;
   bool uses_first_function = call.code_digests == first_call_.code_digests && !call.has_undigested_variables;
@@ -142,7 +145,7 @@ void CallMatcher::AddCall(uint64_t call_id, StoredCall call, CallKind kind, cons
     if (!first_function_checksum_) first_function_checksum_ = checksum;
     uses_first_function = first_function_checksum_ == checksum;
   }
-  AddedCall added{call_id, std::move(call), kind, uses_first_function, unit_class};
+  AddedCall added{call_id, std::move(call), kind, uses_first_function, unit_class, thread_key};
   if (kind == CallKind::kSubmitted) return SplitCall(added);
   // Only the log shows whether it is in a file.
   added_calls_.push_back(std::move(added));
@@ -178,10 +181,11 @@ void CallMatcher::SplitCall(const AddedCall& added) {
   const StoredCall& call = added.call;
   const auto definition = std::make_shared<Definition>(MakeDefinition(added));
   definition->unit_class = added.unit_class;
+  definition->thread_key = added.thread_key;
   const auto add_rows = [&](uint64_t call_id, const InputBlock& rows) {
     AddPart({call_id, added.kind == CallKind::kSequentialMap ? ++sequence_number_ : 0, definition, rows,
-             ComputeKey(definition->key, rows), ComputeKey(definition->alternative_key, rows),
-             call.clearing_id});
+             ComputeKey(definition->key, added.thread_key, rows),
+             ComputeKey(definition->alternative_key, added.thread_key, rows), call.clearing_id});
   };
   const CallRows rows(call);
   if (added.kind == CallKind::kSubmitted) {
@@ -246,7 +250,7 @@ bool CallMatcher::ClaimUnits(Part& part, const CallKey& key, RangeSet& claimed_u
 }
 
 std::string CallMatcher::DescribeDifference(const Part& part) const {
-  const auto [first_unit, position] = sequential_calls_[part.sequence_number - 1];
+  const auto [first_unit, position, thread_key] = sequential_calls_[part.sequence_number - 1];
   PositionReader reader(directory_);
   const CallRecord stored = ParseLoggedCalls(reader.ReadRecord(position, RecordType::kAddition)).record;
   const InputBlock& rows = stored.calls.at(0);
@@ -300,7 +304,8 @@ void CallMatcher::MatchCalls() {
     if (ClaimUnits(part, part.key, claimed_units) ||
         (part.definition && ClaimUnits(part, part.alternative_key, claimed_units)))
       return true;
-    if (!accepts_changes_ && part.sequence_number > 0 && part.sequence_number <= sequential_calls_.size())
+    if (!accepts_changes_ && part.sequence_number > 0 && part.sequence_number <= sequential_calls_.size() &&
+        sequential_calls_[part.sequence_number - 1].thread_key == part.definition->thread_key)
       refusals.try_emplace(part.call_id, DescribeDifference(part));
     return false;
   });
@@ -390,11 +395,13 @@ PoolRequest CallMatcher::MakeRequest(uint64_t& unit_count) {
         request.records.back().definition_key != definition.key ||
         request.records.back().clearing_id != clearing_id ||
         request.records.back().unit_class != definition.unit_class ||
+        request.records.back().thread_key != definition.thread_key ||
         request.records.back().sequence_number + part.sequence_number > 0 || record_size >= kRecordSize) {
       request.records.push_back({.sequence_number = part.sequence_number,
                                  .definition_key = definition.key,
                                  .clearing_id = clearing_id,
-                                 .unit_class = definition.unit_class});
+                                 .unit_class = definition.unit_class,
+                                 .thread_key = definition.thread_key});
       record_size = 0;
       if (is_new_definition) {
         if (definition.has_variable_values) RestrictLogAccess();

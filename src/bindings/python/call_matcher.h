@@ -38,8 +38,9 @@ class CallMatcher {
 
   CallMatcher(std::string output_directory, StoredCall first_call, Options options, Visitor visitor);
 
-  // Ids ascend. `call` owns its data.
-  void AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class);
+  // Ids ascend. `call` owns its data. `thread_key` is as in CallRecord.
+  void AddCall(uint64_t call_id, StoredCall call, CallKind kind, const UnitClass& unit_class,
+               uint64_t thread_key);
   // The calls with lower ids may run.
   void ReleaseCalls(uint64_t end_call_id);
   // The call must not have been released.
@@ -76,6 +77,7 @@ class CallMatcher {
     bool has_variable_values = false;
     LoggedDefinition contents;
     UnitClass unit_class;  // It is no part of the keys.
+    uint64_t thread_key = 0;
   };
   struct AddedCall {
     uint64_t call_id = 0;
@@ -83,6 +85,10 @@ class CallMatcher {
     CallKind kind = CallKind::kMap;
     bool uses_first_function = false;
     UnitClass unit_class;
+    uint64_t thread_key = 0;
+  };
+  struct SequentialCall {
+    uint64_t first_unit = 0, position = 0, thread_key = 0;
   };
   // What the log stores as one call.
   struct Part {
@@ -96,7 +102,7 @@ class CallMatcher {
   };
   using PartId = std::pair<uint64_t, uint64_t>;  // The call id and the first row.
 
-  static CallKey ComputeKey(uint64_t definition_key, const InputBlock& rows);
+  static CallKey ComputeKey(uint64_t definition_key, uint64_t thread_key, const InputBlock& rows);
   void ReadAddition(const Record& record);
   void ReadGeneration();
   void VisitOutcomes(const LogEntry& entry, const RangeSet& units);
@@ -129,10 +135,9 @@ class CallMatcher {
   std::set<std::string> changed_files_;
   std::optional<PoolEndpoint> endpoint_;
   std::multimap<CallKey, UnitRange> unclaimed_calls_;
-  RangeSet unclaimed_units_;  // Those of unclaimed_calls_.
-  // The first unit and the position of each sequential call, by sequence number.
-  std::vector<std::pair<uint64_t, uint64_t>> sequential_calls_;
-  std::deque<uint64_t> outcome_positions_;  // By unit.
+  RangeSet unclaimed_units_;                      // Those of unclaimed_calls_.
+  std::vector<SequentialCall> sequential_calls_;  // By sequence number.
+  std::deque<uint64_t> outcome_positions_;        // By unit.
   std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;
 
   // ---- What the script has asked for. ----

@@ -111,7 +111,7 @@ Reply AnswerRequest(Client& client, const Json& request, std::span<const mc_arra
     call.definition.function = SharedBytes::Copy(call.definition.function);
     for (SharedBytes& column : call.columns) column = SharedBytes::Copy(column);
     client.pool->matcher().AddCall(request.at("call_id"), std::move(call), request.at("kind"),
-                                   ParseCallClass(request.at("resources")));
+                                   ParseCallClass(request.at("resources")), request.at("thread_key"));
   } else if (operation == "check_resources") {
     ParseCallClass(request.at("resources"));
   } else if (operation == "update_calls") {

@@ -39,8 +39,11 @@ struct CallRecord {
   // format 4 lack it.
   uint64_t clearing_id = 0;
   UnitClass unit_class;  // Likewise.
+  // Likewise. It stands for cores and nodes that no check of a resume covers, and is part of a call's
+  // identity.
+  uint64_t thread_key = 0;
   METACOMM_FIELDS(calls, sequence_number, definition_key, definition, definition_position, previous_position,
-                  endpoint, clearing_id, unit_class)
+                  endpoint, clearing_id, unit_class, thread_key)
 };
 
 // A CallRecord in the log.

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kWorkerReplacementTime = 500ms;
 constexpr Duration kFileClockTick = 10ms;
+// The master uses far fewer, but omits those of the build.
+constexpr size_t kMaxOriginDirectoryCount = 1024;
 
 bool HasPath(const std::string& path) { return ReadFileState(path, true).type != FileState::Type::kMissing; }
 
@@ -23,13 +25,45 @@ uint64_t ReadInitialStamp(const std::string& path) {
 
 }  // namespace
 
+void RemoteFileWatch::WatchDataFile(const std::string& path) {
+  is_full_ |= data_stamps_.size() >= kMaxComparedPathCount;
+  if (!is_full_ && !data_stamps_.contains(path)) data_stamps_[path] = ReadInitialStamp(path);
+}
+
+bool RemoteFileWatch::WatchSubstitutes(const std::string& missing_path,
+                                       const std::filesystem::path& directory) {
+  bool has_substitute = false;
+  for (size_t slash = 0; slash != std::string::npos; slash = missing_path.find('/', slash + 1)) {
+    const std::string path = directory / missing_path.substr(slash + 1);
+    if (!HasPath(path)) continue;
+    WatchDataFile(path);
+    has_substitute = true;
+  }
+  return has_substitute;
+}
+
+void RemoteFileWatch::AddOriginDirectories(const LoggedObservation& record) {
+  for (const ObservedFile& file : record.files) {
+    if (file.kind != ObservedFile::Kind::kData) continue;
+    for (auto directory = (working_directory_ / file.path).parent_path();
+         directory.has_relative_path() && origin_directories_.size() < kMaxOriginDirectoryCount &&
+         origin_directories_.insert(directory).second;
+         directory = directory.parent_path()) {
+      for (const std::string& path : missing_paths_)
+        may_have_missed_change_ |= WatchSubstitutes(path, directory);
+    }
+  }
+}
+
 void RemoteFileWatch::AddRecord(const LoggedObservation& record) {
-  if (record.is_origin_site) return;
+  if (record.is_origin_site) return AddOriginDirectories(record);
   for (const ObservedFile& file : record.files) {
     const std::string path = working_directory_ / file.GetFilePath();
     if (file.kind == ObservedFile::Kind::kData && !data_stamps_.contains(path)) {
-      is_full_ |= data_stamps_.size() >= kMaxComparedPathCount;
-      if (!is_full_) data_stamps_[path] = ReadInitialStamp(path);
+      WatchDataFile(path);
+      if (is_full_ || HasPath(path)) continue;
+      missing_paths_.insert(path);
+      for (const std::filesystem::path& directory : origin_directories_) WatchSubstitutes(path, directory);
     } else if (file.kind == ObservedFile::Kind::kTestedPath && !file.IsOwnPath() &&
                path_existences_.size() < kMaxComparedPathCount && !path_existences_.contains(path)) {
       path_existences_[path] = HasPath(path);
@@ -44,8 +78,7 @@ bool RemoteFileWatch::HasChangedFile() const {
 }
 
 uint64_t RemoteFileWatch::UpdateVersionId() {
-  // The files may have changed since an earlier script, whose workers may still run.
-  bool is_outdated = std::exchange(is_first_call_, false);
+  bool is_outdated = std::exchange(may_have_missed_change_, false);
   if (data_stamps_.empty() && path_existences_.empty()) return version_id_;
   const TimePoint start_time = GetMonotonicTime();
   // New workers have no files to check, and have to repeat at most the work of the present ones.
@@ -58,6 +91,7 @@ uint64_t RemoteFileWatch::UpdateVersionId() {
   }
   if (!is_outdated) return version_id_;
   data_stamps_.clear();
+  missing_paths_.clear();
   is_full_ = false;
   version_time_ = start_time;
   check_time_ = {};

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "base/clock.h"
 #include "ensemble/observer/logged_inputs.h"
@@ -18,13 +19,22 @@ class RemoteFileWatch {
   uint64_t UpdateVersionId();
 
  private:
+  void WatchDataFile(const std::string& path);
+  // The master compares a file that this host lacks with the ends of its path below the directories of its
+  // site's inputs. Returns whether this host has one of those.
+  bool WatchSubstitutes(const std::string& missing_path, const std::filesystem::path& directory);
+  void AddOriginDirectories(const LoggedObservation& record);
   bool HasChangedFile() const;
 
   const std::filesystem::path working_directory_ = std::filesystem::current_path();
   std::map<std::string, uint64_t> data_stamps_;  // By absolute path.
+  std::set<std::string> missing_paths_;          // Those of them that this host lacks.
+  std::set<std::filesystem::path> origin_directories_;
   // These outlast a change of the id, since the log has a tested path only once.
   std::map<std::string, bool> path_existences_;
-  bool is_first_call_ = true, is_full_ = false;
+  // At first, the files may have changed since an earlier script, whose workers may still run.
+  bool may_have_missed_change_ = true;
+  bool is_full_ = false;
   uint64_t version_id_ = 0;
   TimePoint version_time_ = GetMonotonicTime();
   Duration check_time_{};  // Since version_time_.

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/quantity.h"
 #include "cli/command.h"
 #include "ensemble/protocol/scheduler_timings.h"
 #include "launcher/config/job_files.h"
@@ -50,6 +51,13 @@ int DrainSite(const DrainArguments& arguments) {
     fmt::print(
         "Draining site {}: its running units finish, no others start, and its allocations are released.\n",
         arguments.site);
+  }
+  if (site < status.sites.size() && status.sites[site].store_bytes > 0 && !arguments.abandons) {
+    fmt::print(
+        "Its store keeps {} of fields with store=site or store=temporary. They do not move, and cannot be "
+        "read "
+        "while the site is down.\n",
+        FormatSize(static_cast<double>(status.sites[site].store_bytes)));
   }
   const bool has_master = status.master_site == arguments.site;
   const bool moves_master = has_master && job.HasReplicaSites();

@@ -106,7 +106,14 @@ std::string ExperimentGuard::GetResumeWarning() {
   if (!repeats_recomputation_ || revisions_.has_begun_revision()) {
     std::string warning = contexts().checker().GetResumeWarning();
     if (!warning.empty()) return warning;
-    return stage_warning_.empty() ? environments_.warning() : stage_warning_;
+    for (size_t site = 0; site < context_.job.sites.size(); ++site) {
+      if (!MustCompareSite(site) || context_.job.sites[site].IsRetired()) continue;
+      return fmt::format(
+          "no worker of site {0} has compared its programs and files; if they have changed, use `metacomm "
+          "retry DIR --site {0}`",
+          context_.job.sites[site].name);
+    }
+    return environments_.warning();
   }
   return fmt::format(
       "--recompute has resumed revision {0}, which it began earlier; to compute its results again, use "
@@ -262,8 +269,16 @@ bool ExperimentGuard::HandleMessage(uint16_t gateway_index, const Message& messa
       conflict != request->fingerprint.end())
     RefuseRunningUnits(conflict->second);
   const SiteIndex site = envelope->session.gateway.site;
-  const std::optional<AdmissionVerdict> environment_verdict = CheckEnvironment(site, *request);
-  AdmissionVerdict verdict = environment_verdict ? *environment_verdict : CheckWorkerCode(site, *request);
+  std::optional<AdmissionVerdict> early_verdict = CheckEnvironment(site, *request);
+  if (!early_verdict) early_verdict = RequestSiteFiles(site, *request);
+  if (!early_verdict && request->changed_files && MustCompareSite(site)) {
+    // The worker asks again in the new revision.
+    if (const auto comparison = files_.CompareSiteInputs(site, *request); !comparison.differences.empty()) {
+      HandleChangedFiles(comparison);
+      return true;
+    }
+  }
+  AdmissionVerdict verdict = early_verdict ? *early_verdict : CheckWorkerCode(site, *request);
   if (verdict.kind == AdmissionVerdict::Kind::kAdmitted) {
     verdict.message = worker_directories_.AdmitWorker(site, *request);
     if (verdict.message.empty())
@@ -294,11 +309,41 @@ AdmissionVerdict ExperimentGuard::CheckWorkerCode(SiteIndex site, const Admissio
                                          : StageChanges();
   if (state.steering.acceptance_id == 0)
     std::ranges::copy(changes.differences, std::back_inserter(differences));
-  AdmissionVerdict verdict = revisions_.CheckWorker(site, request, differences);
-  if (verdict.kind != AdmissionVerdict::Kind::kAdmitted) return verdict;
-  if (!changes.outdated_units.empty()) BeginGeneration(PlanDiscard(state, changes.outdated_units));
-  if (!changes.warning.empty()) stage_warning_ = changes.warning;
-  return verdict;
+  // Once the log has the new code, no later master would find the change.
+  return revisions_.CheckWorker(site, request, differences, [&] {
+    if (!changes.outdated_units.empty()) BeginGeneration(PlanDiscard(state, changes.outdated_units));
+  });
+}
+
+// A stage may have ended, so that none of its members reads the site's files again.
+bool ExperimentGuard::MustCompareSite(SiteIndex site) const {
+  const LogState& state = log_.state();
+  return IsStudy() && state.steering.acceptance_id != 0 && !state.steering.recomputes &&
+         !revisions_.HasAcceptedSite(context_.job.sites.at(site).name) && HasSavedResults(state, site);
+}
+
+std::optional<AdmissionVerdict> ExperimentGuard::RequestSiteFiles(SiteIndex site,
+                                                                  const AdmissionRequest& request) const {
+  if (request.changed_files || request.is_added || !MustCompareSite(site)) return std::nullopt;
+  std::vector<ObservedFile> files = files_.ListSiteInputs(site);
+  if (files.empty()) return std::nullopt;
+  return AdmissionVerdict{.request_id = request.ComputeId(),
+                          .kind = AdmissionVerdict::Kind::kFilesRequested,
+                          .files = std::move(files)};
+}
+
+std::string ExperimentGuard::DescribeAwaitedSite() const {
+  for (size_t site = 0; site < context_.job.sites.size(); ++site) {
+    const SiteDescription& description = context_.job.sites[site];
+    if (!MustCompareSite(site) || description.worker_count == 0 || description.IsRetired() ||
+        log_.state().steering.IsSiteDraining(site) || revisions_.rejections().contains(site))
+      continue;
+    return fmt::format(
+        "waiting for a worker of site {0} to compare its programs and files with those of its saved results; "
+        "`metacomm drain DIR --site {0}` keeps them without that",
+        description.name);
+  }
+  return "";
 }
 
 // `preflight` resumes a trial with the workers of another site.
@@ -311,6 +356,15 @@ std::optional<AdmissionVerdict> ExperimentGuard::CheckEnvironment(SiteIndex site
   using enum EnvironmentChecker::Decision::Kind;
   if (!RecordsEnvironment(request)) return std::nullopt;
   EnvironmentChecker::Decision decision = environments_.CheckWorker(site, request);
+  // Within a revision, a site gets its recorded values.
+  const auto record = log_.state().environments.find(context_.job.sites.at(site).name);
+  if (IsStudy() && record != log_.state().environments.end() &&
+      (decision.kind == kBeginRevision || record->second.revision < log_.state().generations.GetRevision())) {
+    if (std::string refusal =
+            RefuseUnnamedVariables(ensemble_, context_.job, log_.state(), environments_, site, request);
+        !refusal.empty())
+      decision = {kRefuse, std::move(refusal)};
+  }
   if (decision.kind == kBeginRevision) {
     revisions_.BeginRevision();
     decision = environments_.CheckWorker(site, request);

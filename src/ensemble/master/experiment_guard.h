@@ -62,6 +62,8 @@ class ExperimentGuard {
   std::vector<std::string> ListRejections() const;
   // Why the saved results may not be those that this launch would compute, or an empty string.
   std::string GetResumeWarning();
+  // Why a study that accepts changes may not end yet, or an empty string.
+  std::string DescribeAwaitedSite() const;
   // Stores the units that the log lacks. May throw RestartRequired.
   void RecordAddition(const AdditionRecord& addition);
   void RecordExtendedTable(const ExtendedTable& table);
@@ -88,6 +90,8 @@ class ExperimentGuard {
   void BeginGeneration(GenerationRecord generation);
   bool IsStudy() const { return !ensemble_.stages.empty(); }
   AdmissionVerdict CheckWorkerCode(SiteIndex site, const AdmissionRequest& request);
+  bool MustCompareSite(SiteIndex site) const;
+  std::optional<AdmissionVerdict> RequestSiteFiles(SiteIndex site, const AdmissionRequest& request) const;
   bool RecordsEnvironment(const AdmissionRequest& request) const;
   // Returns the verdict for a worker whose variables do not let it go on.
   std::optional<AdmissionVerdict> CheckEnvironment(SiteIndex site, const AdmissionRequest& request);
@@ -121,8 +125,7 @@ class ExperimentGuard {
   std::deque<PendingAction> pending_actions_;
   std::optional<ContextService> contexts_;
   bool repeats_recomputation_ = false;  // --recompute resumes the revision that it has begun.
-  std::string stage_warning_;
-  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
+  InputLedger earlier_inputs_;          // As of Start; constant afterwards.
 };
 
 }  // namespace metacomm

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "ensemble/master/contexts/failed_contexts.h"
+#include "ensemble/master/generations/stage_changes.h"
 #include "ensemble/master/run_stopped.h"
 #include "ensemble/observer/declared_files.h"
 #include "ensemble/observer/observer.h"
@@ -35,17 +36,42 @@ InputFileGuard::InputFileGuard(const ProcessContext& context, const EnsembleDefi
              return ensemble.find_staged_digest ? ensemble.find_staged_digest(name, true) : std::nullopt;
            }}),
       initial_files_(Observer::GetInstance().TakeLoggedFiles()) {
-  const LogState& state = log.state();
-  logged_inputs_->Refresh(state, acceptance_id_ != 0 ? 1 : 0);
-  logged_inputs_->ForEachRecord(std::bind_front(&InputFileGuard::ApplyLoggedRecord, this));
-  monitor_.SetRevision(state.generations.GetRevision());
+  ReadLoggedRecords();
+  monitor_.SetRevision(log.state().generations.GetRevision());
   if (const std::string refusal = Observer::GetInstance().GetRefusal(); !refusal.empty()) RefuseRun(refusal);
   if (std::ranges::any_of(context.job.sites,
                           [](const auto& site) { return site.unobserved.has_side_effects; }))
     initial_files_.push_back({ObservedFile::Kind::kSideEffect});
 }
 
+// The master's own record ends those of KeepStageFiles. Without it, a crash has interrupted them.
+void InputFileGuard::ReadLoggedRecords() {
+  const LogState& state = log_.state();
+  const uint32_t revision = state.generations.GetRevision();
+  LoggedInputs& inputs = logged_inputs_.value();
+  bool is_interrupted = !ensemble_.stages.empty() && revision > 1;
+  inputs.Refresh(state, acceptance_id_ != 0 || is_interrupted ? 1 : 0);
+  if (is_interrupted) {
+    inputs.ForEachRecord([&](const LoggedObservation& record) {
+      is_interrupted &= record.revision != revision || !record.site.empty();
+    });
+  }
+  if (acceptance_id_ != 0 || is_interrupted) stage_files_.KeepRecords();
+  inputs.ForEachRecord([&](const LoggedObservation& record) {
+    if (!is_interrupted || record.revision != revision) ApplyLoggedRecord(record);
+  });
+  if (!is_interrupted) return;
+  // The revision's own record has discarded the outcomes of the changed stages.
+  for (uint32_t index = 0; index < ensemble_.stages.size(); ++index) {
+    if (state.steering.recomputes || SelectStageOutcomes(ensemble_, state, {index}).empty())
+      stage_files_.MarkStage(index);
+  }
+  recovered_records_ = KeepStageFiles(revision - 1);
+}
+
 void InputFileGuard::IndexRecord(const LoggedObservation& record) {
+  if (HasMasterLeftOrigin() && record.site.empty())
+    moved_files_.ApplyRecord(record, std::bind_front(&InputFileGuard::IsCommonMasterFile, this));
   if (context_.job.sites.size() > 1) site_files_.ApplyRecord(record);
 }
 
@@ -56,13 +82,38 @@ void InputFileGuard::ApplyLoggedRecord(LoggedObservation record) {
   stage_files_.AddRecord(record, std::move(uses));
 }
 
-void InputFileGuard::KeepStageFiles(uint32_t previous_revision) {
-  for (LoggedObservation& record : stage_files_.EndRevision(previous_revision)) {
+std::vector<LoggedObservation> InputFileGuard::KeepStageFiles(uint32_t previous_revision) {
+  std::vector<LoggedObservation> records = stage_files_.EndRevision(previous_revision);
+  for (LoggedObservation& record : records) {
     record.revision = log_.state().generations.GetRevision();
     record.time = host_.get_unix_time();
     log_.AppendObservation(Serialize(record));
-    ApplyLoggedRecord(std::move(record));
+    ApplyLoggedRecord(record);
   }
+  return records;
+}
+
+std::vector<ObservedFile> InputFileGuard::ListSiteInputs(SiteIndex site) const {
+  std::vector<ObservedFile> files =
+      stage_files_.ListSiteInputs(context_.job.sites.at(site).name, log_.state().generations.GetRevision());
+  const bool is_master_site = site == context_.job.master_site;
+  std::erase_if(files, [&](const ObservedFile& file) {
+    const bool is_common_data = IsCommonMasterFile(file) && (is_master_site || !file.path.starts_with('/'));
+    return is_common_data || IsIgnored(file);
+  });
+  return files;
+}
+
+InputFileGuard::Comparison InputFileGuard::CompareSiteInputs(SiteIndex site,
+                                                             const AdmissionRequest& request) {
+  LoggedObservation record{.site = context_.job.sites.at(site).name,
+                           .host = request.host,
+                           .revision = log_.state().generations.GetRevision(),
+                           .files = request.changed_files.value()};
+  Comparison comparison = monitor_.CompareRecord(record, {.working_directory = request.working_directory});
+  comparison.differences.resize(std::min(comparison.differences.size(), kMaxListedDifferenceCount));
+  if (!comparison.differences.empty() && comparison.is_accepted) MarkChangedStages(record);
+  return comparison;
 }
 
 void InputFileGuard::MarkChangedStages(const LoggedObservation& record) {
@@ -149,8 +200,12 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
     std::ranges::move(ListChangedLegacyFiles(), std::inserter(differences, differences.end()));
   // Their digests cover a modification time, which differs between sites.
   std::set<std::string> large_paths;
+  const auto visit_records = [&](const std::function<void(const LoggedObservation&)>& visit) {
+    inputs.ForEachRecord(visit);
+    std::ranges::for_each(recovered_records_, visit);
+  };
   if (!ensemble_.stages.empty()) {
-    inputs.ForEachRecord([&](const LoggedObservation& record) {
+    visit_records([&](const LoggedObservation& record) {
       for (const ObservedFile& file : record.files) {
         if (file.IsFullDigest()) large_paths.insert(file.GetFilePath());
       }
@@ -160,7 +215,7 @@ std::vector<std::string> InputFileGuard::ListChangedFiles(std::filesystem::file_
     if (differences.size() < kMaxListedDifferenceCount) differences.insert(difference);
     stage_files_.MarkChangedFile(file);
   };
-  inputs.ForEachRecord([&](const LoggedObservation& record) {
+  visit_records([&](const LoggedObservation& record) {
     if (record.revision != log_.state().generations.GetRevision() ||
         IsSiteRetried(log_.state().contexts, record.site))
       return;
@@ -227,13 +282,14 @@ bool InputFileGuard::AwaitsMasterFile(const ResultBatch& batch) {
 InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
                                                      const InputFileMonitor::BatchContext& context) {
   logged_inputs_.reset();
+  recovered_records_.clear();
   const LogState& state = log_.state();
   record.revision = state.generations.GetRevision();
   if (std::exchange(initial_files_revision_, record.revision) != record.revision) {
     std::vector<ObservedFile> files = initial_files_;
     if (upgrade::NeedsUnobservedRecord(state))
       files.push_back({ObservedFile::Kind::kUnobserved, upgrade::kUnobservedReason});
-    Comparison comparison = AddMasterFiles(std::move(files));
+    Comparison comparison = AddMasterFiles(std::move(files), true);
     if (!comparison.differences.empty()) return comparison;
   }
   std::vector<ObservedFile> uses = StageFileIndex::ExtractUses(record);
@@ -272,11 +328,23 @@ InputFileGuard::Comparison InputFileGuard::AddRecord(LoggedObservation record,
   return comparison;
 }
 
-InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files) {
+InputFileGuard::Comparison InputFileGuard::AddMasterFiles(std::vector<ObservedFile> files, bool are_initial) {
   std::erase_if(files, std::bind_front(&InputFileGuard::IsIgnored, this));
-  if (HasMasterLeftOrigin())
+  if (HasMasterLeftOrigin()) {
     std::erase_if(files,
                   [this](const ObservedFile& file) { return file.is_input() && !IsCommonMasterFile(file); });
+    const auto has_path = [](const std::string& path) {
+      const std::filesystem::path directory = Observer::GetInstance().working_directory();
+      return ReadFileState(directory / path, true).type != FileState::Type::kMissing;
+    };
+    if (const ObservedFile* file = moved_files_.FindUnpairedFile(files, are_initial, has_path)) {
+      return {.differences = {fmt::format(
+                  "file {} on host {}, whose contents no earlier master has read; if it may differ between "
+                  "sites, list it in site_files",
+                  file->path, context_.host)},
+              .is_accepted = false};
+    }
+  }
   return AddRecord(
       {.host = context_.host, .is_origin_site = !HasMasterLeftOrigin(), .files = std::move(files)},
       {.working_directory = Observer::GetInstance().working_directory()});

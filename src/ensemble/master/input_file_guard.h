@@ -5,9 +5,11 @@
 
 #include "ensemble/ensemble.h"
 #include "ensemble/master/contexts/master_file_reader.h"
+#include "ensemble/master/contexts/moved_master_files.h"
 #include "ensemble/master/generations/stage_file_index.h"
 #include "ensemble/master/master_host.h"
 #include "ensemble/observer/input_file_monitor.h"
+#include "ensemble/protocol/admission.h"
 #include "result_log/replication/result_log.h"
 
 namespace metacomm {
@@ -29,8 +31,9 @@ class InputFileGuard {
   std::vector<std::string> ListChangedFiles(std::filesystem::file_time_type start_time);
   // The first input of the units that ListChangedFiles has not found, or an empty string.
   const std::string& removed_path() const { return removed_path_; }
-  // Unless they find differences, these append the files that the log lacks.
-  Comparison AddMasterFiles(std::vector<ObservedFile> files);
+  // Unless they find differences, these append the files that the log lacks. The program has read
+  // initial files before its ensemble.
+  Comparison AddMasterFiles(std::vector<ObservedFile> files, bool are_initial = false);
   Comparison AddBatchFiles(const ResultBatch& batch, const InputFileMonitor::BatchContext& context);
   // Whether the batch has a file whose version on the master's host is still being read.
   bool AwaitsMasterFile(const ResultBatch& batch);
@@ -43,7 +46,12 @@ class InputFileGuard {
   // For a study. The changed files that the methods above find are marked there.
   StageFileIndex& stage_files() { return stage_files_; }
   // Call it when a study has begun a revision. Logs again the files of the stages that keep their results.
-  void KeepStageFiles(uint32_t previous_revision);
+  // Returns those records.
+  std::vector<LoggedObservation> KeepStageFiles(uint32_t previous_revision);
+  // For a study that accepts changes: the site's logged inputs for which the master's host cannot stand.
+  std::vector<ObservedFile> ListSiteInputs(SiteIndex site) const;
+  // Takes the answer to that.
+  Comparison CompareSiteInputs(SiteIndex site, const AdmissionRequest& request);
 
   const InputFileMonitor& monitor() const { return monitor_; }
   const SiteFileComparator& site_files() const { return site_files_; }
@@ -66,6 +74,7 @@ class InputFileGuard {
   // Returns an empty fingerprint if the current revision has none. The master's has the empty name.
   const Fingerprint& GetStoredFingerprint(const std::string& site) const;
   void IndexRecord(const LoggedObservation& record);
+  void ReadLoggedRecords();
   void ApplyLoggedRecord(LoggedObservation record);
   void MarkChangedStages(const LoggedObservation& record);
   // Whether this host has other contents for a data file that every site of a study must have.
@@ -82,7 +91,9 @@ class InputFileGuard {
   const PathPatterns ignored_paths_;
   SiteFileComparator site_files_;
   MasterFileReader master_files_;
-  StageFileIndex stage_files_{ensemble_.stages.size(), acceptance_id_ != 0};
+  StageFileIndex stage_files_{ensemble_.stages.size()};
+  std::vector<LoggedObservation> recovered_records_;  // logged_inputs_ lacks them.
+  MovedMasterFiles moved_files_;
   std::string removed_path_;
   // What the program read before its ensemble. It belongs to every revision that this master begins.
   std::vector<ObservedFile> initial_files_;

@@ -17,21 +17,6 @@ std::optional<std::string> CompareSignatures(const char* name, ByteView stored_d
   return fmt::format("{} type ({} instead of {})", name, DescribeType(type), DescribeType(*stored_type));
 }
 
-// The types have the same signature.
-std::optional<std::string> CompareStorePolicies(const Type& stored_type, const Type& type) {
-  if (!HasStoredFields(stored_type) && !HasStoredFields(type)) return std::nullopt;
-  for (size_t index = 0; index < std::min(stored_type.fields().size(), type.fields().size()); ++index) {
-    const Field& field = type.fields()[index];
-    const StorePolicy policy = GetStorePolicy(field),
-                      stored_policy = GetStorePolicy(stored_type.fields()[index]);
-    if (policy != stored_policy) {
-      return fmt::format("store of the field {} ({} instead of {})", field.name, GetStorePolicyName(policy),
-                         GetStorePolicyName(stored_policy));
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<std::string> CompareResultTypes(ByteView stored_description, const Type& type) {
   if (auto difference = CompareSignatures("result", stored_description, type)) return difference;
   return CompareStorePolicies(*ParseType(stored_description), type);

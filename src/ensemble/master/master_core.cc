@@ -132,7 +132,8 @@ void MasterCore::Flush() {
   const bool awaits_check =
       guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());
   is_awaiting_context_check_ = has_all_outcomes && awaits_check;
-  if (has_all_outcomes && !awaits_check) {
+  site_wait_ = has_all_outcomes ? guard_->DescribeAwaitedSite() : "";
+  if (has_all_outcomes && !awaits_check && site_wait_.empty()) {
     is_round_open_ = false;
     callbacks_->SetUnitsEnded(open_unit_count_);
   }

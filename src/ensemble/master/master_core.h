@@ -86,6 +86,7 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   std::optional<MasterNode> node_;
   std::unique_ptr<UnitSource> source_;      // The derived class may set it after Start.
   bool is_awaiting_context_check_ = false;  // Nothing else keeps the round from ending.
+  std::string site_wait_;  // From ExperimentGuard::DescribeAwaitedSite, once all units have ended.
 
  private:
   void Flush();

@@ -111,11 +111,15 @@ class MasterProcess : private MasterResources, private MasterCore {
     status_.store = &*store_;
     if (ensemble_.accept_store) ensemble_.accept_store(*store_);
     if (ensemble_.make_unit_source) {
+      const auto has_side_effects =
+          std::bind_front(&StageFileIndex::HasSideEffects, &guard_->files().stage_files());
       source_ = ensemble_.make_unit_source(
           {loop, context_, *log_, *node_, [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); },
-           *store_, std::bind_front(&ExperimentGuard::CheckNewCode, &*guard_)});
+           *store_, std::bind_front(&ExperimentGuard::CheckNewCode, &*guard_), has_side_effects});
       status_.amend_status = [this](JobStatus& status) { source_->AmendStatus(status); };
-      guard_->contexts().checker().SetStages(source_->GetCheckedStages());
+      guard_->contexts().checker().SetStages(
+          source_->GetCheckedStages(),
+          {std::bind_front(&UnitSource::FindUnitStage, source_.get()), has_side_effects});
     }
     client_.emplace(loop, context_, ClientRole::kMaster,
                     SiteClient::Callbacks{
@@ -205,9 +209,10 @@ class MasterProcess : private MasterResources, private MasterCore {
     const JobState state = log_->state().steering.is_paused ? JobState::kPaused
                            : wait.empty()                   ? JobState::kRunning
                                                             : JobState::kStalled;
-    const std::string message = wait.empty() && is_awaiting_context_check_
+    const std::string message = !wait.empty() ? wait
+                                : is_awaiting_context_check_
                                     ? "waiting for a worker to reproduce a saved result"
-                                    : wait;
+                                    : site_wait_;
     file_thread_.Submit([this, contents = FormatStatus(state, message)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
         return loop.Post([this] {

@@ -20,6 +20,8 @@ struct UnitSourceMaster {
   MasterStore& store;
   // See ExperimentGuard::CheckNewCode.
   std::function<void(const CodeScanner& scan_new_code, CodeScanner scan_all_code)> check_new_code;
+  // As of the log's end, which has the side effects of a study's result before the result.
+  std::function<bool(uint32_t stage_index)> has_side_effects;
 };
 
 // Adds units to a running job from outside of the master, and stores their inputs in the log. They depend on
@@ -36,6 +38,8 @@ class UnitSource {
   virtual void AmendStatus(JobStatus& /*status*/) const {}
   // Returns the stages of a study, for the site check. The vector lasts as long as this object.
   virtual const std::vector<CheckedStage>* GetCheckedStages() const { return nullptr; }
+  // Likewise. Returns nullopt for a fold, and for a unit that it does not know yet.
+  virtual std::optional<uint32_t> FindUnitStage(uint64_t /*unit_id*/) const { return std::nullopt; }
   // Called once every outcome is final and checked.
   virtual void HandleEnd() {}
   // Called on another thread after that, before the job ends.

@@ -129,12 +129,16 @@ bool FenceGuard::AdmitAccess(const std::string& resolved_path, FileAccess access
     links_.SetLaunchEpoch(page_.execution.launch_epoch);
     const FenceExecution& execution = page_.execution;
     fence_.emplace(links_, execution.member_key != 0 ? execution.member_key : unit_id_, execution.generation,
-                   execution.site);
+                   execution.site, execution.execution_id);
+    // Another node has needed it.
+    fence_->GrantEpoch(page_.granted_epoch);
     page_.is_used = true;
     poll_time_ = now;
     SetFenceTimer(kFenceTickInterval);
   }
-  if (fence_->AdmitAccess(entry->second, access, now)) return true;
+  const bool is_admitted = fence_->AdmitAccess(entry->second, access, now);
+  page_.epoch = fence_->epoch();
+  if (is_admitted) return true;
   const std::optional<FenceToken>& blocker = fence_->blocker();
   if (blocker) page_.blocker_site = blocker->site;
   page_.blocker_epoch = blocker ? blocker->epoch : 0;
@@ -181,12 +185,13 @@ std::optional<uint32_t> FenceGuard::EndExecution(FenceEnding ending) {
     if (ending == FenceEnding::kFailure) {
       fence_->Release();
     } else {
+      fence_->GrantEpoch(page_.granted_epoch);
       epoch = fence_->Finish(ending == FenceEnding::kSuccessWithSideEffects);
     }
   }
   fence_.reset();
   new_paths_.clear();
-  page_.blocker_epoch = page_.granted_epoch = 0;
+  page_.blocker_epoch = page_.granted_epoch = page_.epoch = 0;
   page_.is_used = page_.is_waiting = is_blocked_ = is_outranked_ = false;
   return epoch;
 }

@@ -23,6 +23,7 @@ struct FencePage {
   std::atomic<bool> is_used;                          // The execution must end in FenceGuard::EndExecution.
   std::atomic<bool> is_waiting;                       // A mutation is not admitted yet.
   std::atomic<uint32_t> blocker_epoch, blocker_site;  // The epoch is 0 without a blocker.
+  std::atomic<uint32_t> epoch;                        // As in FenceStatus.
 };
 
 // Decides whether a thread may perform the system call at which it is stopped. Paths are absolute.

@@ -30,14 +30,14 @@ std::string GetTokenName(const FenceKey& key) { return fmt::format("{}.{}", key.
 std::string GetTokenPath(const FenceKey& key) { return GetTokenDirectory(key) + '/' + GetTokenName(key); }
 
 std::string FormatToken(const FenceToken& token) {
-  return fmt::format("{} {} {} {} {}", token.generation, token.epoch, token.site,
-                     static_cast<int>(token.state), token.wait_duration / 1ms);
+  return fmt::format("{} {} {} {} {} {}", token.generation, token.epoch, token.site,
+                     static_cast<int>(token.state), token.wait_duration / 1ms, token.execution_id);
 }
 
 // Opening the directory makes an NFS client revalidate its cached entries, including the missing ones.
 std::optional<std::string> ReadUncachedLink(const std::string& directory_path, const std::string& name) {
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  std::array<char, 64> text{};
+  std::array<char, 128> text{};
   if (!directory || readlinkat(directory.get(), name.c_str(), text.data(), text.size() - 1) < 0)
     return std::nullopt;
   return text.data();
@@ -73,7 +73,8 @@ std::optional<FenceToken> FenceLinks::ReadToken(const FenceKey& key) {
   if (!text) return std::nullopt;
   FenceToken token;
   int state = 0, wait_milliseconds = 0;
-  std::istringstream(*text) >> token.generation >> token.epoch >> token.site >> state >> wait_milliseconds;
+  std::istringstream(*text) >> token.generation >> token.epoch >> token.site >> state >> wait_milliseconds >>
+      token.execution_id;
   token.wait_duration = wait_milliseconds * 1ms;
   token.state = static_cast<FenceToken::State>(state);
   return token;

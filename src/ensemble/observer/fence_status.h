@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/serialization.h"
+
 namespace metacomm {
 
 struct FenceExecution {
@@ -11,6 +13,8 @@ struct FenceExecution {
   bool is_check = false;           // It repeats a finished unit on purpose, so it may append.
   bool redirects_appends = false;  // See AppendRedirection.
   uint64_t member_key = 0;         // If nonzero, it names the tokens in place of the unit id.
+  uint64_t execution_id = 0;       // Random if it has several nodes, and otherwise 0.
+  METACOMM_FIELDS(generation, launch_epoch, site, is_check, redirects_appends, member_key, execution_id)
 };
 
 // What a worker knows about the fence of its running unit (docs/internals/fences.md).
@@ -18,6 +22,9 @@ struct FenceStatus {
   bool is_waiting = false;     // A mutation is not admitted yet.
   uint32_t blocker_epoch = 0;  // If nonzero, it needs a higher epoch.
   uint16_t blocker_site = 0;
+  uint32_t epoch = 0;  // Of the execution on this node, or 0 until it needs a fence.
+  METACOMM_FIELDS(is_waiting, blocker_epoch, blocker_site, epoch)
+  bool operator==(const FenceStatus&) const = default;
 };
 
 enum class FenceEnding : uint8_t { kFailure, kSuccess, kSuccessWithSideEffects };

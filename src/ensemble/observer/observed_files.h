@@ -27,6 +27,9 @@ constexpr uint64_t kOwnPathDigest = UINT64_MAX;
 // Begins the path of a kStaged that each site takes from its own working directory.
 constexpr const char* kStagedFilePrefix = "file ";
 
+// The path of the kStageUse by which a stage reports side effects.
+constexpr const char* kSideEffectUsePath = "(side effects)";
+
 struct ObservedFile {
   // The values are stored in the log: append only.
   enum class Kind : uint8_t {

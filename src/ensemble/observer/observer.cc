@@ -395,17 +395,11 @@ std::vector<ObservedFile> Observer::TakeLoggedFiles() {
   page_->fence.is_enabled.store(true, std::memory_order_release);
 }
 
-void Observer::SetFenceMember(uint64_t member_key, uint64_t unit_id) {
-  if (!is_active()) return;
-  page_->fence.execution.member_key = member_key;
-  page_->fence.execution.generation = unit_id;
-}
-
 FenceStatus Observer::UpdateFence(uint32_t granted_epoch) const {
   if (!is_active()) return {};
   FencePage& fence = page_->fence;
   fence.granted_epoch = granted_epoch;
-  return {fence.is_waiting, fence.blocker_epoch, static_cast<uint16_t>(fence.blocker_site)};
+  return {fence.is_waiting, fence.blocker_epoch, static_cast<uint16_t>(fence.blocker_site), fence.epoch};
 }
 
 [[gnu::hot]] std::optional<uint32_t> Observer::EndFence(FenceEnding ending) {

@@ -97,9 +97,6 @@ class Observer {
 
   // The attempts until EndFence are one execution (docs/internals/fences.md).
   void BeginFence(const FenceExecution& execution);
-  // For a unit of a study, before its first process: the units with one nonzero `member_key` exclude each
-  // other, and the one with the higher id outranks.
-  void SetFenceMember(uint64_t member_key, uint64_t unit_id);
   // Any thread may call this meanwhile. `granted_epoch` is the master's latest for the execution, or 0.
   FenceStatus UpdateFence(uint32_t granted_epoch) const;
   // Returns the epoch of the result, or nullopt if that must be dropped.

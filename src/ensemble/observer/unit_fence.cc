@@ -1,6 +1,7 @@
 #include "ensemble/observer/unit_fence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace metacomm {
 
@@ -17,6 +18,7 @@ UnitFence::LastToken UnitFence::ReadLastToken(const std::string& path) {
 
 // True only if the master can no longer save the result of the token's execution.
 bool UnitFence::MayReplace(const FenceToken& token) const {
+  if (IsOfThisExecution(token)) return true;
   // A copy of the output directory may have had later generations.
   if (token.generation > std::max(token_.generation, overridden_generation_)) return false;
   return token.state == FenceToken::State::kReleased || token.generation < token_.generation ||
@@ -30,7 +32,12 @@ void UnitFence::GrantEpoch(uint32_t epoch) {
 }
 
 bool UnitFence::IsOutrankedIn(const std::string& path, const Directory& directory) {
-  if (directory.own_index) return store_.ReadToken({path, unit_id_, *directory.own_index + 1}).has_value();
+  if (directory.own_index) {
+    for (uint32_t index = *directory.own_index + 1;; ++index) {
+      const std::optional<FenceToken> token = store_.ReadToken({path, unit_id_, index});
+      if (!token || !IsOfThisExecution(*token)) return token.has_value();
+    }
+  }
   if (!directory.has_access || directory.is_unusable) return false;
   const std::optional<FenceToken> token = ReadLastToken(path).token;
   return token && !MayReplace(*token);
@@ -66,12 +73,14 @@ bool UnitFence::HaveEarlierExecutionsEnded(const std::string& path, Directory& d
   if (!directory.wait_deadline) directory.wait_deadline = now + kFenceTimeout - directory.wait_duration;
   directory.wait_duration = kFenceTimeout - std::max(*directory.wait_deadline - now, Duration());
   const uint32_t own_index = directory.own_index.value_or(0);
+  bool is_predecessor = true;
   for (uint32_t index = own_index; index-- > 0;) {
     const std::optional<FenceToken> token = store_.ReadToken({path, unit_id_, index});
-    if (!token) continue;
+    if (!token || IsOfThisExecution(*token)) continue;
     if (token->state == FenceToken::State::kRunning && now < *directory.wait_deadline) return false;
     // That execution has got a higher epoch for another file system, and has finished meanwhile.
-    if (index + 1 == own_index && token->state == FenceToken::State::kFinished && !MayReplace(*token)) {
+    if (std::exchange(is_predecessor, false) && token->state == FenceToken::State::kFinished &&
+        !MayReplace(*token)) {
       store_.ReplaceToken({path, unit_id_, own_index}, *token);
       directory = {.has_access = directory.has_access};
       return false;

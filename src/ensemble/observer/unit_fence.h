@@ -31,6 +31,7 @@ struct FenceToken {
   State state = State::kRunning;
   // Once it has ended: the earlier tokens had then been outranked for at least this long.
   Duration wait_duration{};
+  uint64_t execution_id = 0;  // As in FenceExecution.
 };
 
 struct FenceKey {
@@ -57,12 +58,16 @@ enum class FileAccess : uint8_t {
   kOverwrite,  // It destroys contents or an entry.
 };
 
-// The fence of one execution.
+// The fence of one execution, on one of its nodes. Each node takes its own tokens, and those of one execution
+// neither block nor outrank each other.
 class UnitFence {
  public:
   // `store` must outlive the fence.
-  UnitFence(FenceStore& store, uint64_t unit_id, uint64_t generation, uint16_t site)
-      : store_(store), unit_id_(unit_id), token_{.generation = generation, .site = site} {}
+  UnitFence(FenceStore& store, uint64_t unit_id, uint64_t generation, uint16_t site,
+            uint64_t execution_id = 0)
+      : store_(store),
+        unit_id_(unit_id),
+        token_{.generation = generation, .site = site, .execution_id = execution_id} {}
 
   // Call it before each mutation in the file system of `directory`. If it returns false, the mutation must
   // wait, and the caller repeats the call.
@@ -71,6 +76,7 @@ class UnitFence {
   const std::optional<FenceToken>& blocker() const { return blocker_; }
   // The master accepts no result with a lower epoch any longer.
   void GrantEpoch(uint32_t epoch);
+  uint32_t epoch() const { return token_.epoch; }
   // Reads the tokens. If it returns true, the execution's processes must be killed at once.
   bool IsOutranked();
 
@@ -93,6 +99,9 @@ class UnitFence {
   };
 
   LastToken ReadLastToken(const std::string& path);
+  bool IsOfThisExecution(const FenceToken& token) const {
+    return token.execution_id != 0 && token.execution_id == token_.execution_id;
+  }
   bool MayReplace(const FenceToken& token) const;
   bool IsOutrankedIn(const std::string& path, const Directory& directory);
   // Returns false if there is a blocker. For kExtend, it takes a token only to replace another.

@@ -44,6 +44,19 @@ TEST_F(UnitFenceTest, GrantedExecutionWaitsUntilTheRunningOneHasEnded) {
   EXPECT_TRUE(Overwrite(second_));
 }
 
+TEST_F(UnitFenceTest, NodesOfOneExecutionShareTheFilesAndAreOutrankedTogether) {
+  UnitFence node(tokens_, 7, 0, 1, 99), other_node(tokens_, 7, 0, 1, 99);
+  ASSERT_TRUE(Overwrite(node) && Overwrite(other_node) && Overwrite(node));
+  EXPECT_FALSE(Overwrite(second_));
+  second_.GrantEpoch(2);
+  EXPECT_FALSE(Overwrite(second_));
+  EXPECT_TRUE(node.IsOutranked() && other_node.IsOutranked());
+  other_node.Release();
+  EXPECT_FALSE(Overwrite(second_));
+  node.Release();
+  EXPECT_TRUE(Overwrite(second_));
+}
+
 TEST_F(UnitFenceTest, SuspendedExecutionDelaysTheNextByTheTimeoutAndLosesItsResult) {
   ASSERT_TRUE(Overwrite(first_));
   second_.GrantEpoch(2);

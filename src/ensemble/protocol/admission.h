@@ -5,6 +5,7 @@
 #include "base/serialization.h"
 #include "ensemble/context/launch_environment.h"
 #include "ensemble/identity/fingerprint.h"
+#include "ensemble/observer/observed_files.h"
 
 namespace metacomm {
 
@@ -23,8 +24,11 @@ struct AdmissionRequest {
   uint64_t min_generation = 0;  // Of the verdict, if is_admitted.
   std::optional<LaunchEnvironment> launch_environment;
   uint64_t checkpoint_environment_id = 0;  // From ReadCheckpointEnvironment.
+  // After kFilesRequested: the current versions of those files that differ. They are no part of the id.
+  std::optional<std::vector<ObservedFile>> changed_files;
   METACOMM_FIELDS(ensemble_hash, fingerprint, pinned_revision, host, is_admitted, environment,
-                  working_directory, is_added, min_generation, launch_environment, checkpoint_environment_id)
+                  working_directory, is_added, min_generation, launch_environment, checkpoint_environment_id,
+                  changed_files)
 
   // Equal for requests that get the same verdict at one site.
   uint64_t ComputeId() const;
@@ -38,6 +42,7 @@ struct AdmissionVerdict {
     kOutdated,  // The worker has the code of an earlier revision, and must start again from the current
                 // files.
     kOtherEnvironment,  // It must start again after SelectEnvironment(environment_id).
+    kFilesRequested,    // It must compare `files`, and ask again. A gateway passes this to one worker.
   };
   uint64_t request_id = 0;
   Kind kind = Kind::kAdmitted;
@@ -46,7 +51,8 @@ struct AdmissionVerdict {
   // The highest ContextRecord::min_generation of the site. Earlier checkpoints may be from a failed context.
   uint64_t min_generation = 0;
   uint64_t environment_id = 0;
-  METACOMM_FIELDS(request_id, kind, revision, message, min_generation, environment_id)
+  std::vector<ObservedFile> files;
+  METACOMM_FIELDS(request_id, kind, revision, message, min_generation, environment_id, files)
 };
 
 }  // namespace metacomm

@@ -7,7 +7,7 @@ namespace metacomm {
 namespace {
 
 // Changes with the fields of AdmissionVerdict, so that a file with other fields fails its checksum.
-constexpr uint64_t kAdmissionLayoutKey = uint64_t{1} << 16;
+constexpr uint64_t kAdmissionLayoutKey = uint64_t{2} << 16;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void AdmissionRelay::HandleRequest(uint64_t connection, const AdmissionRequest& 
     return environment_.Send(connection, TrafficClass::kControl, admission->second);
   const auto [pending, is_new] = pending_requests_.try_emplace(id, PendingRequest{request});
   pending->second.connections.insert(connection);
-  if (is_new) send_to_master_(request);
+  if (is_new || request.changed_files) send_to_master_(request);
 }
 
 void AdmissionRelay::HandleVerdict(const AdmissionVerdict& verdict) {
@@ -43,6 +43,14 @@ void AdmissionRelay::HandleVerdict(const AdmissionVerdict& verdict) {
       return std::function<void()>();
     });
   }
+  if (verdict.kind == AdmissionVerdict::Kind::kFilesRequested) {
+    if (const auto entry = pending_requests_.find(verdict.request_id); entry != pending_requests_.end()) {
+      PendingRequest& pending = entry->second;
+      pending.comparing_connection = *pending.connections.begin();
+      environment_.Send(*pending.connections.begin(), TrafficClass::kControl, verdict);
+    }
+    return;
+  }
   const auto pending = pending_requests_.extract(verdict.request_id);
   if (!pending) return;
   for (const uint64_t connection : pending.mapped().connections)
@@ -50,7 +58,10 @@ void AdmissionRelay::HandleVerdict(const AdmissionVerdict& verdict) {
 }
 
 void AdmissionRelay::RemoveWorker(uint64_t connection) {
-  for (auto& [id, pending] : pending_requests_) pending.connections.erase(connection);
+  for (auto& [id, pending] : pending_requests_) {
+    pending.connections.erase(connection);
+    if (pending.comparing_connection == connection) send_to_master_(pending.request);
+  }
   std::erase_if(pending_requests_, [](const auto& entry) { return entry.second.connections.empty(); });
 }
 

@@ -26,6 +26,7 @@ class AdmissionRelay {
   struct PendingRequest {
     AdmissionRequest request;
     std::set<uint64_t> connections;
+    std::optional<uint64_t> comparing_connection;  // It has got the latest kFilesRequested.
   };
 
   const std::string path_;

@@ -43,9 +43,12 @@ void AttemptObservation::TakeReport(ExecutionOutcome& outcome) {
 void AttemptObservation::AddNodeReport(AttemptReport report, ExecutionOutcome& outcome) {
   if (!std::exchange(has_report_, true)) report_ = {};
   observer_.PrepareForLog(report.files);
-  std::ranges::move(report.files, std::back_inserter(report_.files));
+  for (ObservedFile& file : report.files) {
+    if (stage_index_ && file.IsStageInput()) report_.files.push_back(file.MakeStageUse(*stage_index_));
+    report_.files.push_back(std::move(file));
+  }
   if (report.has_side_effects) {
-    report_.has_side_effects = has_unfenced_side_effects_ = true;
+    report_.has_side_effects = true;
     process_files_.push_back({Kind::kSideEffect});
   }
   if (outcome.kind == ExecutionOutcome::Kind::kSuccess && report.interruption.empty())
@@ -91,7 +94,8 @@ void AttemptObservation::ReportToNode(WorkerNode& node) {
         std::ranges::count(*files, Kind::kUnobserved, &ObservedFile::kind) > 0)
       node.RecordUnobserved();
   }
-  if (has_unfenced_side_effects_) node.RecordUnobserved();
+  if (stage_index_ && (report_.has_side_effects || observer_.has_declared_side_effects()))
+    process_files_.push_back({Kind::kStageUse, kSideEffectUsePath, *stage_index_});
   node.input_reporter().AddProcessFiles(process_files_);
   process_files_.clear();
   if (report_.has_side_effects || observer_.has_declared_side_effects()) node.RecordSideEffects();

@@ -21,6 +21,8 @@ class AttemptObservation {
   // Takes the files that the program has read outside its units. Every later result depends on them.
   void EndPreparation(CheckpointInputs& checkpoint_inputs);
   void SetRevision(uint32_t revision) { revision_ = revision; }
+  // Of a study's following attempts.
+  void SetStage(std::optional<uint32_t> stage_index) { stage_index_ = stage_index; }
   void BeginAttempt(uint64_t unit_id) {
     // The units with which a job begins run in any order, so none of them can depend on another.
     const bool is_added =
@@ -60,7 +62,7 @@ class AttemptObservation {
   const Duration start_time_ = std::chrono::system_clock::now().time_since_epoch();
   uint32_t revision_ = 0;
   bool has_report_ = false;
-  bool has_unfenced_side_effects_ = false;  // Only the first node of an attempt has a fence.
+  std::optional<uint32_t> stage_index_;
   AttemptReport report_;
   std::vector<ObservedFile> process_files_, preparation_files_;
   RetainedInputs retained_inputs_;

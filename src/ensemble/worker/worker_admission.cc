@@ -40,6 +40,7 @@ bool WorkerAdmission::HandleMessage(uint16_t gateway_index, const Message& messa
   if (verdict == nullptr) return false;
   if (verdict_ || verdict->request_id != request_.ComputeId()) return true;
   verdict_ = *verdict;
+  request_.changed_files.reset();
   request_.is_admitted = verdict->kind == AdmissionVerdict::Kind::kAdmitted;
   if (request_.is_admitted) request_.pinned_revision = verdict->revision;
   request_.min_generation = verdict->min_generation;
@@ -77,7 +78,9 @@ void WorkerAdmission::PrefetchVerdict(uint64_t ensemble_hash) {
   for (const uint16_t gateway_index : gateways_) environment_.Send(gateway_index, request);
 }
 
-void WorkerAdmission::PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint) {
+void WorkerAdmission::PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint,
+                                         std::optional<std::vector<ObservedFile>> changed_files) {
+  request_.changed_files = std::move(changed_files);
   request_.ensemble_hash = ensemble_hash;
   request_.fingerprint = std::move(fingerprint);
   request_.is_admitted = false;

@@ -20,7 +20,8 @@ class WorkerAdmission {
   // Returns false unless `message` is a verdict or a ContextTask.
   bool HandleMessage(uint16_t gateway_index, const Message& message);
 
-  void PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint);
+  void PresentFingerprint(uint64_t ensemble_hash, Fingerprint fingerprint,
+                          std::optional<std::vector<ObservedFile>> changed_files);
   // Makes the gateways fetch the verdict that the worker will need after its running unit, while they can.
   void PrefetchVerdict(uint64_t ensemble_hash);
   // For the latest fingerprint.

@@ -108,6 +108,7 @@ class WorkerNode {
     return {ensemble_.discards.GetUnitGeneration(GetFencedUnit().value()), launch_epoch_,
             batch_prototype_.site, !running_unit_};
   }
+  std::optional<uint64_t> GetFencedUnit() const { return running_unit_ ? running_unit_ : checked_unit_; }
   // Precedes each Tick. No timeout applies while the unit waits, but a blocked one is abandoned in the end.
   void SetFenceStatus(const FenceStatus& status, TimePoint now);
   // For the running unit, or 0.
@@ -151,7 +152,6 @@ class WorkerNode {
   void HandleAcknowledgement(const BatchAcknowledgement& acknowledgement);
   // Returns the unit that was running.
   uint64_t EndExecution();
-  std::optional<uint64_t> GetFencedUnit() const { return running_unit_ ? running_unit_ : checked_unit_; }
   void SendDelayedReturn();
   Duration GetRunningTime() const;
   Duration GetMaxTickInterval() const;

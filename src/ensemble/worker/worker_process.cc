@@ -11,6 +11,7 @@
 #include "ensemble/input/shared_file_client.h"
 #include "ensemble/stores/stored_results.h"
 #include "ensemble/worker/attempt_observation.h"
+#include "ensemble/worker/changed_versions.h"
 #include "ensemble/worker/drain_signal.h"
 #include "ensemble/worker/member_processes.h"
 #include "ensemble/worker/peak_memory.h"
@@ -73,7 +74,8 @@ std::optional<Bytes> MakeTaskInput(const EnsembleDefinition& ensemble, const Typ
 class WorkerProcess : private WorkerEnvironment {
  public:
   WorkerProcess(const ProcessContext& context, const EnsembleDefinition& ensemble)
-      : ensemble_(ensemble),
+      : context_(context),
+        ensemble_(ensemble),
         unit_timeout_(context.job.unit_timeout),
         node_(context, ensemble.result_type ? SerializeType(*ensemble.result_type) : Bytes(), *this),
         admission_(*this, context, code_.pin().ReadRevision(), ensemble.thread_setting),
@@ -83,7 +85,8 @@ class WorkerProcess : private WorkerEnvironment {
                           loop_.RunInline([&] { node_.SendInvitation(invitation); });
                         },
                     .end_attempt = std::bind_front(&WorkerProcess::EndRunningAttempt, this),
-                    .begin_observation = std::bind_front(&AttemptObservation::BeginAttempt, &observation_)}),
+                    .begin_observation = std::bind_front(&AttemptObservation::BeginAttempt, &observation_),
+                    .describe_execution = std::bind_front(&WorkerProcess::DescribeExecution, this)}),
         shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
         store_(loop_, context, GetStoreDirectory(context), std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
@@ -248,8 +251,25 @@ class WorkerProcess : private WorkerEnvironment {
            node_.is_finished() || node_.IsDrained();
   }
 
+  void SelectStageRow(ByteView input) {
+    if (!ensemble_.find_stage_row) return;
+    stage_row_ = ensemble_.find_stage_row(input);
+    observation_.SetStage(stage_row_ ? std::optional(stage_row_->stage_index) : std::nullopt);
+  }
+
+  // The units of one row of a study exclude each other, and the one with the higher id outranks.
+  FenceExecution DescribeExecution() const {
+    FenceExecution execution = node_.DescribeExecution();
+    execution.execution_id = resources_.GetExecutionId();
+    if (stage_row_) {
+      execution.member_key = (stage_row_->stage_index + uint64_t{1}) << 32 | stage_row_->row_index;
+      execution.generation = node_.GetFencedUnit().value();
+    }
+    return execution;
+  }
+
   void FollowFence() {
-    node_.SetFenceStatus(Observer::GetInstance().UpdateFence(node_.granted_epoch()), GetMonotonicTime());
+    node_.SetFenceStatus(resources_.UpdateFences(node_.granted_epoch()), GetMonotonicTime());
   }
 
   // The node has no ticks during a ContextTask.
@@ -282,6 +302,9 @@ class WorkerProcess : private WorkerEnvironment {
                   fmt::format("this worker's result type {} differs from the master's, {}",
                               DescribeType(*ensemble_.result_type), DescribeType(*result_type)));
     }
+    if (const auto difference =
+            ensemble_.result_type ? CompareStorePolicies(*result_type, *ensemble_.result_type) : std::nullopt)
+      throw Error(ErrorCode::kInvalidArgument, "this worker differs from the master in the " + *difference);
     input_type_ = ParseType(description.input_type);
     shared_input_refusal_.reset();
     if (description.shared_input_type.empty() || !ensemble_.accept_shared_input) return;
@@ -316,9 +339,10 @@ class WorkerProcess : private WorkerEnvironment {
   // or the worker ends first. Does not return if it is turned away. With `may_defer`, a late verdict also
   // gives true, and the master then checks the fingerprint with each result.
   bool RequestAdmission(std::unique_lock<std::mutex>& lock, uint64_t ensemble_hash,
-                        const Fingerprint& fingerprint, bool may_defer = false) {
+                        const Fingerprint& fingerprint, bool may_defer = false,
+                        const std::optional<std::vector<ObservedFile>>& changed_files = std::nullopt) {
     record_.ClearRunningUnit();
-    loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, fingerprint); });
+    loop_.RunInline([&] { admission_.PresentFingerprint(ensemble_hash, fingerprint, changed_files); });
     const auto is_decided = [&] {
       return admission_.verdict() || node_.ensemble().hash != ensemble_hash || node_.is_finished() ||
              node_.IsDrained();
@@ -334,6 +358,12 @@ class WorkerProcess : private WorkerEnvironment {
     }
     if (!admission_.verdict()) return is_deferred;
     const AdmissionVerdict verdict = admission_.verdict().value();
+    if (verdict.kind == AdmissionVerdict::Kind::kFilesRequested) {
+      lock.unlock();
+      const std::vector<ObservedFile> files = ListChangedVersions(context_, verdict.files);
+      lock.lock();
+      return RequestAdmission(lock, ensemble_hash, fingerprint, may_defer, files);
+    }
     const bool is_admitted = verdict.kind == AdmissionVerdict::Kind::kAdmitted;
     // The program may keep what it has derived from an earlier revision's shared input or files.
     if (is_admitted && (revision_ == 0 || revision_ == verdict.revision || ensemble_.isolates_units)) {
@@ -390,12 +420,20 @@ class WorkerProcess : private WorkerEnvironment {
     loop_.RunInline([this] { checkpoints_.DiscardCheckpoints(); });
   }
 
-  [[gnu::hot]] std::optional<uint32_t> EndFence(bool is_success) {
+  FenceEnding GetFenceEnding(bool is_success) const {
     const AttemptReport* report = observation_.report();
-    return Observer::GetInstance().EndFence(!is_success ? FenceEnding::kFailure
-                                            : report != nullptr && report->has_side_effects
-                                                ? FenceEnding::kSuccessWithSideEffects
-                                                : FenceEnding::kSuccess);
+    return !is_success                                     ? FenceEnding::kFailure
+           : report != nullptr && report->has_side_effects ? FenceEnding::kSuccessWithSideEffects
+                                                           : FenceEnding::kSuccess;
+  }
+
+  // `node_epoch` is from UnitResources::EndNodeFences. All finished tokens must have the result's epoch.
+  [[gnu::hot]] std::optional<uint32_t> EndFence(bool is_success, std::optional<uint32_t> node_epoch = 0) {
+    Observer& observer = Observer::GetInstance();
+    if (node_epoch == 0U) return observer.EndFence(GetFenceEnding(is_success));
+    observer.UpdateFence(node_epoch.value_or(0));
+    const std::optional<uint32_t> epoch = observer.EndFence(GetFenceEnding(is_success && node_epoch));
+    return epoch == 0U || epoch == node_epoch ? node_epoch : std::nullopt;
   }
 
   bool HasLoadedLibrary(TimePoint now) {
@@ -416,7 +454,8 @@ class WorkerProcess : private WorkerEnvironment {
       return node_.BeginDrain();
     node_.SetBusy(true);
     node_.BeginCheck(task, GetMonotonicTime());
-    FenceExecution execution = node_.DescribeExecution();
+    SelectStageRow(*input);
+    FenceExecution execution = DescribeExecution();
     execution.redirects_appends = !task.is_exclusive;
     Observer::GetInstance().BeginFence(execution);
     ScheduleCheckTick();
@@ -512,9 +551,11 @@ class WorkerProcess : private WorkerEnvironment {
       }
       const WorkerNode::Unit unit = node_.StartUnit(now).value();
       is_computing_ = true;
+      SelectStageRow(unit.input);
       if (std::optional<ExecutionOutcome> obstacle =
               resources_.BeginAttempt(unit.id, node_.needs(), false, lock)) {
         resources_.EndAttempt(*obstacle, false, lock);
+        resources_.EndNodeFences(FenceEnding::kFailure, lock);
         is_computing_ = false;
         node_.FailUnit(GetReturnReason(obstacle->kind), obstacle->message);
         if (resources_.needs_new_process()) node_.BeginRestart();
@@ -526,7 +567,7 @@ class WorkerProcess : private WorkerEnvironment {
       checkpoints_.BeginAttempt({unit.id, min_generation, &node_.ensemble(), revision_, unit.input, now});
       const uint64_t generation = node_.ensemble().generation;
       FlushFromComputeThread();
-      Observer::GetInstance().BeginFence(node_.DescribeExecution());
+      Observer::GetInstance().BeginFence(DescribeExecution());
       lock.unlock();
       result.clear();
       ExecutionOutcome outcome =
@@ -538,6 +579,8 @@ class WorkerProcess : private WorkerEnvironment {
       lock.lock();
       for (AttemptReport& report : resources_.EndAttempt(outcome, node_.HasQueuedUnits(), lock))
         observation_.AddNodeReport(std::move(report), outcome);
+      const std::optional<uint32_t> node_epoch =
+          resources_.EndNodeFences(GetFenceEnding(outcome.kind == ExecutionOutcome::Kind::kSuccess), lock);
       // A failure may be that of a library which the master will not admit.
       const bool may_defer = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       const bool needs_verdict = has_gained_code || (deferred_hash_ != 0 && !may_defer);
@@ -549,7 +592,8 @@ class WorkerProcess : private WorkerEnvironment {
       const bool is_success = outcome.kind == ExecutionOutcome::Kind::kSuccess;
       checkpoints_.EndAttempt(lock, !is_success && GetReturnReason(outcome.kind) != ReturnReason::kFailure);
       is_computing_ = false;
-      const std::optional<uint32_t> fence_epoch = EndFence(is_success && !checkpoints_.is_retired());
+      const std::optional<uint32_t> fence_epoch =
+          EndFence(is_success && !checkpoints_.is_retired(), node_epoch);
       if (checkpoints_.is_retired()) {
         RetireWorker();
       } else if (!fence_epoch) {
@@ -577,6 +621,7 @@ class WorkerProcess : private WorkerEnvironment {
     ScheduleTick();
   }
 
+  const ProcessContext& context_;
   const EnsembleDefinition& ensemble_;
   const std::optional<Duration> unit_timeout_;
   ProcessRecord& record_ = ProcessRecord::Attach();
@@ -585,6 +630,7 @@ class WorkerProcess : private WorkerEnvironment {
   TimePoint next_library_check_time_;
   TypePtr input_type_;
   bool has_executed_ = false;
+  std::optional<StageRow> stage_row_;  // Of the running unit, or the latest.
   std::optional<std::string> shared_input_refusal_;
 
   // The loop's mutex guards the members below.

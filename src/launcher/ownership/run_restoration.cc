@@ -18,7 +18,8 @@ namespace {
 
 constexpr int kMaximumAttemptCount = 3;
 
-std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query, bool adopts_run) {
+std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query, bool adopts_run,
+                                  bool expects_run) {
   const SiteConfig& site = config.sites[config.master_site];
   const bool has_replicas = !config.replica_hosts.empty() || config.settings.HasReplicaSites();
   HolderAnswer answer = QueryAllHolders(config, config.replica_hosts, query);
@@ -26,8 +27,12 @@ std::vector<HeldRun> ListHeldRuns(const Config& config, const HolderQuery& query
     std::this_thread::sleep_for(GetRejectionDelay(count));
     answer = QueryAllHolders(config, config.replica_hosts, query);
   }
-  // The origin's whole site may have lost its disks.
-  if (config.settings.HasReplicaSites() && answer.runs.empty() && answer.silent_site_count > 0) {
+  std::set<std::string> replica_sites;
+  for (const RemoteReplica& replica : config.settings.remote_replicas) replica_sites.insert(replica.site);
+  // The origin's whole site may have lost its disks. Then the other two are up, or more than one has failed.
+  const bool may_be_new = replica_sites.size() == 2 && answer.silent_site_count == 1 && !answer.is_rejected &&
+                          !expects_run && !adopts_run;
+  if (answer.runs.empty() && answer.silent_site_count > 0 && !may_be_new) {
     throw Error(ErrorCode::kInvalidArgument,
                 "cannot ask the replica_sites whether they have saved results: " + answer.error);
   }
@@ -71,7 +76,8 @@ bool RestoreRun(const Path& output_directory, const Path& job_directory, const R
     std::ranges::copy(site.gateway_hosts, std::back_inserter(config.replica_hosts));
 
   const uint64_t job_id = own_run ? own_run->job_id : config.settings.job_id;
-  std::vector<HeldRun> runs = ListHeldRuns(config, {output_directory, job_id}, request.adopts_run);
+  std::vector<HeldRun> runs =
+      ListHeldRuns(config, {output_directory, job_id}, request.adopts_run, own_run.has_value());
   std::erase_if(runs, [&](const HeldRun& run) {
     if (own_run) return run.job_id != job_id || run.stored.run.id != own_run->run.id;
     return (job_id != 0 && run.job_id != job_id) ||
@@ -127,7 +133,7 @@ void RestoreCallFiles(const Path& output_directory, const Config& config) {
   const std::optional<RunFile> own_run = ReadRunFile(output_directory);
   if (!own_run || !HasStartedRun(output_directory)) return;
   std::vector<HeldRun> runs =
-      ListHeldRuns(config, {.job_id = own_run->job_id, .reads_call_files = true}, false);
+      ListHeldRuns(config, {.job_id = own_run->job_id, .reads_call_files = true}, false, true);
   std::erase_if(runs, [&](const HeldRun& run) {
     return run.stored.run.id != own_run->run.id || run.call_files.empty();
   });

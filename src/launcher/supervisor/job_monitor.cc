@@ -203,6 +203,9 @@ void JobMonitor::CheckStartFailures(const Group& group) {
     // Such a worker is not restarted, so its first failure is its last.
     const bool is_waiting = state.role == ProcessRole::kWorker && state.incarnation != 0 &&
                             directive_.mode == ProcessMode::kUnknown;
+    if (state.incarnation == 0 && directive_.mode != ProcessMode::kMpi &&
+        options_.dispensable_sites.contains(item.second.agent->site))
+      return false;
     return !state.has_run && state.pid == 0 && state.failure_count >= (is_waiting ? 1 : kMaximumFailureCount);
   };
   // Under [mpi_reissue], the gateways move the ranks of a host that is never reached.

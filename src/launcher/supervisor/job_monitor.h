@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "launcher/agent/process_state.h"
 #include "status/job_status.h"
@@ -16,6 +17,7 @@ struct JobMonitorOptions {
   bool is_continuation = false;
   // The holder whose directory gets the outcome, if the agents include those of other holders.
   std::optional<uint32_t> holder_index;
+  std::set<std::string> dispensable_sites;  // An ensemble starts although their agents cannot be reached.
 };
 
 class JobMonitor {

@@ -85,7 +85,8 @@ class Supervisor {
         monitor_(plan_.agents, {.mode = plan_.is_mpiexec ? ProcessMode::kMpi : ProcessMode::kUnknown,
                                 .linger = plan_.has_manual_sites ? 1s : 0s,
                                 .is_continuation = is_continuation_,
-                                .holder_index = role_.holder_index()}),
+                                .holder_index = role_.holder_index(),
+                                .dispensable_sites = role_.ListDispensableSites()}),
         status_writer_(output_directory),
         links_(plan_.agents.size()) {
     if (agent_signals == nullptr) {

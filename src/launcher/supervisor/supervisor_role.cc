@@ -84,6 +84,14 @@ bool SupervisorRole::IsResponsibleFor(const AgentPlan& agent) const {
   return agent.placement != AgentPlacement::kOrigin || is_missing;
 }
 
+std::set<std::string> SupervisorRole::ListDispensableSites() const {
+  std::set<std::string> names;
+  if (!job_.HasReplicaSites()) return names;
+  for (const SiteDescription& site : job_.sites) names.insert(site.name);
+  names.erase(job_.sites.at(job_.origin_site).name);
+  return names;
+}
+
 bool SupervisorRole::MayStartAgent(const AgentPlan& agent) const {
   return !(has_lost_master_ && state_.has_seen_master) || FindHolderIndex(agent) || MayLackGateway(agent) ||
          (agent.placement == AgentPlacement::kOrigin && IsOrigin());

@@ -39,6 +39,21 @@ bool VoterSelector::HasHeardAllVoters(const HolderSet& holder_set) const {
                                    }));
 }
 
+// The origin's log is new, or was the latest when the job stopped. The voter of a second site would show a
+// later launch, unless it has missed all of that and this disk was rolled back since.
+bool VoterSelector::MayStartWithoutSite(const HolderSet& holder_set) const {
+  if (!options_.sites.HasVotePerSite() || own_index_ != kOriginHolder || is_ready_ ||
+      !(has_latest_marker_ || had_ended_))
+    return false;
+  const std::set<HolderIndex> absent_voters = GetAbsentVoters(holder_set);
+  if (absent_voters.size() != 1 || !followers_.IsSilent(*absent_voters.begin())) return false;
+  return std::ranges::any_of(followers_.entries(), [&](const auto& entry) {
+    const auto& [index, follower] = entry;
+    if (IsLocal(index) || !follower.summary) return false;
+    return holder_set.voters.empty() || (holder_set.HasIndex(index) && !follower.summary->IsEmpty());
+  });
+}
+
 // Whether no later master had a quorum when the latest promise arrived.
 bool VoterSelector::IsQuorumConfirmed() const {
   HolderTokens holders = followers_.GetPresentHolders();
@@ -86,7 +101,8 @@ bool VoterSelector::MayRestartVoting(const HolderSet& holder_set) const {
       });
   if (options_.sites.HasVotePerSite() && options_.sites.CountSites(followers_.GetPresentHolders()) < 2)
     return false;
-  if (!HasHeardAllVoters(holder_set) || (needs_spares && !followers_.HaveAllAnswered(true))) return false;
+  if (!HasHeardAllVoters(holder_set) && !MayStartWithoutSite(holder_set)) return false;
+  if (needs_spares && !followers_.HaveAllAnswered(true)) return false;
   if (MayBeOutvotedByEmptyDisks(holder_set) && !(IsLossAccepted() && followers_.HaveAllAnswered(true)))
     return false;
   return std::ranges::all_of(followers_.entries(), [&](const auto& entry) {

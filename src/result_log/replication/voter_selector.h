@@ -39,6 +39,7 @@ class VoterSelector {
   bool NeedsReplacement(HolderIndex index) const;
   bool IsQuorumConfirmed() const;
   bool IsLossAccepted() const;
+  bool MayStartWithoutSite(const HolderSet& holder_set) const;
   // Whether this disk was empty, and has committed nothing since.
   bool IsUnproven() const { return was_empty_ && !is_ready_; }
   void RestartVoting();

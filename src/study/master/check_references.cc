@@ -25,9 +25,8 @@ InputLocations LocateInputs(const StudyPlanner& planner, const StudyLogReader& l
   return locations;
 }
 
-CheckReferences::CheckReferences(const StudyPlanner& planner, const StudyLogReader& log_reader,
-                                 std::function<bool(MemberId)> is_repeatable)
-    : planner_(planner), log_reader_(log_reader), is_repeatable_(std::move(is_repeatable)) {
+CheckReferences::CheckReferences(const StudyPlanner& planner, const StudyLogReader& log_reader)
+    : planner_(planner), log_reader_(log_reader) {
   for (const StageDefinition& stage : planner.graph().study().stages) stages_.push_back({stage.name});
 }
 
@@ -59,7 +58,7 @@ void CheckReferences::AddReference(uint64_t unit_id, SiteIndex site, uint64_t ma
   });
   const bool needs_pins = node.has_temporary_field || node.reads_temporary_data;
   if (count >= (needs_pins ? 1 : kMaxReferenceCount) || references_.contains(unit_id) ||
-      !IsCurrentResult(member, unit_id) || !planner_.CanRunUnit(unit_id) || !is_repeatable_(member))
+      !IsCurrentResult(member, unit_id) || !planner_.CanRunUnit(unit_id))
     return;
   Reference reference{member, site, LocateInputs(planner_, log_reader_, member)};
   uint64_t pinned_size = 0;

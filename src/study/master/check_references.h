@@ -16,9 +16,8 @@ InputLocations LocateInputs(const StudyPlanner& planner, const StudyLogReader& l
 
 class CheckReferences {
  public:
-  // The arguments must outlive this object. `is_repeatable` excludes members that one worker cannot run.
-  CheckReferences(const StudyPlanner& planner, const StudyLogReader& log_reader,
-                  std::function<bool(MemberId)> is_repeatable);
+  // The arguments must outlive this object.
+  CheckReferences(const StudyPlanner& planner, const StudyLogReader& log_reader);
 
   // Call it between the derivation of states and the plan that may release the new results' inputs. Temporary
   // data is kept only if `may_pin_data`, and only if it takes a small part of a store of `min_capacity`
@@ -45,7 +44,6 @@ class CheckReferences {
 
   const StudyPlanner& planner_;
   const StudyLogReader& log_reader_;
-  const std::function<bool(MemberId)> is_repeatable_;
   std::vector<CheckedStage> stages_;
   std::map<uint64_t, Reference> references_;  // By unit id.
 };

@@ -21,9 +21,7 @@ PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext&
       planner_(graph_,
                {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
       log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
-      check_references_(
-          planner_, log_reader_,
-          [this](MemberId member) { return ComputeDeclaredClass(member).needs.GetHostCount() == 1; }),
+      check_references_(planner_, log_reader_),
       input_builder_(study, context.output_directory) {
   for (const StageDefinition& stage : study.stages) {
     resource_options_.emplace_back(stage.job.resources, stage.job.definition.column_names);
@@ -49,6 +47,7 @@ void PlannerDriver::UpdateSites(PlannerStepInput& input) {
 
 PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   const std::scoped_lock lock(mutex_);
+  planner_.SetSideEffectStages(std::move(input.side_effect_stages));
   if (input.stored_state) log_reader_.ReplayLog(*input.stored_state);
   log_reader_.FollowLog(input.commit_position);
   planner_.UpdateStates();

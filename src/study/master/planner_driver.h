@@ -26,7 +26,8 @@ struct PlannerStepInput {
   RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
   std::vector<BlobId> lost_blobs;
   std::optional<RowPriorities> priorities;  // If they have changed.
-  bool expects_checks = false;              // A context may have to reproduce results.
+  std::set<uint32_t> side_effect_stages;
+  bool expects_checks = false;  // A context may have to reproduce results.
 };
 
 struct PlannerStepOutput {

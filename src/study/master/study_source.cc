@@ -62,6 +62,11 @@ bool StudySource::IsClosed() const {
   return is_closed_;
 }
 
+std::optional<uint32_t> StudySource::FindUnitStage(uint64_t unit_id) const {
+  if (unit_id >= members_.size() || members_[unit_id] == kFoldMember) return std::nullopt;
+  return members_[unit_id].stage_index;
+}
+
 void StudySource::DescribeSites(PlannerStepInput& input) {
   const JobDescription& job = master_.context.job;
   const LogState& state = master_.log.state();
@@ -120,6 +125,9 @@ void StudySource::StartStep() {
       steering.priorities != priorities_)
     input.priorities = priorities_ = steering.priorities;
   DescribeSites(input);
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    if (master_.has_side_effects(index)) input.side_effect_stages.insert(index);
+  }
   thread_.Submit([this, input = std::move(input)]() mutable {
     try {
       auto output = std::make_shared<PlannerStepOutput>(driver_.RunStep(std::move(input)));

@@ -22,6 +22,7 @@ class StudySource final : public UnitSource {
   bool AllowsFailures() const override { return graph_.study().allows_failures; }
   void AmendStatus(JobStatus& status) const override;
   const std::vector<CheckedStage>* GetCheckedStages() const override { return &checked_stages_; }
+  std::optional<uint32_t> FindUnitStage(uint64_t unit_id) const override;
   void HandleEnd() override { ReleaseBlobs({}, {}); }
   void WriteFinalFiles() const override;
 

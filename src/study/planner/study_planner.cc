@@ -281,7 +281,23 @@ void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_un
   }
 }
 
+// A repetition may be dropped after it has written files, so a member with side effects gives up its result
+// first.
+void StudyPlanner::RemoveForfeitedResults() {
+  if (forfeited_units_.empty()) return;
+  RemoveUnits(std::exchange(forfeited_units_, {}));
+  UpdateStates();
+}
+
 void StudyPlanner::RequestRepetition(MemberId member) {
+  if (side_effect_stages_.contains(member.stage_index) && !HasRepetition(member)) {
+    if (LacksDemandedField(member, StageField::Store::kTemporary)) {
+      forfeited_units_.Insert(members_.GetMember(member).unit_id);
+    } else {
+      unrestorable_members_.insert(member);
+    }
+    return;
+  }
   if (unrestorable_members_.contains(member) && !LacksDemandedField(member, StageField::Store::kTemporary))
     return;
   if (!repetitions_.try_emplace(member).second) return;
@@ -483,6 +499,7 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   }
   AddMembers(plan);
   AddFolds(now, plan);
+  RemoveForfeitedResults();
   if (has_unneeded_repetitions_) DropUnneededRepetitions();
   for (const auto& [member, field_index] : data_.TakeReleases()) {
     plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
@@ -541,9 +558,12 @@ std::string StudyPlanner::GetStopReason() const {
   for (const MemberId member : unrestorable_members_) {
     if (!LacksDemandedField(member)) continue;
     return fmt::format(
-        "the stored data of row {0} of stage {1} is lost, and a repetition has not given the saved result; "
+        "the stored data of row {0} of stage {1} is lost, and {2}; "
         "`metacomm retry DIR --stage {1} --units {0}` replaces that result and those that depend on it",
-        member.index, graph_.GetStage(member.stage_index).name);
+        member.index, graph_.GetStage(member.stage_index).name,
+        side_effect_stages_.contains(member.stage_index)
+            ? "a repetition would write the row's files outside its scratch directory again"
+            : "a repetition has not given the saved result");
   }
   return {};
 }

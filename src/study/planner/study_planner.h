@@ -49,6 +49,11 @@ class StudyPlanner {
   void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
   // Withdraws those of `units` that are open and read data at a silent site, so that they occupy no worker.
   void DeferUnits(const RangeSet& units);
+  // No member of these stages runs while it has a result, whose execution must be the last writer of its
+  // files.
+  void SetSideEffectStages(std::set<uint32_t> stage_indices) {
+    side_effect_stages_ = std::move(stage_indices);
+  }
   // PlannerOptions::get_priority returns other values now.
   void ResetPriorities();
 
@@ -133,6 +138,7 @@ class StudyPlanner {
   void WithdrawStarvedUnits(const RangeSet& units, Availability min_availability);
 
   void RequestRepetition(MemberId member);
+  void RemoveForfeitedResults();
   void DropRepetition(MemberId member);
   void DropUnneededRepetitions();
   void ResolveRepetition(MemberId member);
@@ -164,6 +170,8 @@ class StudyPlanner {
   std::vector<MemberId> ended_repetitions_;
   bool has_unneeded_repetitions_ = false;  // Perhaps.
   std::set<MemberId> unrestorable_members_;
+  std::set<uint32_t> side_effect_stages_;
+  RangeSet forfeited_units_;  // Provisional results with side effects, whose data is needed again.
   std::map<MemberId, std::vector<MemberId>> parked_members_;  // By an input that they wait for.
   RangeSet withdrawn_units_;                                  // Since the latest plan.
   bool is_settled_ = false;                                   // The latest plan has left nothing to plan.

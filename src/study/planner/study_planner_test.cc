@@ -283,6 +283,7 @@ struct SimulationOptions {
   uint32_t failure_percent = 0;
   bool is_deterministic = true;
   uint64_t store_capacity = uint64_t{1} << 40;
+  std::set<uint32_t> side_effect_stages;
 };
 
 class StudySimulation {
@@ -300,6 +301,7 @@ class StudySimulation {
     graph_.emplace(study_);
     planner_.emplace(*graph_, PlannerOptions{.fold_limits = {.batch_member_count = 4, .partial_count = 4},
                                              .max_added_count = 1 + random_.PickBelow(40)});
+    planner_->SetSideEffectStages(options_.side_effect_stages);
     for (const LoggedEvent& event : log_) {
       if (const auto* addition = std::get_if<LoggedAddition>(&event)) {
         planner_->AddLoggedUnits(addition->first_unit_id, Deserialize<StudyRecord>(addition->record),
@@ -391,6 +393,9 @@ class StudySimulation {
         ModelMember& expected = members.emplace_back(ModelMember{state});
         if (state == MemberState::kReady) {
           ASSERT_TRUE(executions_.contains(actual.unit_id) && !removed_units_.Contains(actual.unit_id));
+          if (options_.side_effect_stages.contains(stage_index)) {
+            ASSERT_EQ(actual.unit_id, last_writers_.at({stage_index, index}));
+          }
           const Execution& execution = executions_.at(actual.unit_id);
           ASSERT_EQ(execution.inputs, DescribeInputs(study_.stages[stage_index], rows, find_execution));
           expected = execution.has_failed ? ModelMember{MemberState::kFailed}
@@ -448,6 +453,7 @@ class StudySimulation {
       if (unit.kind == PlannedUnit::Kind::kFold) {
         fold_plans_[unit_id] = *fold_plan++;
       } else if (!removed_units_.Contains(unit_id)) {
+        last_writers_[unit.member] = unit_id;
         PrepareInput(unit_id, unit.member);
       }
     }
@@ -598,6 +604,7 @@ class StudySimulation {
   std::map<uint64_t, Execution> executions_;
   std::map<BlobKey, SiteIndex> blobs_;
   uint64_t peak_blob_count_ = 0;
+  std::map<MemberId, uint64_t> last_writers_;  // A unit may begin to write once it is added.
   std::map<MemberId, std::array<uint64_t, kFieldCount>> saved_digests_;
 };
 
@@ -687,6 +694,21 @@ TEST(StudyPlannerTest, KeepsSavedResultsThroughLosses) {
   ForEachSeed(500, [](SeededChoices& random) {
     StudySimulation simulation(GenerateSketch(random), random, {random.PickBelow(2) * 5, false});
     for (int count = 0; count < 150 && simulation.RunStep(); ++count) InjectLoss(simulation, random);
+    FinishAfterFaults(simulation, random);
+  });
+}
+
+TEST(StudyPlannerTest, SavedUnitWithSideEffectsIsTheLastWriterOfItsFiles) {
+  ForEachSeed(500, [](SeededChoices& random) {
+    SimulationOptions options{random.PickBelow(2) * 5, random.PickChance(50)};
+    options.side_effect_stages = {random.PickBelow(2), random.PickBelow(5)};
+    StudySimulation simulation(GenerateSketch(random), random, options);
+    const bool has_commands = random.PickChance(50);
+    for (int count = 0; count < 150 && !HasFailure(); ++count) {
+      simulation.RunStep();
+      InjectLoss(simulation, random);
+      if (has_commands) InjectCommand(simulation, random);
+    }
     FinishAfterFaults(simulation, random);
   });
 }

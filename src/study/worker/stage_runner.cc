@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "ensemble/observer/observer.h"
 #include "store/stored_field.h"
 #include "study/worker/array_file_conversion.h"
 #include "table/input/number_text.h"
@@ -222,8 +221,6 @@ ExecutionOutcome StageRunner::RunMember(uint64_t unit_id, const StageInput& inpu
         throw;
       }
     };
-    Observer::GetInstance().SetFenceMember((input.stage_index + uint64_t{1}) << 32 | input.unit_index,
-                                           unit_id);
     outcome = runner_.RunMember(unit_id, member, output);
     if (input_error) std::rethrow_exception(input_error);
   } catch (const Error& error) {

@@ -67,6 +67,10 @@ int RunStudyWorker(const ProcessContext& context, const std::string& thread_sett
     return fingerprint;
   };
   ensemble.scale_input = [](const Type&, Bytes& input, double factor) { ScaleStageInput(input, factor); };
+  ensemble.find_stage_row = [](ByteView packed) {
+    const std::optional<StageInput> input = UnpackStageInput(packed);
+    return input ? std::optional(StageRow{input->stage_index, input->unit_index}) : std::nullopt;
+  };
   ensemble.compute_result = [&](uint64_t unit_id, const TypePtr&, ByteView packed, Bytes& output) {
     const std::optional<StageInput> input = UnpackStageInput(packed);
     ExecutionOutcome outcome =

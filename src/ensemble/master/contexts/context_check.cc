@@ -61,8 +61,7 @@ bool ContextCheck::IsRelevant() const {
 
 bool ContextCheck::Advance() {
   if (!IsRelevant()) return false;
-  if (ChecksStages()) return AdvanceStages();
-  stage_index_.reset();
+  if (services_.stages != nullptr) return AdvanceStages();
   ContextRecord record = context().record;
   if (comparison_.differences.empty()) {
     comparison_.differences = record.has_changed_files && path_change_
@@ -95,9 +94,10 @@ bool ContextCheck::Advance() {
 
 // ---- The stages of a study. ----
 
-bool ContextCheck::ChecksStages() const {
-  const ContextRecord& record = context().record;
-  return services_.stages != nullptr && !registry_.NeedsUnsavedUnit(record);
+bool ContextCheck::NeedsHeldRow(uint64_t unit_id) const {
+  const std::optional<uint32_t> index = services_.stage_services.find_unit_stage(unit_id);
+  return index && services_.stage_services.has_side_effects(*index) && !skipped_stages_.contains(*index) &&
+         !registry_.GetCheckedStages(id_).contains(services_.stages->at(*index).name);
 }
 
 std::string ContextCheck::DescribeUnit(uint64_t unit_id) const {
@@ -106,7 +106,8 @@ std::string ContextCheck::DescribeUnit(uint64_t unit_id) const {
     if (const auto row = stage.repeatable_rows.find(unit_id); row != stage.repeatable_rows.end())
       return fmt::format("row {} of stage {}", row->second, stage.name);
   }
-  return "a row of the study";
+  const std::optional<uint32_t> index = services_.stage_services.find_unit_stage(unit_id);
+  return index ? "a row of stage " + services_.stages->at(*index).name : "a row of the study";
 }
 
 // If no trusted context has run the stage by the end, the others are compared with each other.
@@ -132,7 +133,7 @@ RangeSet ContextCheck::SelectStageReferences(const CheckedStage& stage) const {
 bool ContextCheck::BeginStageAttempt(size_t stage_index) {
   const CheckedStage& stage = (*services_.stages)[stage_index];
   RangeSet units = SelectStageReferences(stage);
-  if (units.empty()) return false;
+  if (units.empty() || services_.stage_services.has_side_effects(stage_index)) return false;
   RangeSet complete_units = units;
   for (const uint64_t unit_id : stage.incomplete_units) complete_units.Erase(unit_id);
   if (!complete_units.empty()) units = complete_units;
@@ -180,9 +181,10 @@ std::string ContextCheck::DescribeStages(bool is_final) const {
     } else if (skipped_stages_.contains(index)) {
       reason = skipped_stages_.at(index);
     } else if (is_final && !comparison_.differences.empty() && HasRunStage(stage)) {
-      reason = stage.latest_units.size() == 1 && !stage.repeatable_rows.empty()
+      reason = services_.stage_services.has_side_effects(index) ? kSideEffectReason
+               : stage.latest_units.size() == 1 && !stage.repeatable_rows.empty()
                    ? "no other site has saved a row of it"
-                   : "no saved row can be repeated on one node with the data that is left";
+                   : "no saved row can be repeated with the data that is left";
     }
     if (!reason.empty())
       remarks.push_back(fmt::format("was not checked in stage {}, because {}", stage.name, reason));
@@ -198,7 +200,8 @@ void ContextCheck::ConcludeStages() {
   const size_t checked_count = registry_.GetCheckedStages(id_).size();
   const bool has_round_ended = registry_.progress().has_round_ended;
   if (record.has_changed_files && checked_count == 0)
-    return PostponeVerdict("no saved row could be repeated");
+    return PostponeVerdict(registry_.NeedsUnsavedUnit(record) ? kSideEffectReason
+                                                              : "no saved row could be repeated");
   record.message = DescribeStages(has_round_ended || record.has_changed_files);
   if (std::exchange(record.has_changed_files, false)) {
     // Its own results do not show that it agrees with another site.
@@ -213,7 +216,39 @@ void ContextCheck::ConcludeStages() {
     registry_.AppendRecord(record);
 }
 
+bool ContextCheck::AdvanceHeldRow() {
+  const HeldUnitTracker::HeldUnit* held = held_units_.FindHeldUnit(id_);
+  if (attempt_) {
+    if (!comparison_.uses_held_unit) return false;
+    if (attempt_->reproduction && attempt_->reproduction->stage() == ReproductionStage::kEnded) {
+      if (attempt_->reproduction->outcome().is_compared) {
+        RecordOutcome();
+        return true;
+      }
+      if (!HandleFailedReproduction()) return true;
+    }
+    if (held == nullptr) EndAttempt();
+    if (attempt_) ContinueAttempt();
+    return true;
+  }
+  if (comparison_.uses_held_unit && !comparison_.failed_units.empty())
+    SkipStage(DescribeFailedUnits(kSideEffectReason));
+  const std::optional<uint32_t> index =
+      held != nullptr ? services_.stage_services.find_unit_stage(held->units.front()) : std::nullopt;
+  const bool can_begin =
+      index && !held_units_.HasInheritedTasks() && registry_.FindPeer(context().record) != nullptr;
+  // A saved row has a sample, and a held one has none.
+  if (std::exchange(comparison_.uses_held_unit, can_begin) != can_begin) comparison_.peer_unit.reset();
+  comparison_.is_reversed = false;
+  if (!can_begin) return false;
+  stage_index_ = index;
+  comparison_.differences = CompareWithTrusted(registry_, context().record);
+  if (const std::string reason = BeginHeldAttempt(); !reason.empty()) SkipStage(reason);
+  return true;
+}
+
 bool ContextCheck::AdvanceStages() {
+  if (AdvanceHeldRow()) return context().record.verdict == kPending;
   if (attempt_) {
     const Reproduction& reproduction = attempt_->reproduction.value();
     if (reproduction.stage() != ReproductionStage::kEnded) {
@@ -351,6 +386,8 @@ void ContextCheck::HandlePeerUnit(uint64_t requested_unit_id, std::optional<Chec
 // ---- The executions of that unit. ----
 
 void ContextCheck::BeginReproduction(ValueSample reference) {
+  attempt_.value().omits_fields =
+      std::ranges::any_of(reference, [](const auto& entry) { return entry.second.is_omitted; });
   attempt_.value().reproduction.emplace(std::move(reference), registry_.job().result_tolerance);
 }
 
@@ -497,6 +534,7 @@ void ContextCheck::RecordUnchecked(ContextRecord record, const std::string& reas
 void ContextCheck::RecordOutcome() {
   const Reproduction::Outcome outcome = attempt_.value().reproduction.value().outcome();
   const uint64_t unit_id = attempt_.value().task.unit_id();
+  const bool omits_fields = attempt_.value().omits_fields;
   EndAttempt();
   // Other inputs explain any difference.
   if (comparison_.has_other_inputs && !comparison_.uses_held_unit &&
@@ -531,14 +569,14 @@ void ContextCheck::RecordOutcome() {
   const char* separator = remark.empty() ? "" : "; and ";
   if (stage_index_) {
     if (const CheckedStage& stage = (*services_.stages)[*stage_index_];
-        stage.incomplete_units.contains(unit_id))
+        omits_fields || stage.incomplete_units.contains(unit_id))
       remark += fmt::format("{}was not checked in the stored fields of stage {}, which are deleted",
                             separator, stage.name);
     return FinishStage(std::move(remark));
   }
-  if (services_.stages != nullptr && services_.stages->size() > 1)
-    remark += fmt::format("{}was not checked in each stage, but in one row, because {}", separator,
-                          kSideEffectReason);
+  if (omits_fields)
+    remark += fmt::format("{}was not checked in the stored fields of unit {}, which are deleted", separator,
+                          unit_id);
   record.message = remark.empty() ? "" : DescribeContext(record, remark, comparison.differences);
   RecordAgreement(std::move(record));
 }

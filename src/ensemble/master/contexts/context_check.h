@@ -13,6 +13,10 @@ namespace metacomm {
 class ContextCheck {
  public:
   using PathChange = InputFileMonitor::PathChange;
+  struct StageServices {
+    std::function<std::optional<uint32_t>(uint64_t unit_id)> find_unit_stage;  // As in UnitSource.
+    std::function<bool(uint32_t stage_index)> has_side_effects;
+  };
   // What the checks of all contexts use.
   struct Services {
     ContextRegistry& registry;
@@ -22,6 +26,7 @@ class ContextCheck {
     std::function<bool(uint32_t context_id)> is_busy;   // Whether Occupies holds for any check.
     bool was_job_finished = false;                      // When this master started.
     const std::vector<CheckedStage>* stages = nullptr;  // Of a study.
+    StageServices stage_services;                       // Likewise.
   };
 
   ContextCheck(uint32_t context_id, const Services& services)
@@ -44,6 +49,8 @@ class ContextCheck {
   // `unit` is nullopt if the one with `requested_unit_id` cannot be loaded.
   void HandlePeerUnit(uint64_t requested_unit_id, std::optional<CheckedUnit> unit);
 
+  // For a study. Whether the unit's stage has side effects, and still awaits its check.
+  bool NeedsHeldRow(uint64_t unit_id) const;
   bool HasTask() const { return attempt_.has_value(); }
   // A context has one task at a time, as the checked one or as a peer.
   bool Occupies(uint32_t context_id) const;
@@ -69,6 +76,7 @@ class ContextCheck {
     CheckTask task;
     std::optional<Reproduction> reproduction;
     std::vector<ObservedFile> peer_files;  // As ContextResult::input_files.
+    bool omits_fields = false;             // The saved result has lost stored fields.
     bool has_erased_file = false;          // By a failed execution.
     bool tests_replacement = false;  // The task only shows whether the held unit can replace its output.
   };
@@ -95,8 +103,9 @@ class ContextCheck {
   void EndAttempt();
 
   // The context of a study stays pending until it has reproduced a result of each stage that its site runs.
-  bool ChecksStages() const;
   bool AdvanceStages();
+  // For a stage with side effects. Returns false unless a held row is being checked.
+  bool AdvanceHeldRow();
   RangeSet SelectStageReferences(const CheckedStage& stage) const;
   // Returns false if no result of the stage can be repeated yet.
   bool BeginStageAttempt(size_t stage_index);

@@ -134,13 +134,14 @@ BatchDecision ContextChecker::CheckBatch(const ResultBatch& batch) {
              : BatchDecision::kHold;
 }
 
-bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const {
+bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context, uint64_t unit_id) {
   const ContextRecord& record = context.record;
   const ContextCheck* check = FindCheck(record.id);
   if (record.verdict != kPending || record.has_changed_files ||
       std::isinf(registry_.job().result_tolerance) || !registry_.NeedsUnsavedUnit(record) ||
       (check != nullptr && check->HasTriedEnoughUnits()))
     return false;
+  if (services_.stages != nullptr && !GetCheck(record.id).NeedsHeldRow(unit_id)) return false;
   if (!SelectReferenceUnits(state()).empty())
     return (!record.is_resume || registry_.FindPeer(record) != nullptr) &&
            !CompareWithTrusted(registry_, record).empty();
@@ -160,7 +161,8 @@ bool ContextChecker::NeedsHeldUnit(const ContextHistory::Context& context) const
 }
 
 BatchDecision ContextChecker::CheckHeldUnit(const ResultBatch& batch) {
-  return held_units_.CheckBatch(batch, [this](const auto& context) { return NeedsHeldUnit(context); });
+  return held_units_.CheckBatch(
+      batch, [&](const auto& context) { return NeedsHeldUnit(context, batch.units.front()); });
 }
 
 bool ContextChecker::PrecedesFileCheck(const ResultBatch& batch) const {

@@ -16,7 +16,10 @@ class ContextChecker {
   ContextChecker(const ContextChecker&) = delete;
 
   // Of a study, or null. They must outlive this object's use.
-  void SetStages(const std::vector<CheckedStage>* stages) { services_.stages = stages; }
+  void SetStages(const std::vector<CheckedStage>* stages, ContextCheck::StageServices services) {
+    services_.stages = stages;
+    services_.stage_services = std::move(services);
+  }
 
   // Records the worker's context. Returns why it gets no units, if it has failed.
   std::optional<std::string> AdmitContext(SiteIndex site, const AdmissionRequest& request);
@@ -52,7 +55,7 @@ class ContextChecker {
   bool ExceedsContextLimit(const std::string& site_name, const Fingerprint& environment);
   // Makes the site's trusted contexts pending, if their verdict is of an epoch below `end_epoch`.
   void RevokeTrust(SiteIndex site, uint64_t end_epoch, const PathChange& change);
-  bool NeedsHeldUnit(const ContextHistory::Context& context) const;
+  bool NeedsHeldUnit(const ContextHistory::Context& context, uint64_t unit_id);
   void SelectReferenceContext(bool has_round_ended);
   void RecordUnitTime(ContextRecord record);
   bool IsNewEnvironment() const;

@@ -72,9 +72,9 @@ std::string DescribeContext(const ContextRecord& record, const std::string& pred
                             std::span<const std::string> differences) {
   const size_t count = std::min(differences.size(), kMaxListedComponentCount);
   return fmt::format(
-      "{}site {} (host {}) {}. It differs in {}{}",
-      record.is_resume && !record.has_changed_files ? "this resume at " : "", record.site, record.host,
-      predicate, fmt::join(differences.first(count), ", "),
+      "{}site {} (host {}) {}{}{}{}", record.is_resume && !record.has_changed_files ? "this resume at " : "",
+      record.site, record.host, predicate, count > 0 ? ". It differs in " : "",
+      fmt::join(differences.first(count), ", "),
       count < differences.size() ? fmt::format(" and {} more", differences.size() - count) : "");
 }
 

@@ -158,13 +158,12 @@ void SiteFileComparator::ApplyRecord(const LoggedObservation& record) {
       if (const Version* version = FindVersion(site, {Kind::kData, file.GetFilePath()}, 0))
         site.full_digests[version->digest].insert(file.digest);
     }
-    if ((file.kind != Kind::kData && !file.IsFullDigest()) || options_.allows_changes_between_rounds)
-      continue;
+    if (file.kind != Kind::kData && !file.IsFullDigest()) continue;
     const std::string name = GetName(file);
     if (record.is_origin_site) {
       state_.remote_files.erase({name, file.kind});
     } else if (state_.remote_files.size() < kMaxRemoteFileCount) {
-      state_.remote_files[{name, file.kind}] = {record.site, file};
+      state_.remote_files[{name, file.kind}] = {record.site, file, record.unit_count};
     }
   }
 }
@@ -234,8 +233,11 @@ SiteFileComparator::Comparison SiteFileComparator::CompareRecord(const LoggedObs
   if (const auto directories = ExtendMasterDirectories(record); directories != state_.master_directories) {
     for (const auto& [key, remote] : state_.remote_files) {
       const auto& [name, kind] = key;
-      if (!MustBeEqual(remote.file)) continue;
-      const auto file = find_file({{kind, name, remote.file.digest, remote.file.stamp}, 0, directories});
+      if (!MustBeEqual(remote.file) ||
+          (options_.allows_changes_between_rounds && record.first_unit >= remote.unit_count))
+        continue;
+      const auto file =
+          find_file({{kind, name, remote.file.digest, remote.file.stamp}, record.first_unit, directories});
       if (file && !file->path.empty() && !file->has_same_contents && !file->is_code &&
           !file->is_written_by_job)
         differences.push_back({name, DescribeOtherContents(remote.site, name, *file)});

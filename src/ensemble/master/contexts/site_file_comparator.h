@@ -71,6 +71,7 @@ class SiteFileComparator {
   struct RemoteFile {
     std::string site;
     ObservedFile file;
+    uint64_t unit_count = 0;  // As in Version.
   };
   struct Difference {
     std::string name, description;

@@ -15,14 +15,15 @@ namespace {
 
 constexpr size_t kMaxListedVariableCount = 8;
 
-std::string FormatDeclaration(const std::set<std::string>& names, const std::vector<std::string>& patterns) {
+}  // namespace
+
+std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
+                                     const std::vector<std::string>& patterns) {
   std::set<std::string> all_names = names;
   all_names.insert(patterns.begin(), patterns.end());
   return fmt::format("If no result depends on it, begin the configuration with: live_variables = [\"{}\"]",
                      fmt::join(all_names, "\", \""));
 }
-
-}  // namespace
 
 bool IsSearchOrLocaleVariable(const std::string& name) {
   return MatchesVariable({"*PATH", "LD_*", "LANG", "LANGUAGE", "LC_*", "TZ"}, name);
@@ -123,7 +124,7 @@ EnvironmentChecker::Decision EnvironmentChecker::CompareSites(const std::string&
         fmt::format("the sites {} and {} differ in {}, which the program names. Give both the same value, "
                     "and use `metacomm retry DIR --site NAME` if the corrected site has saved results. {}",
                     other_name, site_name, FormatVariableNames(names),
-                    FormatDeclaration(names, job_.live_variables))};
+                    FormatLiveVariableRemedy(names, job_.live_variables))};
   }
   return {};
 }
@@ -147,7 +148,7 @@ EnvironmentChecker::Decision EnvironmentChecker::CheckWorker(SiteIndex site,
           fmt::format("site {} (host {}) differs from revision {} in {}, which the program names. Restore "
                       "the value, or start the job with --accept-changes or --recompute. {}",
                       site_name, request.host, record->revision, FormatVariableNames(named_variables),
-                      FormatDeclaration(named_variables, job_.live_variables))};
+                      FormatLiveVariableRemedy(named_variables, job_.live_variables))};
     }
   }
   if (!restores_values_) return CompareSites(site_name, worker.digests);

@@ -12,6 +12,9 @@ namespace metacomm {
 // Scripts and static executables name these whatever they compute.
 bool IsSearchOrLocaleVariable(const std::string& name);
 std::string FormatVariableNames(const std::set<std::string>& names);
+// `patterns` are the configuration's live_variables.
+std::string FormatLiveVariableRemedy(const std::set<std::string>& names,
+                                     const std::vector<std::string>& patterns);
 
 // Keeps the workers of each site in the environment that it has recorded for the revision
 // (docs/internals/environment.md). No I/O.

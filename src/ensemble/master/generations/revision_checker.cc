@@ -129,7 +129,8 @@ std::vector<std::string> RevisionChecker::CompareWithMaster(SiteIndex site,
 }
 
 AdmissionVerdict RevisionChecker::CheckWorker(SiteIndex site, const AdmissionRequest& request,
-                                              const std::vector<std::string>& changed_files) {
+                                              const std::vector<std::string>& changed_files,
+                                              const std::function<void()>& prepare_admission) {
   using Kind = AdmissionVerdict::Kind;
   const std::string& site_name = job_.sites.at(site).name;
   const FingerprintRecord* record = FindRecord(site_name);
@@ -157,6 +158,7 @@ AdmissionVerdict RevisionChecker::CheckWorker(SiteIndex site, const AdmissionReq
     return {request.ComputeId(), Kind::kRejected, GetRevision(),
             rejections_[site] + ". Restore that, or stop the job and start it with --accept-changes"};
   }
+  if (prepare_admission) prepare_admission();
   if (!differences.empty()) BeginRevision();
   AddComponents(site_name, request.fingerprint);
   return {request.ComputeId(), Kind::kAdmitted, GetRevision()};

@@ -34,9 +34,14 @@ class RevisionChecker {
   // The site has no results, so its next worker may have any code.
   void ForgetSite(const std::string& site);
 
-  // The verdict may be sent once the log has committed what it holds.
+  // Whether a worker of the site has been admitted since the command that accepts changes.
+  bool HasAcceptedSite(const std::string& site) const { return used_components_.contains(site); }
+
+  // `prepare_admission` precedes the record of the worker's code. The verdict may be sent once the log has
+  // committed what it holds.
   AdmissionVerdict CheckWorker(SiteIndex site, const AdmissionRequest& request,
-                               const std::vector<std::string>& changed_files = {});
+                               const std::vector<std::string>& changed_files = {},
+                               const std::function<void()>& prepare_admission = {});
   // Why the latest worker of each site was turned away, by site index.
   const std::map<SiteIndex, std::string>& rejections() const { return rejections_; }
 

@@ -30,12 +30,11 @@ StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogSta
   const auto code = state.fingerprints.find(site_name);
   // Within a revision, the EnvironmentChecker keeps the variables of a site equal.
   const auto variables = state.environments.find(site_name);
-  std::set<std::string> unnamed_variables;
+  std::set<std::string> changed_variables;
   if (request.launch_environment && variables != state.environments.end() &&
       variables->second.revision < current_revision && !request.launch_environment->is_restored)
-    unnamed_variables =
+    changed_variables =
         environments.ListDifferences(variables->second.digests, request.launch_environment->digests);
-  std::set<std::string> changed_variables = unnamed_variables;
   std::erase_if(changed_variables, IsSearchOrLocaleVariable);
   for (uint32_t index = 0; index < ensemble.stages.size(); ++index) {
     const EnsembleStage& stage = ensemble.stages[index];
@@ -49,19 +48,41 @@ StageChanges CompareStageWorker(const EnsembleDefinition& ensemble, const LogSta
     }
     if (changed_variables.empty()) continue;
     const std::set<std::string> names = NamedVariables(stage.scan_code).SelectNames(changed_variables);
-    for (const std::string& name : names) unnamed_variables.erase(name);
     if (!names.empty()) {
       add_change(index, variables->second.revision,
                  fmt::format("${}, which the stage {} names", *names.begin(), stage.name));
     }
   }
-  if (!unnamed_variables.empty() && !state.steering.recomputes) {
-    changes.warning = fmt::format(
-        "results that site {} saved with other values of {} are kept, because no stage names those; if they "
-        "matter, add --recompute",
-        site_name, FormatVariableNames(unnamed_variables));
-  }
   return changes;
+}
+
+std::string RefuseUnnamedVariables(const EnsembleDefinition& ensemble, const JobDescription& job,
+                                   const LogState& state, const EnvironmentChecker& environments,
+                                   SiteIndex site, const AdmissionRequest& request) {
+  const auto entry = state.environments.find(job.sites.at(site).name);
+  const LaunchEnvironment& worker = request.launch_environment.value();
+  if (entry == state.environments.end() || worker.is_restored || state.steering.recomputes ||
+      !HasSavedResults(state, site))
+    return "";
+  const EnvironmentRecord& record = entry->second;
+  std::set<std::string> names = environments.ListDifferences(record.digests, worker.digests);
+  std::set<std::string> scanned_names = names;
+  std::erase_if(scanned_names, IsSearchOrLocaleVariable);
+  if (!scanned_names.empty()) {
+    for (const std::string& name : NamedVariables(ensemble.scan_code).SelectNames(scanned_names))
+      names.erase(name);
+  }
+  if (names.empty()) return "";
+  return fmt::format(
+      "site {} (host {}) differs from revision {} in {}, which no stage names and any may read. Restore the "
+      "value, or compute all stages again with --recompute. {}",
+      record.site, request.host, record.revision, FormatVariableNames(names),
+      FormatLiveVariableRemedy(names, job.live_variables));
+}
+
+bool HasSavedResults(const LogState& state, SiteIndex site) {
+  const auto count = state.site_saved_counts.find(site);
+  return count != state.site_saved_counts.end() && count->second > 0;
 }
 
 }  // namespace metacomm

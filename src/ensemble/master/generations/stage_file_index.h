@@ -12,28 +12,33 @@ class StageFileIndex {
   // Removes the files of the kind kStageUse from `record`, and returns them.
   static std::vector<ObservedFile> ExtractUses(LoggedObservation& record);
 
-  // Only a master that accepts changes can begin a revision, and needs `keeps_records`.
-  StageFileIndex(size_t stage_count, bool keeps_records)
-      : stage_count_(stage_count), keeps_records_(keeps_records) {}
+  explicit StageFileIndex(size_t stage_count) : stage_count_(stage_count) {}
+  // EndRevision and ListSiteInputs need this, before the first record.
+  void KeepRecords() { keeps_records_ = true; }
 
   // Takes each record that is logged, without its uses. Returns those of `uses` that are new.
   std::vector<ObservedFile> AddRecord(const LoggedObservation& record, std::vector<ObservedFile> uses);
 
+  bool HasSideEffects(uint32_t stage_index) const { return side_effect_stages_.contains(stage_index); }
+  // Returns the latest version of each input and tested path of the site, apart from the staged files.
+  std::vector<ObservedFile> ListSiteInputs(const std::string& site, uint32_t revision) const;
+
   // A file that no stage is known to have used changes all stages.
   void MarkChangedFile(const ObservedFile& file);
+  void MarkStage(uint32_t stage_index) { changed_stages_.insert(stage_index); }
   void MarkAllStages();
   const std::set<uint32_t>& changed_stages() const { return changed_stages_; }
   // Clears the marks. Returns the records of `revision` with the files that unchanged stages have used, and
-  // with those uses.
+  // with those uses. The last one, and no other, is the master's own. It has those stages' side effects.
   std::vector<LoggedObservation> EndRevision(uint32_t revision);
 
  private:
   const size_t stage_count_;
-  const bool keeps_records_;
+  bool keeps_records_ = false;
   uint32_t revision_ = 0;
   std::unordered_multimap<uint64_t, uint32_t> stage_indices_;  // By the ComputePathKey of a file.
   std::vector<LoggedObservation> records_;
-  std::set<uint32_t> changed_stages_;
+  std::set<uint32_t> changed_stages_, side_effect_stages_;
 };
 
 }  // namespace metacomm

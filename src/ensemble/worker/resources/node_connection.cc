@@ -16,6 +16,11 @@ void SendStreamData(int socket, RemoteStream stream, ByteView data) {
 
 void SendNodeSignal(int socket, NodeSignal signal) { send(socket, &signal, 1, MSG_NOSIGNAL | MSG_DONTWAIT); }
 
+void SendNodeSignal(int socket, NodeSignal signal, ByteView message) {
+  SendNodeSignal(socket, signal);
+  SendMessage(socket, message);
+}
+
 bool WaitForDescriptor(int descriptor, int16_t events, Duration timeout) {
   pollfd event{descriptor, events};
   int count = 0;

@@ -7,6 +7,8 @@
 
 #include "base/system/file_descriptor.h"
 #include "base/system/variables.h"
+#include "ensemble/observer/fence_status.h"
+#include "ensemble/observer/observed_files.h"
 #include "wire/job_description.h"
 
 namespace metacomm {
@@ -21,7 +23,8 @@ struct NodeAssignment {
   uint64_t unit_id = 0;
   std::vector<std::string> private_directories;  // They have the scratch directory and the staged files.
   std::set<std::string> host_names;              // Of the nodes that have joined.
-  METACOMM_FIELDS(unit_id, private_directories, host_names)
+  FenceExecution execution;
+  METACOMM_FIELDS(unit_id, private_directories, host_names, execution)
 };
 
 // The answer.
@@ -35,8 +38,23 @@ struct NodeAddress {
 enum class NodeSignal : uint8_t {
   kHeartbeat,
   kOutOfMemory,  // The member's processes on the sender have exceeded their memory.
-  kEnded,        // The answer to the end of the first node's stream: no process is left. A message with
-                 // the node's AttemptReport follows.
+  // From the first node, it ends the attempt. The answer means that no process is left, and a NodeReport
+  // follows. Unless its epoch is 0, the node then awaits a NodeFenceEnding, and answers with the value of
+  // Observer::EndFence.
+  kEnded,
+  kFence,  // A message follows: the granted epoch from the first node, or the FenceStatus from another.
+};
+
+struct NodeReport {
+  AttemptReport observation;
+  uint32_t fence_epoch = 0;  // As in FenceStatus.
+  METACOMM_FIELDS(observation, fence_epoch)
+};
+
+struct NodeFenceEnding {
+  FenceEnding ending = FenceEnding::kFailure;
+  uint32_t epoch = 0;  // The highest of all nodes.
+  METACOMM_FIELDS(ending, epoch)
 };
 
 // The file `nodes` in the node directory.
@@ -57,6 +75,7 @@ enum class RemoteStream : uint8_t { kInput, kOutput, kError, kStatus };
 void SendStreamData(int socket, RemoteStream stream, ByteView data);
 
 void SendNodeSignal(int socket, NodeSignal signal);
+void SendNodeSignal(int socket, NodeSignal signal, ByteView message);
 // The sockets block. Throws kSystem.
 FileDescriptor ConnectToNode(const SocketAddress& address, const std::string& token, Duration timeout);
 // Returns whether the peer of an accepted socket has sent `token` within `timeout`.

@@ -6,6 +6,7 @@
 
 #include "base/system/message_socket.h"
 #include "base/system/old_kernel.h"
+#include "ensemble/observer/observer.h"
 #include "transport/socket.h"
 
 namespace metacomm {
@@ -30,11 +31,14 @@ NodeGroup::NodeGroup(const ProcessContext& context, const ResourceNeeds& needs, 
       listener_(ListenOn({FindSiteAddress(context.job.sites.at(context.site)), 0})) {
   std::array<uint8_t, kNodeTokenSize / 2> token{};
   FillRandomBytes(token);
+  execution_id_ = ComputeChecksum(token) | 1;
+  FillRandomBytes(token);
   const SocketAddress address = GetLocalAddress(listener_.get());
   invitation_ = {needs, address.host, address.port, fmt::format("{:02x}", fmt::join(token, ""))};
 }
 
 bool NodeGroup::AcceptNodes(NodeAssignment assignment) {
+  assignment.execution.execution_id = execution_id_;
   for (const TimePoint deadline = GetMonotonicTime() + kJoinTimeout;
        nodes_.size() + 1 < invitation_.needs.node_count;) {
     if (GetMonotonicTime() > deadline) return false;
@@ -67,17 +71,23 @@ void NodeGroup::LoseNode(Node& node) {
 }
 
 void NodeGroup::ReadSignals(Node& node) {
-  for (NodeSignal signal{}; node.socket;) {
+  for (NodeSignal signal{}; node.socket && !node.has_ended;) {
     const ssize_t size = recv(node.socket.get(), &signal, 1, MSG_DONTWAIT);
     if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
     node.missed_count = 0;
     has_exceeded_memory_ = has_exceeded_memory_ || (size > 0 && signal == NodeSignal::kOutOfMemory);
     if (size <= 0 || signal == NodeSignal::kOutOfMemory) return LoseNode(node);
-    if (signal != NodeSignal::kEnded) continue;
-    std::optional<Bytes> report = ReceiveMessage(node.socket.get());
-    if (!report) return LoseNode(node);
-    reports_.push_back(Deserialize<AttemptReport>(std::move(*report)));
-    node.socket = {};
+    if (signal == NodeSignal::kHeartbeat) continue;
+    std::optional<Bytes> message = ReceiveMessage(node.socket.get());
+    if (!message) return LoseNode(node);
+    if (signal == NodeSignal::kFence) {
+      node.fence = Deserialize<FenceStatus>(std::move(*message));
+      continue;
+    }
+    auto [report, epoch] = Deserialize<NodeReport>(std::move(*message));
+    reports_.push_back(std::move(report));
+    node.fence = {.epoch = epoch};
+    node.has_ended = true;
   }
 }
 
@@ -92,15 +102,43 @@ bool NodeGroup::ExchangeHeartbeats() {
 }
 
 std::vector<AttemptReport> NodeGroup::EndNodes() {
-  for (const Node& node : nodes_) shutdown(node.socket.get(), SHUT_WR);
+  for (const Node& node : nodes_) SendNodeSignal(node.socket.get(), NodeSignal::kEnded);
   const TimePoint deadline = GetMonotonicTime() + silence_timeout_;
   for (Node& node : nodes_) {
-    while (node.socket && WaitForDescriptor(node.socket.get(), POLLIN,
-                                            std::max<Duration>(deadline - GetMonotonicTime(), 1ms)))
+    while (
+        node.socket && !node.has_ended &&
+        WaitForDescriptor(node.socket.get(), POLLIN, std::max<Duration>(deadline - GetMonotonicTime(), 1ms)))
       ReadSignals(node);
-    if (node.socket) LoseNode(node);
+    if (!node.has_ended) LoseNode(node);
   }
   return std::move(reports_);
+}
+
+FenceStatus NodeGroup::UpdateFences(uint32_t granted_epoch) {
+  const bool is_new_grant = granted_epoch > granted_epoch_;
+  granted_epoch_ = std::max(granted_epoch_, granted_epoch);
+  FenceStatus status = Observer::GetInstance().UpdateFence(granted_epoch_);
+  for (const Node& node : nodes_) {
+    if (!node.socket) continue;
+    if (is_new_grant) SendNodeSignal(node.socket.get(), NodeSignal::kFence, Serialize(granted_epoch_));
+    if (node.fence.is_waiting && node.fence.blocker_epoch >= status.blocker_epoch) status = node.fence;
+  }
+  return status;
+}
+
+std::optional<uint32_t> NodeGroup::EndFences(FenceEnding ending) {
+  uint32_t epoch = std::max(granted_epoch_, Observer::GetInstance().UpdateFence(granted_epoch_).epoch);
+  for (const Node& node : nodes_) epoch = std::max(epoch, node.fence.epoch);
+  std::erase_if(nodes_, [](const Node& node) { return !node.socket || node.fence.epoch == 0; });
+  for (const Node& node : nodes_) SendMessage(node.socket.get(), Serialize(NodeFenceEnding{ending, epoch}));
+  const uint32_t result_epoch = ending == FenceEnding::kSuccessWithSideEffects && !nodes_.empty() ? epoch : 0;
+  bool has_all_answers = true;
+  for (const Node& node : nodes_) {
+    std::optional<Bytes> answer = ReceiveMessage(node.socket.get());
+    has_all_answers &= answer && Deserialize<std::optional<uint32_t>>(std::move(*answer)) == result_epoch;
+  }
+  // A failure counts whatever has become of the tokens.
+  return has_all_answers || ending == FenceEnding::kFailure ? std::optional(result_epoch) : std::nullopt;
 }
 
 }  // namespace metacomm

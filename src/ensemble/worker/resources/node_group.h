@@ -22,6 +22,15 @@ class NodeGroup {
   // Blocks until the nodes have ended their processes, or are lost. Returns what they have observed.
   std::vector<AttemptReport> EndNodes();
 
+  // As in FenceExecution.
+  uint64_t execution_id() const { return execution_id_; }
+  // Passes the master's grant to all nodes, this one included. Returns the status of the one that is blocked
+  // by the highest epoch.
+  FenceStatus UpdateFences(uint32_t granted_epoch);
+  // Follows EndNodes, and blocks. Returns the epoch with which the further nodes have ended their fences: 0
+  // if they have none, or nullopt if the result must be dropped.
+  std::optional<uint32_t> EndFences(FenceEnding ending);
+
   // Empty unless one is lost, has ended early, or has exceeded its memory.
   const std::string& lost_host() const { return lost_host_; }
   bool has_exceeded_memory() const { return has_exceeded_memory_; }
@@ -29,8 +38,10 @@ class NodeGroup {
  private:
   struct Node {
     NodeAddress address;
-    FileDescriptor socket;  // Closed once it has ended or is lost.
+    FileDescriptor socket;  // Closed once it is lost.
     int64_t missed_count = 0;
+    FenceStatus fence;
+    bool has_ended = false;
   };
 
   void ReadSignals(Node& node);
@@ -43,6 +54,8 @@ class NodeGroup {
   std::vector<AttemptReport> reports_;
   std::string lost_host_;
   bool has_exceeded_memory_ = false;
+  uint64_t execution_id_ = 0;
+  uint32_t granted_epoch_ = 0;
 };
 
 }  // namespace metacomm

@@ -111,20 +111,32 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
   const FileDescriptor signals(signalfd(-1, &termination, SFD_CLOEXEC));
   // It counts heartbeats, so that a suspension of this host is no silence.
   int64_t missed_count = 0;
+  uint32_t granted_epoch = 0;
+  FenceStatus sent_status;
   for (TimePoint heartbeat_time; missed_count <= options.silence_timeout / kNodeHeartbeatInterval;) {
     pollfd events[] = {
         {first_node, POLLIN}, {kWorkerDescriptor, POLLIN}, {listener.get(), POLLIN}, {signals.get(), POLLIN}};
     poll(events, std::size(events), static_cast<int>(kNodeHeartbeatInterval / 1ms));
     if (events[3].revents != 0) return false;
-    std::array<NodeSignal, 64> received{};
+    NodeSignal received{};
     if (events[1].revents != 0) {
-      if (read(kWorkerDescriptor, received.data(), 1) > 0) SendNodeSignal(first_node, received[0]);
+      if (read(kWorkerDescriptor, &received, 1) > 0) SendNodeSignal(first_node, received);
       return false;
     }
     if (events[0].revents != 0) {
-      if (read(first_node, received.data(), received.size()) <= 0) return true;
+      if (read(first_node, &received, 1) <= 0) return false;
+      if (received == NodeSignal::kEnded) return true;
+      if (received == NodeSignal::kFence) {
+        std::optional<Bytes> message = ReceiveMessage(first_node);
+        if (!message) return false;
+        granted_epoch = Deserialize<uint32_t>(std::move(*message));
+      }
       missed_count = 0;
     }
+    // This process shares the observer's page with its worker.
+    if (const FenceStatus status = Observer::GetInstance().UpdateFence(granted_epoch);
+        std::exchange(sent_status, status) != status)
+      SendNodeSignal(first_node, NodeSignal::kFence, Serialize(status));
     if (events[2].revents != 0) AcceptRemoteCommand(listener.get(), first_node, options);
     while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
     if (GetMonotonicTime() < heartbeat_time) continue;
@@ -163,7 +175,8 @@ bool ServeAttempt(int first_node, const NodeServerOptions& options) {
 
 NodeServer::NodeServer(NodeServerOptions options)
     : first_node_(ConnectToNode({options.invitation.address, options.invitation.port},
-                                options.invitation.token, options.silence_timeout)) {
+                                options.invitation.token, options.silence_timeout)),
+      silence_timeout_(options.silence_timeout) {
   SetReceiveTimeout(first_node_.get(), options.silence_timeout);
   std::optional<Bytes> message = ReceiveMessage(first_node_.get());
   if (!message) throw Error(ErrorCode::kSystem, "the first node of a member has ended its attempt early");
@@ -182,6 +195,7 @@ NodeServer::NodeServer(NodeServerOptions options)
   options.variables["TMPDIR"] = temporary_path;
   assignment.private_directories.push_back(temporary_path + "/");
   own_private_directories_ = Observer::GetInstance().SetPrivateDirectories(assignment.private_directories);
+  Observer::GetInstance().BeginFence(assignment.execution);
   options.begin_observation(assignment.unit_id);
   pid_ = ForkWithBlockedSignals();
   if (pid_ == 0) RunNodeServer(sockets.child_end.get(), first_node_.get(), options);
@@ -201,10 +215,19 @@ AttemptReport NodeServer::WaitForEnd() {
   while (pid_ > 0 && waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
   AttemptReport report = Observer::GetInstance().TakeReport();
   Observer::GetInstance().SetPrivateDirectories(own_private_directories_);
+  Observer& observer = Observer::GetInstance();
+  std::optional<Bytes> message;
   if (signal == NodeSignal::kEnded) {
-    SendNodeSignal(first_node_.get(), signal);
-    SendMessage(first_node_.get(), Serialize(report));
+    const uint32_t epoch = observer.UpdateFence(0).epoch;
+    SendNodeSignal(first_node_.get(), signal, Serialize(NodeReport{report, epoch}));
+    // The first node may wait for each other one as long as for a silent one.
+    SetReceiveTimeout(first_node_.get(), 2 * silence_timeout_);
+    if (epoch != 0) message = ReceiveMessage(first_node_.get());
   }
+  const auto ending = message ? Deserialize<NodeFenceEnding>(Bytes(*message)) : NodeFenceEnding();
+  observer.UpdateFence(ending.epoch);
+  const std::optional<uint32_t> result_epoch = observer.EndFence(ending.ending);
+  if (message) SendMessage(first_node_.get(), Serialize(result_epoch));
   first_node_ = {};
   return report;
 }

@@ -18,7 +18,7 @@ struct NodeServerOptions {
 
 // A child process on a further node of an attempt, which runs the commands of metacomm-rsh. It kills them
 // and their descendants when the attempt ends, when the first node is silent, and when this process dies.
-// This process's observer follows them, and the first node gets its report.
+// This process's observer follows and fences them, and the first node gets its report.
 class NodeServer {
  public:
   // Connects to the first node. Throws kSystem.
@@ -32,6 +32,7 @@ class NodeServer {
  private:
   pid_t pid_ = 0;
   FileDescriptor socket_, first_node_;
+  const Duration silence_timeout_;
   std::vector<std::string> own_private_directories_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/system/thread_variables.h"
+#include "ensemble/observer/observer.h"
 #include "ensemble/worker/resources/node_commands.h"
 #include "ensemble/worker/resources/thread_pools.h"
 
@@ -157,11 +158,13 @@ void UnitResources::ApplyVariablesToProcess() {
       if (needs_.node_count > 1 && !is_check) {
         callbacks_.send_invitation(nodes_.emplace(context_, needs_, silence_timeout_).invitation());
         const auto workers_directory = std::filesystem::absolute(context_.data_directory).parent_path();
+        const FenceExecution execution = callbacks_.describe_execution();
         lock.unlock();
         const bool have_nodes_joined = nodes_->AcceptNodes(
             {unit_id,
              {workers_directory / "", std::filesystem::weakly_canonical(workers_directory) / ""},
-             {context_.host}});
+             {context_.host},
+             execution});
         lock.lock();
         if (!have_nodes_joined)
           return {{OutcomeKind::kInterruption,
@@ -218,7 +221,6 @@ void UnitResources::ApplyVariablesToProcess() {
     } else if (!nodes_->lost_host().empty() && has_run && !forced_outcome_) {
       forced_outcome_ = {OutcomeKind::kPreemption, "the member has lost its node " + nodes_->lost_host()};
     }
-    nodes_.reset();
   }
   if (forced_outcome_) {
     forced_outcome_->observation = std::move(outcome.observation);
@@ -226,6 +228,22 @@ void UnitResources::ApplyVariablesToProcess() {
   }
   if (!keeps_resources || outcome.kind != OutcomeKind::kSuccess) ReleaseResources();
   return reports;
+}
+
+[[gnu::hot]] std::optional<uint32_t> UnitResources::EndNodeFences(FenceEnding ending,
+                                                                  std::unique_lock<std::mutex>& lock) {
+  if (!nodes_) return 0;
+  lock.unlock();
+  const std::optional<uint32_t> epoch = nodes_->EndFences(ending);
+  lock.lock();
+  nodes_.reset();
+  return epoch;
+}
+
+// The computing thread uses the nodes without the lock while their heartbeats are off.
+FenceStatus UnitResources::UpdateFences(uint32_t granted_epoch) {
+  return heartbeat_timer_ ? nodes_->UpdateFences(granted_epoch)
+                          : Observer::GetInstance().UpdateFence(granted_epoch);
 }
 
 AttemptReport UnitResources::ServeInvitation(const NodeInvitation& invitation,

@@ -22,6 +22,7 @@ class UnitResources {
     // Called on the progress thread. The attempt's outcome is `outcome`, whatever its code does from now on.
     std::function<void(const ExecutionOutcome& outcome)> end_attempt;
     std::function<void(uint64_t unit_id)> begin_observation;
+    std::function<FenceExecution()> describe_execution;
   };
 
   // Returns the worker's, or null in any other process.
@@ -39,6 +40,12 @@ class UnitResources {
   // the same needs follows at once. Returns what those nodes have observed.
   std::vector<AttemptReport> EndAttempt(ExecutionOutcome& outcome, bool keeps_resources,
                                         std::unique_lock<std::mutex>& lock);
+  // Must follow the EndAttempt of a unit. See NodeGroup::EndFences.
+  std::optional<uint32_t> EndNodeFences(FenceEnding ending, std::unique_lock<std::mutex>& lock);
+  // As in FenceExecution, for the running attempt.
+  uint64_t GetExecutionId() const { return nodes_ ? nodes_->execution_id() : 0; }
+  // As Observer::UpdateFence, for all nodes of the running attempt.
+  FenceStatus UpdateFences(uint32_t granted_epoch);
   // Releases what the latest attempt has kept.
   void ReleaseResources();
   // Lends this host to another's attempt, until that ends. Returns what it has observed.
