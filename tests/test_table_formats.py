@@ -1,6 +1,7 @@
 """Outputs of table runs in real formats, written by netCDF4, NumPy, GDAL and gfortran."""
 
 import struct
+import zlib
 
 import netCDF4
 import numpy
@@ -188,6 +189,22 @@ def test_rasters_from_gdal(workspace):
     numpy.testing.assert_array_equal(dataset.x, 500015 + 30 * numpy.arange(35))
     numpy.testing.assert_array_equal(dataset.y, 4000585 - 30 * numpy.arange(20))
     assert dataset.depth_crs.values[0] == "EPSG:32616"
+
+
+def test_deflated_geotiff_whose_last_strip_is_padded(workspace):
+    rows = numpy.repeat(numpy.arange(1, 33, dtype="<f4") // 8 + 0.5, 33).reshape(32, 33)
+    strips = [zlib.compress(rows[:16].tobytes()), zlib.compress(rows[16:].tobytes())]
+    # The width, length, bits, compression, color, strip offsets, strip length, strip sizes and sample format.
+    tags = {256: [33], 257: [20], 258: [32], 259: [8], 262: [1], 273: [8, 8 + len(strips[0])], 278: [16]}
+    tags |= {279: list(map(len, strips)), 339: [3]}
+    entries = [struct.pack("<HHIHH", tag, 3, len(values), *[*values, 0][:2]) for tag, values in tags.items()]
+    data = b"".join(strips).ljust(1000)
+    header = b"II*\0" + struct.pack("<I", 8 + len(data))
+    path = workspace.write_file("padded.tif", header + data + b"\x09\0" + b"".join(entries) + bytes(4))
+    run_copies(workspace, [path], "--output-array", "depth=result")
+    workspace.run_metacomm("export", "output", "--output", "export.nc")
+    with netCDF4.Dataset(workspace.directory / "export.nc") as file:
+        assert file["depth"][0].tolist() == rows[:20].tolist()
 
 
 def test_geotiff_that_ends_within_its_tags(workspace):

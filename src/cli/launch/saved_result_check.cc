@@ -39,7 +39,7 @@ bool HasFiniteValues(const std::vector<OutputDeclaration>& declarations, const U
     while (type->element()) type = type->element();
     TypedArray array;
     array.format = type->format();
-    array.elements.assign(bytes.begin(), bytes.end());
+    array.elements.Append(bytes);
     try {
       CheckFiniteValues(declaration, array);
     } catch (const InvalidOutput&) {

@@ -10,6 +10,7 @@
 #include "datatype/scalar.h"
 #include "table/input/record_reader.h"
 #include "table/input/text.h"
+#include "table/output/element_values.h"
 #include "table/output/formats/array_formats.h"
 #include "table/output/text/text_reader.h"
 
@@ -390,17 +391,19 @@ bool MayHaveValues(OutputDeclaration declaration, std::string_view contents) {
 void CheckFiniteValues(const OutputDeclaration& declaration, const TypedArray& array) {
   const ScalarFormat format = array.format;
   const double marker = ParseNumber<double>(declaration.missing_value).value_or(0);
-  for (size_t offset = 0; format.is_float() && offset < array.elements.size(); offset += format.size) {
-    const std::optional<double> value = ReadDouble(format, &array.elements[offset]);
-    if (value && (std::isfinite(*value) || value == marker || (std::isnan(*value) && std::isnan(marker))))
-      continue;
+  if (!format.is_float()) return;
+  const auto check_text = [&](size_t offset) {
     std::string text;
     AppendScalarText(format, &array.elements[offset], text);
     // Without "nan", "inf" or "invalid", it is only wider than double.
-    if (text.find('n') == std::string::npos) continue;
+    if (text.find('n') == std::string::npos) return;
     throw InvalidOutput(
         fmt::format("has the value {} at index {}; expected finite values", text, offset / format.size));
-  }
+  };
+  VisitElementValues(array, [&](size_t offset, std::optional<double> value) {
+    if (!value || !(std::isfinite(*value) || value == marker || (std::isnan(*value) && std::isnan(marker))))
+      check_text(offset);
+  });
 }
 
 }  // namespace metacomm

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <random>
 
 #include "datatype/scalar.h"
@@ -141,6 +142,69 @@ TEST(ArrayReaderTest, EsriGridFollowsItsHeader) {
   EXPECT_THAT(ReadToText("", header + "1 2 3\r\n"), HasSubstr("has 3 values, but its ESRI ASCII header"));
   EXPECT_THAT(ReadToText("", header + "1.25 2.25\n3.25 4.2"), HasSubstr("without a final line end"));
   EXPECT_EQ(ReadToText("", header + "1.25 2.25\n3.25 4.2 "), "2x2: 1.25 2.25 3.25 4.2");
+}
+
+// A comment makes the general reader take the grid.
+TEST(ArrayReaderTest, PlainGridHasTheValuesAndProblemsOfAnyOther) {
+  const std::vector<std::string> odd_cells = {"1D2",
+                                              "1e",
+                                              "-",
+                                              ".",
+                                              "1.",
+                                              "-.5",
+                                              "-0",
+                                              "+1",
+                                              "1-2",
+                                              "1e400",
+                                              "1e-400",
+                                              "1e23",
+                                              "16777217",
+                                              "2147483648",
+                                              "-2147483648",
+                                              "NA",
+                                              "9007199254740993",
+                                              "1.2.3",
+                                              "1e0005"};
+  std::mt19937_64 random(1);
+  const auto make_cell = [&] {
+    const double value =
+        std::normal_distribution()(random) * std::pow(10, static_cast<int>(random() % 40) - 20);
+    const auto precision = static_cast<int>(random() % 17);
+    const std::array cells = {
+        fmt::format("{:.{}e}", value, precision), fmt::format("{:.{}f}", value, precision),
+        fmt::format("{:.{}G}", value, precision), std::to_string(static_cast<int32_t>(random()) >> precision),
+        odd_cells[random() % odd_cells.size()]};
+    return cells.at(random() % cells.size()) + std::array{" ", "\t", "\r\n"}.at(random() % 3);
+  };
+  int grid_count = 0;
+  for (int iteration = 0; iteration < 10'000; ++iteration) {
+    std::string text = "ncols 2\nnrows 1\n";
+    for (uint64_t count = random() % 10 == 0 ? 3 : 2; count > 0; --count) text += make_cell();
+    const char* keys =
+        std::array{"", ",type=double", ",type=float", ",type=int32", ",type=int64"}.at(iteration % 5);
+    const std::string values = ReadToText(keys, text);
+    ASSERT_EQ(values, ReadToText(keys, text + "\n# comment\n")) << keys << ": " << text;
+    grid_count += values.starts_with("1x2") ? 1 : 0;
+  }
+  EXPECT_GT(grid_count, 3000);
+}
+
+TEST(ArrayReaderTest, LargeArraysOfReaderProcessesStayApart) {
+  const auto read_arrays = [](char byte) {
+    return ReadInChildProcess("test", 0, [&] {
+      TypedArray array = MakeEmptyArray(CType::kUint8);
+      array.coordinates = {array};
+      array.coordinates[0].AppendElements(std::string(1 << 20, byte));
+      array.AppendElements(std::string(2 << 20, static_cast<char>(byte + 1)));
+      return array;
+    });
+  };
+  const TypedArray first = read_arrays('a'), second = read_arrays('c');
+  EXPECT_TRUE(first.coordinates[0].elements.IsInArena());
+  EXPECT_TRUE(AsText(first.coordinates[0].elements) == std::string(1 << 20, 'a'));
+  EXPECT_TRUE(AsText(first.elements) == std::string(2 << 20, 'b'));
+  EXPECT_TRUE(AsText(second.coordinates[0].elements) == std::string(1 << 20, 'c'));
+  EXPECT_TRUE(AsText(second.elements) == std::string(2 << 20, 'd'));
 }
 
 // The invariant of staged outputs: if MayHaveValues is false, a model that appends its rows gets only those

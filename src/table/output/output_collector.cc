@@ -1,6 +1,7 @@
 #include "table/output/output_collector.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -9,6 +10,7 @@
 #include "datatype/precision.h"
 #include "table/output/array_reader.h"
 #include "table/output/file_set.h"
+#include "table/output/mapped_file.h"
 #include "table/output/producer_abi.h"
 #include "wire/result_batch.h"
 
@@ -36,9 +38,35 @@ void CheckFileSize(const OutputDeclaration& declaration, uint64_t size) {
     throw InvalidOutput(fmt::format("has {} bytes; expected {}", size, CountElements(declaration.shape)));
 }
 
+// The worker reuses `output`. After each fork of a reader, its next write to each page faults, so that pages
+// should be huge. The margin is for the small fields that follow.
+void ReserveOutputSpace(size_t size, Bytes& output) {
+  constexpr size_t kHugePageSize = 2 << 20;
+  if (size < kHugePageSize || output.size() + size <= output.capacity()) return;
+  output.reserve(std::max(output.size() + size + kHugePageSize, 2 * output.capacity()));
+  void* start = output.data();
+  if (size_t capacity = output.capacity();
+      std::align(kHugePageSize, kHugePageSize, start, capacity) != nullptr)
+    madvise(start, capacity / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
+}
+
+// A mapping saves a copy, but reading it raises SIGBUS if the file shrinks. Only the member's processes,
+// which have ended, have used a file of the scratch directory that has no other name.
+SharedBytes LoadOutputFile(const fs::path& scratch_path, const std::string& target, uint64_t size) {
+  constexpr uint64_t kMinMappedSize = 1 << 20;
+  const fs::path path = scratch_path / target;
+  if (size >= kMinMappedSize && fs::hard_link_count(path) == 1 &&
+      fs::canonical(path) == fs::canonical(scratch_path) / target)
+    return MapFile(path);
+  const auto contents = std::make_shared<const std::string>(ReadFile(path));
+  return {contents, AsBytes(*contents)};
+}
+
 Field PackArray(std::string name, const TypedArray& array, Bytes& output) {
   if (array.has_variable_length) PackVariableArray(array.shape[0], {}, output);
-  output.insert(output.end(), array.elements.begin(), array.elements.end());
+  const ByteView elements = array.elements;
+  ReserveOutputSpace(elements.size(), output);
+  output.insert(output.end(), elements.begin(), elements.end());
   Field field{std::move(name), array.MakeType(), array.units, 0, array.missing_value, array.attributes};
   if (!array.dimension_names.empty())
     field.attributes[kDimensionsAttribute] = fmt::format("{}", fmt::join(array.dimension_names, "/"));
@@ -108,7 +136,7 @@ std::vector<std::pair<std::string, const OutputDeclaration*>> OutputCollector::L
 void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const std::string& path,
                                     const FinishedAttempt& attempt, std::vector<Field>& fields,
                                     Bytes& output) {
-  std::string file_contents;
+  SharedBytes file_contents;
   CompanionFiles companions;
   std::string_view contents = attempt.standard_output;
   if (declaration.file != OutputDeclaration::kStandardOutputFile) {
@@ -131,11 +159,13 @@ void OutputCollector::CollectOutput(const OutputDeclaration& declaration, const 
     }
     if (paths.size() > 1) throw InvalidOutput(fmt::format("matches {} files; expected one", paths.size()));
     companions.output_path = attempt.scratch_path / paths[0];
-    contents = file_contents = ReadFile(companions.output_path);
+    file_contents = LoadOutputFile(attempt.scratch_path, paths[0], size);
+    contents = AsText(file_contents);
   }
   if (declaration.kind == OutputKind::kFile) {
     CheckFileSize(declaration, contents.size());
     fields.push_back(declaration.MakeField());
+    ReserveOutputSpace(kArrayLengthSize + contents.size(), output);
     return PackVariableArray(contents.size(), AsBytes(contents), output);
   }
   const auto get_producer_abi = [&] {

@@ -17,9 +17,10 @@ std::vector<DecodedArray> DecodeOutputFile(ByteView contents) {
   std::vector<DecodedArray> arrays;
   try {
     for (TypedArray& array : ReadNetcdfFloatVariables(AsText(contents))) {
+      const ByteView elements = array.elements;
       arrays.push_back({fmt::format("{}[{}]", array.name, fmt::join(array.shape, ",")),
-                        Type::MakeScalar(array.c_type, GetNativeAbi()), std::move(array.elements),
-                        std::move(array.missing_value)});
+                        Type::MakeScalar(array.c_type, GetNativeAbi()),
+                        Bytes(elements.begin(), elements.end()), std::move(array.missing_value)});
     }
   } catch (const std::exception& exception) {
     LogMessage(fmt::format("only the checksum of a NetCDF output is compared: {}", exception.what()));

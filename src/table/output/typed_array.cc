@@ -9,6 +9,7 @@
 #include "datatype/scalar.h"
 #include "table/input/number_text.h"
 #include "table/input/text.h"
+#include "table/output/element_values.h"
 #include "wire/result_batch.h"
 
 namespace metacomm {
@@ -52,20 +53,60 @@ Bytes GetIntegerLimit(ScalarFormat format, bool is_maximum) {
   return element;
 }
 
+// Most blocks have no match, which a loop without branches finds with vector instructions.
+template <typename Word, typename Visitor>
+void VisitEqualWords(ByteView elements, ByteView element, const Visitor& visit) {
+  constexpr size_t kBlockLength = 256;
+  const auto load_word = [](ByteView bytes, size_t index) {
+    Word word;
+    std::memcpy(&word, bytes.data() + index * sizeof word, sizeof word);
+    return word;
+  };
+  const Word expected = load_word(element, 0);
+  const size_t count = elements.size() / sizeof(Word);
+  for (size_t begin = 0; begin < count; begin += kBlockLength) {
+    const size_t end = std::min(begin + kBlockLength, count);
+    unsigned match_count = 0;
+    for (size_t index = begin; index < end; ++index)
+      match_count += load_word(elements, index) == expected ? 1 : 0;
+    for (size_t index = begin; match_count > 0 && index < end; ++index) {
+      if (load_word(elements, index) == expected) visit(index);
+    }
+  }
+}
+
+// Calls `visit` with the index of each element that has the bytes of `element`.
+template <typename Visitor>
+void VisitMatches(ByteView elements, ByteView element, const Visitor& visit) {
+  const size_t size = element.size();
+  if (size == 2) return VisitEqualWords<uint16_t>(elements, element, visit);
+  if (size == 4) return VisitEqualWords<uint32_t>(elements, element, visit);
+  if (size == 8) return VisitEqualWords<uint64_t>(elements, element, visit);
+  for (size_t index = 0; index < elements.size() / size; ++index) {
+    if (std::equal(element.begin(), element.end(), &elements[index * size])) visit(index);
+  }
+}
+
 template <typename Float>
 TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c_type) {
   constexpr auto kMarker = static_cast<Float>(kDefaultFloatFillValue);
   TypedArray array = MakeEmptyArray(c_type);
-  if (!packed.missing_value.empty()) array.AppendNumber(kMarker);
-  array.missing_value = std::exchange(array.elements, {});
-  for (size_t index = 0; index < packed.GetElementCount(); ++index) {
-    const ByteView element =
-        ByteView(packed.elements).subspan(index * packed.format.size, packed.format.size);
-    const std::optional<double> value = ReadDouble(packed.format, element.data());
+  if (!packed.missing_value.empty()) {
+    array.missing_value.resize(sizeof kMarker);
+    std::memcpy(array.missing_value.data(), &kMarker, sizeof kMarker);
+  }
+  array.elements.ResizeForOverwrite(packed.GetElementCount() * sizeof(Float));
+  uint8_t* destination = array.elements.data();
+  VisitElementValues(packed, [&](size_t, std::optional<double> value) {
     if (!value) throw InvalidOutput("has a scale factor for integers that a double cannot hold");
-    array.AppendNumber(std::ranges::equal(element, packed.missing_value)
-                           ? kMarker
-                           : static_cast<Float>(*value) * scale + offset);
+    const Float number = static_cast<Float>(*value) * scale + offset;
+    std::memcpy(destination, &number, sizeof number);
+    destination += sizeof number;
+  });
+  if (!packed.missing_value.empty()) {
+    VisitMatches(packed.elements, packed.missing_value, [&](size_t index) {
+      std::memcpy(&array.elements[index * sizeof kMarker], &kMarker, sizeof kMarker);
+    });
   }
   return array;
 }
@@ -73,11 +114,9 @@ TypedArray UnpackAs(const TypedArray& packed, Float scale, Float offset, CType c
 }  // namespace
 
 bool TypedArray::ContainsElement(ByteView element) const {
-  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
-    if (elements[offset] == element[0] && std::equal(element.begin(), element.end(), &elements[offset]))
-      return true;
-  }
-  return false;
+  bool has_match = false;
+  VisitMatches(elements, element, [&](size_t) { has_match = true; });
+  return has_match;
 }
 
 TypePtr TypedArray::MakeType() const {
@@ -116,10 +155,8 @@ void TypedArray::AddMissingValue(const Bytes& marker) {
   const Bytes previous = std::exchange(missing_value, marker);
   if (previous.empty() || previous == marker || std::isnan(ReadDouble(format, previous.data()).value_or(0)))
     return;
-  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
-    if (std::equal(previous.begin(), previous.end(), &elements[offset]))
-      std::ranges::copy(marker, &elements[offset]);
-  }
+  VisitMatches(elements, previous,
+               [&](size_t index) { std::ranges::copy(marker, &elements[index * format.size]); });
 }
 
 void TypedArray::SetNoDataValue(std::string_view text, std::string_view declared_value) {
@@ -135,22 +172,31 @@ void TypedArray::UnifyMissingValues() {
   constexpr double kMinMagnitude = 1e30, kTolerance = 1e-5;
   if (missing_value.empty() || !format.is_float()) return;
   const double marker = ReadDouble(format, missing_value.data()).value_or(0);
-  if (marker == 0 || !std::isfinite(marker)) return;
+  if (marker == 0 || !std::isfinite(marker) || (format.size <= 4 && std::abs(marker) < kMinMagnitude)) return;
   // As in GDAL, a grid of 32-bit integers has not been rounded to floats.
   const auto is_int32 = [](double value) {
     return value == std::trunc(value) && value >= INT32_MIN && value <= INT32_MAX;
   };
-  bool is_exact = is_int32(marker);
-  for (size_t offset = 0; is_exact && offset < elements.size(); offset += format.size)
-    is_exact = is_int32(ReadRoundedValue(format, &elements[offset]));
-  if (is_exact) return;
   const double tolerance =
       std::abs(marker) >= kMinMagnitude ? kTolerance : std::numeric_limits<float>::epsilon() / 2;
-  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
-    const double value = ReadDouble(format, &elements[offset]).value_or(0);
-    if (std::abs(value / marker - 1) < tolerance && (format.size > 4 || std::abs(marker) >= kMinMagnitude))
-      std::ranges::copy(missing_value, &elements[offset]);
-  }
+  // The second comparison saves most divisions.
+  const auto is_rounded_marker = [=](double value) {
+    return value != marker && std::abs(value - marker) <= 2 * tolerance * std::abs(marker) &&
+           std::abs(value / marker - 1) < tolerance;
+  };
+  bool has_rounded_marker = false;
+  VisitElementValues(*this, [&](size_t, std::optional<double> value) {
+    if (is_rounded_marker(value.value_or(0))) has_rounded_marker = true;
+  });
+  if (!has_rounded_marker) return;
+  bool is_exact = is_int32(marker);
+  VisitElementValues(*this, [&](size_t offset, std::optional<double> value) {
+    is_exact = is_exact && is_int32(value ? *value : ReadRoundedValue(format, &elements[offset]));
+  });
+  if (is_exact) return;
+  VisitElementValues(*this, [&](size_t offset, std::optional<double> value) {
+    if (is_rounded_marker(value.value_or(0))) std::ranges::copy(missing_value, &elements[offset]);
+  });
 }
 
 void TypedArray::MarkInvalidValues(double minimum, double maximum) {
@@ -159,9 +205,9 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
     minimum = static_cast<float>(minimum);
     maximum = static_cast<float>(maximum);
   }
-  for (size_t offset = 0; offset < elements.size(); offset += format.size) {
-    const double value = ReadRoundedValue(format, &elements[offset]);
-    if (!(value < minimum || value > maximum)) continue;
+  VisitElementValues(*this, [&](size_t offset, std::optional<double> exact_value) {
+    const double value = exact_value ? *exact_value : ReadRoundedValue(format, &elements[offset]);
+    if (!(value < minimum || value > maximum)) return;
     if (missing_value.empty()) {
       missing_value = GetDefaultFillValue(format);
       // Within the valid range, any member may have that integer as data.
@@ -170,7 +216,7 @@ void TypedArray::MarkInvalidValues(double minimum, double maximum) {
         missing_value = GetIntegerLimit(format, value > maximum);
     }
     std::ranges::copy(missing_value, &elements[offset]);
-  }
+  });
 }
 
 void TypedArray::UnpackValues(double scale, double offset, CType unpacked_type) {

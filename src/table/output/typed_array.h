@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "datatype/type.h"
+#include "table/output/element_buffer.h"
 
 namespace metacomm {
 
@@ -32,7 +33,7 @@ struct MissingHeader : InvalidOutput {
 struct TypedArray {
   CType c_type = CType::kDouble;
   ScalarFormat format;
-  Bytes elements;                    // Packed, in row-major order.
+  ElementBuffer elements;            // Packed, in row-major order.
   std::vector<uint64_t> shape;       // Empty for a scalar.
   bool has_variable_length = false;  // shape[0] is likely to differ between members.
   Bytes missing_value;               // One element, or empty.
@@ -46,15 +47,13 @@ struct TypedArray {
   bool ContainsElement(ByteView element) const;
   TypePtr MakeType() const;
 
-  void AppendElements(std::string_view packed) {
-    elements.insert(elements.end(), packed.begin(), packed.end());
-  }
+  void AppendElements(std::string_view packed) { elements.Append(AsBytes(packed)); }
   // For an array in the native format of Number.
   template <typename Number>
   void AppendNumber(Number value) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(&value);
-    elements.resize(elements.size() + format.size);
-    std::copy_n(bytes, std::min<size_t>(format.size, sizeof value), elements.end() - format.size);
+    elements.Append({bytes, std::min<size_t>(format.size, sizeof value)});
+    for (size_t size = sizeof value; size < format.size; ++size) elements.Append(std::array<uint8_t, 1>{});
   }
   // Adds the coordinate of one of dimension_names.
   void AddCoordinate(const std::string& dimension_name, const std::vector<double>& values);

@@ -4,7 +4,6 @@
 #include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
-#include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 
@@ -75,18 +74,6 @@ void ReadBlocks(const std::string& path, uint64_t offset, const BlockConsumer& c
     if (size < 0 && errno != EINTR) ThrowSystemError("read " + path);
     if (size > 0) consume({block.get(), static_cast<size_t>(size)});
   }
-}
-
-SharedBytes MapFile(const std::string& path) {
-  const FileDescriptor file = OpenForReading(path);
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0) ThrowSystemError("read " + path);
-  const auto size = static_cast<size_t>(status.st_size);
-  if (size == 0) return {};
-  void* address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
-  if (address == MAP_FAILED) ThrowSystemError("map " + path);
-  return {std::shared_ptr<void>(address, [size](void* mapping) { munmap(mapping, size); }),
-          {static_cast<const uint8_t*>(address), size}};
 }
 
 FileDescriptor LockDirectory(const std::string& path) {

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/system/file_descriptor.h"
+#include "table/output/mapped_file.h"
 
 namespace metacomm {
 
@@ -29,8 +30,6 @@ void CopyToNewFile(const FileDescriptor& source, const std::string& path, bool i
 void SetModificationTime(const std::string& path, Duration time);
 // Passes the file from `offset` to its end to `consume`, in blocks.
 void ReadBlocks(const std::string& path, uint64_t offset, const BlockConsumer& consume);
-// Returns the contents as a read-only mapping. The file must not shrink while that exists.
-SharedBytes MapFile(const std::string& path);
 
 // Creates the directory and waits for its lock. Returns no descriptor if that fails, as on a file system
 // without locks. The lock may exclude only the processes of this host.

@@ -179,12 +179,24 @@ class GeotiffReader {
     const uint64_t block_band_count =
         GetTag<uint16_t>(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE ? 1 : band_count;
     Bytes block(CountElements(std::array{block_height, block_width, block_band_count}, size) * size);
-    image.elements.resize(CountElements(image.shape, size) * size);
+    image.elements.ResizeForOverwrite(CountElements(image.shape, size) * size);
+    const std::span<uint8_t> elements(image.elements.data(), image.elements.size());
     if (block.empty() || GetTag<uint32_t>(TIFFTAG_IMAGEDEPTH) > 1) RefuseDamagedFile();
+    image.elements.PrefaultPages();
+    const bool is_compressed = GetTag<uint16_t>(TIFFTAG_COMPRESSION) != COMPRESSION_NONE;
     uint32_t block_index = 0;
     for (uint64_t band = 0; band < band_count; band += block_band_count) {
       for (uint64_t top = 0; top < height; top += block_height) {
         const uint64_t row_count = std::min(block_height, height - top);
+        if (!is_tiled) SelectDeflateLibrary(row_count == block_height);
+        if (!is_tiled && block_band_count == 1) {
+          const std::span<uint8_t> strip =
+              elements.subspan((band * height + top) * width * size, row_count * width * size);
+          // A codec may leave bytes of a damaged strip unwritten, and the buffer has those of another member.
+          if (is_compressed) std::ranges::fill(strip, 0);
+          ReadBlock(is_tiled, block_index++, image, strip);
+          continue;
+        }
         for (uint64_t left = 0; left < width; left += block_width) {
           ReadBlock(is_tiled, block_index++, image,
                     std::span(block).first((is_tiled ? block_height : row_count) * block_width *
@@ -193,13 +205,22 @@ class GeotiffReader {
             const uint64_t row = line / block_band_count, sample = line % block_band_count;
             CopySamples(&block[(row * block_width * block_band_count + sample) * size], block_band_count,
                         size,
-                        std::span(image.elements)
-                            .subspan((((band + sample) * height + top + row) * width + left) * size,
-                                     std::min(block_width, width - left) * size));
+                        elements.subspan((((band + sample) * height + top + row) * width + left) * size,
+                                         std::min(block_width, width - left) * size));
           }
         }
       }
     }
+  }
+
+  // A writer may pad the last strip to a whole one. libtiff accepts that with libdeflate too, which then
+  // leaves the end of the last row unwritten.
+  void SelectDeflateLibrary(bool is_whole_strip) const {
+    constexpr uint32_t kSubcodecTag = 65570;  // TIFFTAG_DEFLATE_SUBCODEC of libtiff 4.2.
+    constexpr int kZlib = 0, kLibdeflate = 1;
+    // A libtiff without libdeflate keeps zlib.
+    if (TIFF_FUNCTION(TIFFFindField)(file_.get(), kSubcodecTag, TIFF_ANY) != nullptr)
+      TIFF_FUNCTION(TIFFSetField)(file_.get(), kSubcodecTag, is_whole_strip ? kLibdeflate : kZlib);
   }
 
   static void CopySamples(const uint8_t* source, size_t stride, size_t size, std::span<uint8_t> destination) {

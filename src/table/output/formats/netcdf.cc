@@ -155,9 +155,15 @@ class NetcdfReader {
  public:
   explicit NetcdfReader(std::string_view contents)
       : size_(contents.size()), is_classic_(contents.starts_with("CDF")) {
-    image_.reserve(size_ + kPaddingSize);
-    image_.assign(contents).resize(size_ + (is_classic_ ? kPaddingSize : 0));
-    CheckStatus(NETCDF_FUNCTION(nc_open_mem)("output", NC_NOWRITE, image_.size(), image_.data(), &file_id_));
+    if (is_classic_) {
+      padded_image_ = ElementBuffer::AllocateOutsideArena(size_ + kPaddingSize);
+      padded_image_.Append(AsBytes(contents));
+      padded_image_.Append(Bytes(kPaddingSize));
+      contents = AsText(padded_image_);
+    }
+    // With NC_NOWRITE, the library only reads the memory.
+    CheckStatus(NETCDF_FUNCTION(nc_open_mem)("output", NC_NOWRITE, contents.size(),
+                                             const_cast<char*>(contents.data()), &file_id_));
   }
   NetcdfReader(const NetcdfReader&) = delete;
   NetcdfReader& operator=(const NetcdfReader&) = delete;
@@ -301,15 +307,22 @@ class NetcdfReader {
   }
 
   // The library does not notice that a classic file is too short, so the values must not depend on the
-  // padding.
-  void ReadElements(const Variable& variable, Bytes& elements) {
+  // padding. The last element has the highest offset.
+  void ReadElements(const Variable& variable, TypedArray& array) {
+    ElementBuffer& elements = array.elements;
+    elements.PrefaultPages();
+    // HDF5 does not write the elements that a variable without fill values lacks.
+    if (!is_classic_) std::fill_n(elements.data(), elements.size(), 0);
     CheckStatus(NETCDF_FUNCTION(nc_get_var)(variable.group_id, variable.id, elements.data()));
     if (!is_classic_) return;
-    Bytes repeated(elements.size());
-    std::ranges::for_each(std::span(image_).subspan(size_),
-                          [](char& byte) { byte = static_cast<char>(~byte); });
-    CheckStatus(NETCDF_FUNCTION(nc_get_var)(variable.group_id, variable.id, repeated.data()));
-    if (repeated != elements) throw InvalidOutput("is an incomplete NetCDF file: it ends within its values");
+    for (uint8_t& byte : std::span(&padded_image_[size_], kPaddingSize)) byte = static_cast<uint8_t>(~byte);
+    std::vector<size_t> last_indexes(std::max<size_t>(array.shape.size(), 1));
+    std::ranges::transform(array.shape, last_indexes.begin(), [](uint64_t length) { return length - 1; });
+    Bytes last_element(array.format.size);
+    CheckStatus(NETCDF_FUNCTION(nc_get_var1)(variable.group_id, variable.id, last_indexes.data(),
+                                             last_element.data()));
+    if (!std::ranges::equal(last_element, elements.view().last(array.format.size)))
+      throw InvalidOutput("is an incomplete NetCDF file: it ends within its values");
   }
 
   // As characters with a last dimension of the longest string's size.
@@ -347,8 +360,8 @@ class NetcdfReader {
     const uint64_t size = CountElements(array.shape, array.format.size) * array.format.size;
     if (is_classic_ && size > size_)
       throw InvalidOutput("is an incomplete NetCDF file: it ends within its values");
-    array.elements.resize(size);
-    if (size > 0) ReadElements(variable, array.elements);
+    array.elements.ResizeForOverwrite(size);
+    if (size > 0) ReadElements(variable, array);
     if (type == NC_CHAR) {
       if (!array.dimension_names.empty()) array.dimension_names.pop_back();
       return array;
@@ -466,7 +479,7 @@ class NetcdfReader {
   }
 
   decltype(&nc_close) close_file_ = NETCDF_FUNCTION(nc_close);
-  std::string image_;
+  ElementBuffer padded_image_;  // Of a classic file.
   size_t size_;
   bool is_classic_;
   int file_id_ = -1;

@@ -46,7 +46,8 @@ void TransposeToRowMajor(size_t element_size, TypedArray& array) {
   std::vector<uint64_t> strides(shape.size(), element_size), indices(shape.size());
   for (size_t dimension = 1; dimension < shape.size(); ++dimension)
     strides[dimension] = strides[dimension - 1] * shape[dimension - 1];
-  Bytes transposed(array.elements.size());
+  ElementBuffer transposed;
+  transposed.ResizeForOverwrite(array.elements.size());
   for (size_t offset = 0, source_offset = 0; offset < transposed.size(); offset += element_size) {
     std::memcpy(&transposed[offset], &array.elements[source_offset], element_size);
     for (size_t dimension = shape.size(); dimension-- > 0;) {

@@ -20,6 +20,7 @@ namespace {
 constexpr rlim_t kBaseCpuSeconds = 120;
 constexpr uint64_t kFileBytesPerCpuSecond = 1 << 20;
 constexpr int kSocketDescriptor = 3;
+constexpr size_t kElementBlockSize = 96 << 10;  // malloc reuses memory of this size.
 
 // The first message. Without a problem, an array follows it.
 struct ReaderStatus {
@@ -41,12 +42,25 @@ Bytes ReceiveBlock(int socket) {
   return std::move(*block);
 }
 
+// Not in the arena, where a later array of the reader may be.
+ElementBuffer ReceiveElements(int socket, size_t size) {
+  ElementBuffer elements = ElementBuffer::AllocateOutsideArena(size);
+  while (elements.size() < size) elements.Append(ReceiveBlock(socket));
+  return elements;
+}
+
 void WriteArray(int socket, const TypedArray& array) {
   ByteWriter writer;
   std::apply([&](const auto&... member) { (WriteValue(writer, member), ...); }, TieDescription(array));
   writer.WriteVarint(array.coordinates.size());
+  writer.WriteVarint(array.elements.size());
+  WriteValue(writer, array.elements.IsInArena());
   SendMessage(socket, writer.bytes());
-  SendMessage(socket, array.elements);
+  for (ByteView rest = array.elements; !array.elements.IsInArena() && !rest.empty();) {
+    const ByteView block = rest.first(std::min(rest.size(), kElementBlockSize));
+    SendMessage(socket, block);
+    rest = rest.subspan(block.size());
+  }
   for (const TypedArray& coordinate : array.coordinates) WriteArray(socket, coordinate);
 }
 
@@ -55,9 +69,11 @@ TypedArray ReadArray(int socket) {
   const SharedBytes description = ReceiveBlock(socket);
   ByteReader reader(description);
   std::apply([&](auto&... member) { (ReadValue(reader, description, member), ...); }, TieDescription(array));
-  array.elements = ReceiveBlock(socket);
-  for (uint64_t count = reader.ReadVarint(); count > 0; --count)
-    array.coordinates.push_back(ReadArray(socket));
+  const uint64_t coordinate_count = reader.ReadVarint(), size = reader.ReadVarint();
+  bool is_in_arena = false;
+  ReadValue(reader, description, is_in_arena);
+  array.elements = is_in_arena ? ElementBuffer::AdoptArena(size) : ReceiveElements(socket, size);
+  for (uint64_t count = 0; count < coordinate_count; ++count) array.coordinates.push_back(ReadArray(socket));
   return array;
 }
 
@@ -96,6 +112,7 @@ int WaitForExit(pid_t pid) {
 
 TypedArray ReadInChildProcess(std::string_view format_name, uint64_t file_size,
                               const std::function<TypedArray()>& read_array) {
+  ElementBuffer::PrepareArena();
   SocketPair sockets;
   const pid_t pid = fork();
   if (pid < 0) ThrowSystemError("create the reader process");

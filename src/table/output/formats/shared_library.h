@@ -17,5 +17,10 @@ void* FindProjFunction(const char* name);
 #define TIFF_FUNCTION(name) (name)
 #else
 #define NETCDF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(::metacomm::FindNetcdfFunction(#name))
-#define TIFF_FUNCTION(name) reinterpret_cast<decltype(&(name))>(::metacomm::FindTiffFunction(#name))
+// The reader calls some of these for each strip, so each use looks its function up once.
+#define TIFF_FUNCTION(name)                                           \
+  ([] {                                                               \
+    static void* const address = ::metacomm::FindTiffFunction(#name); \
+    return reinterpret_cast<decltype(&(name))>(address);              \
+  }())
 #endif

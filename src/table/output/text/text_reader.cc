@@ -12,6 +12,7 @@
 #include "table/input/parser/summary_rows.h"
 #include "table/input/text.h"
 #include "table/output/text/final_number.h"
+#include "table/output/text/plain_numbers.h"
 #include "table/output/text/text_cells.h"
 
 namespace metacomm {
@@ -251,7 +252,46 @@ class TextReading {
     return {leading_count, trailing_count};
   }
 
+  template <typename Number>
+  std::optional<ElementBuffer> ReadPlainCells(uint64_t max_count) const {
+    return ReadPlainNumbers<Number>(text_, max_count, [&](std::string_view cell) {
+      const std::optional<Number> value = ParseNumber<Number>(cell);
+      if constexpr (std::is_floating_point_v<Number>) {
+        if (value && !declaration_.has_declared_type && !KeepsDigits(cell, *value))
+          return std::optional<Number>();
+      }
+      return value;
+    });
+  }
+
+  // The rows of a grid's body may have any length. Returns nullopt unless each word is one number as it
+  // is, so the other methods find every problem.
+  std::optional<ElementBuffer> ReadPlainGrid() const {
+    if (declaration_.has_variable_length || declaration_.has_declared_shape ||
+        declaration_.shape.size() != 2 || layout_.delimiter != kWhitespaceDelimiter ||
+        !declaration_.field_widths.empty() || decimal_mark_ != '.')
+      return std::nullopt;
+    const uint64_t max_count =
+        std::min<uint64_t>(declaration_.shape[0] * declaration_.shape[1], text_.size() / 2);
+    switch (array_.c_type) {
+      case CType::kFloat:
+        return ReadPlainCells<float>(max_count);
+      case CType::kDouble:
+        return ReadPlainCells<double>(max_count);
+      case CType::kInt32:
+        return ReadPlainCells<int32_t>(max_count);
+      case CType::kInt64:
+        return ReadPlainCells<int64_t>(max_count);
+      default:
+        return std::nullopt;
+    }
+  }
+
   void ReadAllCells() {
+    if (std::optional<ElementBuffer> elements = ReadPlainGrid()) {
+      array_.elements = std::move(*elements);
+      return;
+    }
     const auto [leading_count, trailing_count] = CountMarginCells();
     RowLengthCheck lengths;
     while (reader_.ReadRow()) {
