@@ -1,9 +1,11 @@
 """Fixtures of the end-to-end tests.
 
 METACOMM_BUILD_DIRECTORY selects the build (default: build/). It is installed into a temporary prefix, unless
-METACOMM_PREFIX names an installation.
+METACOMM_PREFIX names an installation. With METACOMM_PRIVATE_NETWORK=1, which needs root, each pytest worker
+has a network namespace of its own.
 """
 
+import ctypes
 import fcntl
 import hashlib
 import os
@@ -17,9 +19,21 @@ from harness import SOURCE_DIRECTORY, Workspace
 from launcher_support import port_reservations
 
 REPORTED_LOG_SIZE = 4000
+CLONE_NEWNET = 0x40000000
 
 # A shell starts a background job with SIGINT ignored, which the programs under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def private_network():
+    """A job whose hosts a test has killed no longer reserves its ports, and listens on them again later."""
+    if os.environ.get("METACOMM_PRIVATE_NETWORK") != "1":
+        return
+    assert ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+    # Slurm resolves names with AI_ADDRCONFIG, for which 127.0.0.1 alone does not count.
+    for command in ("link set lo up", "address add 127.0.1.1/8 dev lo"):
+        subprocess.run(["ip", *command.split()], check=True)
 
 
 @pytest.fixture(scope="session")
