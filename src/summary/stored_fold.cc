@@ -88,15 +88,19 @@ void FieldFolder::AddMember(const StoredMember& member, BlobReader& reader) {
   inputs_.members.emplace_back(OpenStoredGroup(member.arrays, reader, grid_)).weight = member.weight;
 }
 
-void FieldFolder::AddPartial(const ByteSource& field_partial) {
-  LimitOpenInputs();
+ByteSource FieldFolder::OpenFieldPartial(const ByteSource& field_partial) {
   const auto read_range = [&](uint64_t offset, uint64_t size) {
     return field_partial.Slice(offset, size).read_range(0, size);
   };
   const auto grid_size = LoadBigEndian<uint64_t>(read_range(0, sizeof(uint64_t)).data());
   MergeGrids(Deserialize<FieldGrid>(DecompressBlock(read_range(sizeof grid_size, grid_size))), grid_);
   const uint64_t offset = sizeof grid_size + grid_size;
-  inputs_.partials.push_back(field_partial.Slice(offset, field_partial.size - offset));
+  return field_partial.Slice(offset, field_partial.size - offset);
+}
+
+void FieldFolder::AddPartial(const ByteSource& field_partial) {
+  LimitOpenInputs();
+  inputs_.partials.push_back(OpenFieldPartial(field_partial));
 }
 
 void FieldFolder::AddSkippedMembers(const SummaryMembers& members) {

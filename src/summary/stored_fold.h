@@ -38,6 +38,8 @@ class FieldFolder {
 
   void AddMember(const StoredMember& member, BlobReader& reader);
   void AddPartial(const ByteSource& field_partial);
+  // Sets FoldInputs::floor, after all other inputs.
+  void SetFloor(const ByteSource& field_partial) { inputs_.floor = OpenFieldPartial(field_partial); }
   // Adds those of `members` that have no saved unit.
   void AddSkippedMembers(const SummaryMembers& members);
 
@@ -47,6 +49,8 @@ class FieldFolder {
   SummaryMaps ComputeMaps();
 
  private:
+  // Merges its grid, and returns the rest.
+  ByteSource OpenFieldPartial(const ByteSource& field_partial);
   void LimitOpenInputs();
   void ExplainRefusal(const std::function<void()>& fold) const;
 

@@ -58,12 +58,14 @@ struct UnitClass {
   // Another site gets the unit only if that site would be idle while the unit waits for longer than it runs,
   // or if the preferred site is unreachable or has no host for it.
   std::optional<uint16_t> preferred_site;
-  METACOMM_FIELDS(needs, priority, rank, allowed_sites, preferred_site)
+  // Its result is large, and only uses the link's spare capacity. It counts in no window and no mean size.
+  bool is_transfer = false;
+  METACOMM_FIELDS(needs, priority, rank, allowed_sites, preferred_site, is_transfer)
 
   bool operator==(const UnitClass&) const = default;
   bool operator<(const UnitClass& other) const {
-    return std::tie(other.priority, other.rank, other.needs, allowed_sites, preferred_site) <
-           std::tie(priority, rank, needs, other.allowed_sites, other.preferred_site);
+    return std::tie(other.priority, other.rank, other.needs, allowed_sites, preferred_site, is_transfer) <
+           std::tie(priority, rank, needs, other.allowed_sites, other.preferred_site, other.is_transfer);
   }
   bool IsDefault() const { return *this == UnitClass(); }
   bool IsAllowedAt(uint16_t site) const { return allowed_sites.empty() || allowed_sites.contains(site); }

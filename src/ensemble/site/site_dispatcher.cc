@@ -465,9 +465,12 @@ void SiteDispatcher::ReturnLongUnits() {
   state_.SetState(units, kReturning);
 }
 
-// An outage of the master lifts the window.
+// An outage of the master lifts the window, and so does the result of a transfer in the backlog.
 uint64_t SiteDispatcher::CountStartableUnits(TimePoint now) const {
   if (!session_.IsMasterResponsive(now)) return UINT64_MAX;
+  for (const auto& [unit_class, units] : state_.classes().classes()) {
+    if (unit_class.is_transfer && !units.Intersect(state_.GetHeldUnits()).empty()) return UINT64_MAX;
+  }
   return window_.CountStartableUnits(load_, state_.GetBacklogSize(), session_.round_trip_time());
 }
 

@@ -13,6 +13,7 @@ struct FoldPlan {
     kStatistics,    // Gives a partial, which stays in the site's store.
     kGroupMaximum,  // Gives a partial with the maximum of some members of one group of maximum_by.
     kTransfer,      // Has one chunk of a partial as its result, which so reaches the log.
+    kFloor,         // Gives a partial that counts no member: it merges those that its site has sent.
   };
 
   Kind kind = Kind::kStatistics;
@@ -23,8 +24,11 @@ struct FoldPlan {
   uint64_t member_checksum = 0;               // The sum over `members` of a hash of digest, weight and group.
   std::vector<uint64_t> input_unit_ids;       // The earlier folds whose partials it reads.
   uint64_t chunk_index = 0, chunk_count = 0;  // Of kTransfer.
+  // Of kStatistics: the kFloor below which it omits values, and the partials that have that floor's members.
+  std::optional<uint64_t> floor_unit_id;
+  std::vector<uint64_t> basis_unit_ids;
   METACOMM_FIELDS(kind, summary_key, site, members, member_unit_ids, member_checksum, input_unit_ids,
-                  chunk_index, chunk_count)
+                  chunk_index, chunk_count, floor_unit_id, basis_unit_ids)
 };
 
 // Of a fold whose result is saved.

@@ -1,9 +1,11 @@
 #include "study/folds/fold_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
-#include "study/folds/partial_ledger.h"
+#include "study/folds/completion_forecast.h"
+#include "study/folds/site_floor.h"
 
 namespace metacomm {
 namespace {
@@ -15,10 +17,12 @@ constexpr uint64_t kStoreBatchDivisor = 16, kStorePartialDivisor = 8;
 constexpr uint64_t kMaxRunningFoldCount = 16;  // Of one summary at one site.
 constexpr uint64_t kMaxBatchFactor = 16;       // A fold takes up to that many batches of a backlog.
 constexpr size_t kMaxMergedPartialCount = 32;
-// Of a partial to one member, until the first is known.
+// Of a partial to one member, until one of that many members is known.
 constexpr uint64_t kAssumedPartialSizeRatio = 8;
 // After a transfer, the site waits that many times its duration, so that others get most of the link.
 constexpr int kTransferPauseFactor = 3;
+// No transfer starts within that many of its durations before the end, since the last would wait for it.
+constexpr double kFinalPhaseFactor = 2;
 // A partial is sent earlier than this only if its members' fields are twice as large.
 constexpr Duration kMaxTransferDelay = 60s;
 
@@ -48,6 +52,8 @@ struct FoldPlanner::SharedState {
     uint64_t partial_size = 0, maximum_size = 0;
     bool has_blocked_fold = false, had_blocked_fold = false;  // In this call, and in the previous one.
     TimePoint next_transfer_time;
+    double transfer_seconds_per_byte = 0;  // Of the latest transfer, with its latency.
+    bool is_idle = false;
   };
 
   FoldLimits limits;
@@ -67,7 +73,9 @@ class FoldPlanner::SummaryPlanner {
   void Plan() {
     ledger.VerifyPartials();
     ledger.VerifyRunningFolds();
+    for (auto& [site, queue] : sites_) queue.floor.Verify();
     if (!refusal.empty()) return;
+    forecast_.Update(ledger.outstanding_count(), shared_.now);
     ReleaseOverfullInputs();
     RangeSet groups = ledger.TakeChangedGroups();
     const bool needs_space =
@@ -80,9 +88,14 @@ class FoldPlanner::SummaryPlanner {
     for (; !groups.empty(); groups = ledger.TakeChangedGroups())
       groups.ForEach([&](uint64_t group_index) { PlanGroup(group_index); });
     for (const auto& [partial_id, partial] : ledger.partials()) {
-      if (!partial.IsAtMaster()) sites_[partial.site];
+      if (!partial.IsAtMaster()) GetQueue(partial.site);
     }
+    const bool is_complete =
+        ledger.pending_count() == 0 && ledger.progress().at_master_count == ledger.progress().committed_count;
     for (auto& [site, queue] : sites_) {
+      if (is_complete || shared_.sites[site].had_blocked_fold) queue.floor.Discard();
+      queue.floor.Verify();
+      queue.has_finished = IsInFinalPhase(site) && (queue.has_finished || shared_.sites[site].is_idle);
       PlanTransfer(site, queue);
       PlanStatistics(site, queue);
     }
@@ -90,14 +103,32 @@ class FoldPlanner::SummaryPlanner {
 
   void HandleResult(uint64_t unit_id, const FoldOutcome& outcome) {
     const auto fold = ledger.running_folds().find(unit_id);
-    if (fold != ledger.running_folds().end() && fold->second.kind == FoldPlan::Kind::kStatistics)
-      partial_size_ = std::max(partial_size_, outcome.size);
+    const bool is_partial =
+        fold != ledger.running_folds().end() && fold->second.kind == FoldPlan::Kind::kStatistics;
     ledger.HandleResult(unit_id, outcome);
+    for (auto& [site, queue] : sites_) queue.floor.HandleResult(unit_id, outcome);
+    if (!is_partial) return;
+    partial_size_ = std::max(partial_size_, outcome.size);
+    partial_member_count_ = std::max(partial_member_count_, ledger.partials().at(unit_id).members.size());
+  }
+
+  void HandleLoss(uint64_t unit_id) {
+    if (ledger.HasUnit(unit_id)) ledger.DiscardUnit(unit_id);
+    for (auto& [site, queue] : sites_) queue.floor.HandleLoss(unit_id);
+  }
+
+  void DiscardFloor(SiteIndex site) { GetQueue(site).floor.Discard(); }
+
+  double EstimateTransferSeconds(SiteIndex site) const {
+    return shared_.sites[site].transfer_seconds_per_byte * static_cast<double>(partial_size_);
   }
 
   // A partial grows with its members.
   uint64_t EstimatePartialSize() const {
-    return partial_size_ > 0 ? partial_size_ + partial_size_ / 4 : kAssumedPartialSizeRatio * member_size_;
+    if (partial_size_ == 0) return kAssumedPartialSizeRatio * member_size_;
+    return std::max(partial_size_ + partial_size_ / 4,
+                    kAssumedPartialSizeRatio *
+                        std::min(member_size_, partial_size_ / std::max<uint64_t>(partial_member_count_, 1)));
   }
 
   void AddStoreUse() {
@@ -110,6 +141,7 @@ class FoldPlanner::SummaryPlanner {
       if (plan.kind == FoldPlan::Kind::kStatistics)
         shared_.sites[plan.site].partial_size += EstimatePartialSize();
     }
+    for (const auto& [site, queue] : sites_) shared_.sites[site].maximum_size += queue.floor.GetSize();
   }
 
   PartialLedger ledger;
@@ -117,19 +149,37 @@ class FoldPlanner::SummaryPlanner {
 
  private:
   struct SiteQueue {
+    SiteFloor floor;
     std::map<uint64_t, FoldBatch> ready_groups;  // Complete, and to be folded at this site.
     uint64_t size = 0, input_count = 0;          // Of those.
     TimePoint first_ready_time;
     // The partials and running folds that are merged for the next transfer. Other folds leave them alone.
     std::set<uint64_t> collected_units;
+    std::optional<uint64_t> floored_partial_id;  // It is sent once the floor has it.
     std::optional<uint64_t> transferred_partial_id;
+    bool has_finished = false;  // The site has been idle in the final phase, and has had no member since.
     std::optional<TimePoint> transfer_time;  // The start of the latest, or the time of the first partial.
   };
+
+  SiteQueue& GetQueue(SiteIndex site) {
+    return sites_.try_emplace(site, SiteQueue{{ledger, shared_.actions.withdrawn_units}}).first->second;
+  }
+
+  bool IsInFinalPhase(SiteIndex site) const {
+    return forecast_.EstimateRemainingSeconds().value_or(HUGE_VAL) <
+           kFinalPhaseFactor * EstimateTransferSeconds(site);
+  }
+
+  // Whether the site is expected to get no further member.
+  bool HasFinished(const SiteQueue& queue) const {
+    return ledger.outstanding_count() == 0 || queue.has_finished;
+  }
 
   uint64_t AddFold(FoldPlan plan) {
     const uint64_t unit_id = shared_.next_unit_id++;
     plan.summary_key = ledger.summary().key;
-    if (plan.kind != FoldPlan::Kind::kTransfer) ledger.StartFold(unit_id, plan);
+    if (plan.kind == FoldPlan::Kind::kStatistics || plan.kind == FoldPlan::Kind::kGroupMaximum)
+      ledger.StartFold(unit_id, plan);
     const SiteIndex site = plan.site;
     if (plan.kind == FoldPlan::Kind::kStatistics) shared_.sites[site].partial_size += EstimatePartialSize();
     shared_.actions.additions.push_back({std::move(plan), site});
@@ -220,7 +270,8 @@ class FoldPlanner::SummaryPlanner {
       is_ready = false;
     }
     if (!is_ready) return;
-    SiteQueue& queue = sites_[largest.first];
+    SiteQueue& queue = GetQueue(largest.first);
+    queue.has_finished = false;
     if (queue.ready_groups.empty()) queue.first_ready_time = shared_.now;
     queue.size += inputs.size;
     queue.input_count += inputs.CountInputs();
@@ -262,7 +313,7 @@ class FoldPlanner::SummaryPlanner {
          ++count) {
       const bool is_full = queue.size >= GetBatchSize(site) || queue.input_count >= limits.batch_member_count;
       const bool is_due = IsUrgent(site) || shared_.now >= queue.first_ready_time + limits.batch_delay;
-      if (!is_full && !(is_due && count == 0) && ledger.outstanding_count() > 0) return;
+      if (!is_full && !(is_due && count == 0) && !HasFinished(queue)) return;
       if (!HasRoom(site)) {
         shared_.sites[site].has_blocked_fold = true;
         return;
@@ -279,6 +330,7 @@ class FoldPlanner::SummaryPlanner {
           plan.input_unit_ids.push_back(partial_id);
       }
       std::ranges::copy(batch.maximum_unit_ids, std::back_inserter(plan.input_unit_ids));
+      if (HasFinished(queue)) queue.floor.ApplyToPlan(plan);
       AddFold(std::move(plan));
       queue.first_ready_time = shared_.now;
     }
@@ -307,49 +359,39 @@ class FoldPlanner::SummaryPlanner {
     if (!queue.transfer_time) queue.transfer_time = shared_.now;
     if (shared_.sites[site].had_blocked_fold && !queue.transferred_partial_id) return true;
     // The last one waits for the site's last fold.
-    if (ledger.outstanding_count() == 0 || shared_.is_idle) {
+    if (HasFinished(queue) || shared_.is_idle) {
       return queue.ready_groups.empty() && std::ranges::all_of(ledger.running_folds(), [](const auto& entry) {
                return entry.second.kind == FoldPlan::Kind::kStatistics;
              });
     }
-    if (queue.transferred_partial_id || shared_.now < shared_.sites[site].next_transfer_time) return false;
+    if (queue.transferred_partial_id || shared_.now < shared_.sites[site].next_transfer_time ||
+        IsInFinalPhase(site))
+      return false;
     return member_count >= GetTransferMemberCount() &&
            (member_count * member_size_ >= 2 * partial_size_ ||
             shared_.now >= *queue.transfer_time + kMaxTransferDelay);
   }
 
-  void PlanTransfer(SiteIndex site, SiteQueue& queue) {
-    if (queue.transferred_partial_id && !ledger.HasUnit(*queue.transferred_partial_id)) {
-      // A transfer that was given up, as during an outage, says nothing about the link.
-      if (ledger.partials().contains(*queue.transferred_partial_id)) {
-        shared_.sites[site].next_transfer_time =
-            shared_.now + kTransferPauseFactor * (shared_.now - queue.transfer_time.value_or(shared_.now));
-      }
-      queue.transferred_partial_id.reset();
-    }
-    const std::vector<uint64_t> running_ids = ListRunningFolds(site),
-                                available_ids = ListAvailablePartials(site);
-    std::set<uint64_t>& collected = queue.collected_units;
-    std::erase_if(collected, [&](uint64_t unit_id) {
-      return !std::ranges::binary_search(running_ids, unit_id) &&
-             !std::ranges::binary_search(available_ids, unit_id);
-    });
-    if ((collected.empty() || ledger.outstanding_count() == 0) && IsTransferDue(site, queue)) {
-      collected.insert(running_ids.begin(), running_ids.end());
-      collected.insert(available_ids.begin(), available_ids.end());
-    }
-    if (collected.empty() ||
-        std::ranges::any_of(running_ids, [&](uint64_t unit_id) { return collected.contains(unit_id); }))
-      return;
-    if (collected.size() > 1 && HasRoom(site)) {
-      FoldPlan plan{.site = site};
-      while (!collected.empty() && plan.input_unit_ids.size() < kMaxMergedPartialCount)
-        plan.input_unit_ids.push_back(collected.extract(collected.begin()).value());
-      collected.insert(AddFold(std::move(plan)));
-      return;
-    }
-    const uint64_t partial_id = collected.extract(collected.begin()).value(),
-                   first_unit_id = shared_.next_unit_id;
+  void MeasureEndedTransfer(SiteIndex site, SiteQueue& queue) {
+    if (!queue.transferred_partial_id || ledger.HasUnit(*queue.transferred_partial_id)) return;
+    // A transfer that was given up, as during an outage, says nothing about the link.
+    const auto partial = ledger.partials().find(*std::exchange(queue.transferred_partial_id, std::nullopt));
+    if (partial == ledger.partials().end()) return;
+    const Duration duration = shared_.now - queue.transfer_time.value_or(shared_.now);
+    shared_.sites[site].next_transfer_time = shared_.now + kTransferPauseFactor * duration;
+    shared_.sites[site].transfer_seconds_per_byte =
+        ToSeconds(duration) / static_cast<double>(partial->second.size + 1);
+  }
+
+  bool NeedsFloor(SiteIndex site, const SiteQueue& queue) const {
+    const SharedState::Site& state = shared_.sites[site];
+    return ledger.summary().uses_floors && !HasFinished(queue) && !state.had_blocked_fold && HasRoom(site) &&
+           (state.transfer_seconds_per_byte == 0 ||
+            EstimateTransferSeconds(site) >= ToSeconds(shared_.limits.min_floor_transfer_time));
+  }
+
+  void StartTransfer(SiteIndex site, SiteQueue& queue, uint64_t partial_id) {
+    const uint64_t first_unit_id = shared_.next_unit_id;
     const uint64_t chunk_count = ledger.partials().at(partial_id).size / shared_.limits.chunk_size + 1;
     for (uint64_t index = 0; index < chunk_count; ++index) {
       AddFold({.kind = FoldPlan::Kind::kTransfer,
@@ -359,13 +401,53 @@ class FoldPlanner::SummaryPlanner {
                .chunk_count = chunk_count});
     }
     ledger.StartTransfer(partial_id, RangeSet(first_unit_id, shared_.next_unit_id));
+    queue.collected_units.erase(partial_id);
     queue.transferred_partial_id = partial_id;
     queue.transfer_time = shared_.now;
   }
 
+  void PlanTransfer(SiteIndex site, SiteQueue& queue) {
+    MeasureEndedTransfer(site, queue);
+    if (queue.floor.is_extending()) return;
+    if (const std::optional<uint64_t> partial_id = std::exchange(queue.floored_partial_id, std::nullopt);
+        partial_id && ledger.partials().contains(*partial_id) &&
+        ledger.partials().at(*partial_id).IsAvailable())
+      StartTransfer(site, queue, *partial_id);
+    const std::vector<uint64_t> running_ids = ListRunningFolds(site),
+                                available_ids = ListAvailablePartials(site);
+    std::set<uint64_t>& collected = queue.collected_units;
+    std::erase_if(collected, [&](uint64_t unit_id) {
+      return !std::ranges::binary_search(running_ids, unit_id) &&
+             !std::ranges::binary_search(available_ids, unit_id);
+    });
+    if ((collected.empty() || HasFinished(queue)) && IsTransferDue(site, queue)) {
+      collected.insert(running_ids.begin(), running_ids.end());
+      collected.insert(available_ids.begin(), available_ids.end());
+    }
+    if (collected.empty() ||
+        std::ranges::any_of(running_ids, [&](uint64_t unit_id) { return collected.contains(unit_id); }))
+      return;
+    const uint64_t partial_id = *collected.begin();
+    const bool has_basis = !ledger.partials().at(partial_id).basis_units.empty();
+    FoldPlan plan{.site = site};
+    const bool applies_floor = HasFinished(queue) && queue.floor.ApplyToPlan(plan);
+    if ((collected.size() > 1 || (applies_floor && !has_basis)) && HasRoom(site)) {
+      while (!collected.empty() && plan.input_unit_ids.size() < kMaxMergedPartialCount)
+        plan.input_unit_ids.push_back(collected.extract(collected.begin()).value());
+      collected.insert(AddFold(std::move(plan)));
+      return;
+    }
+    if (has_basis || !NeedsFloor(site, queue)) return StartTransfer(site, queue, partial_id);
+    plan = {.kind = FoldPlan::Kind::kFloor, .site = site};
+    queue.floor.StartExtension(shared_.next_unit_id, partial_id, plan);
+    queue.floored_partial_id = partial_id;
+    AddFold(std::move(plan));
+  }
+
   SharedState& shared_;
   std::map<SiteIndex, SiteQueue> sites_;
-  uint64_t member_size_ = 0, partial_size_ = 0;  // The greatest so far.
+  uint64_t member_size_ = 0, partial_size_ = 0, partial_member_count_ = 0;  // The greatest so far.
+  CompletionForecast forecast_;                                             // Of the outstanding members.
   TimePoint next_scan_time_;
 };
 
@@ -407,14 +489,13 @@ void FoldPlanner::HandleFailure(uint64_t unit_id, const std::string& message) {
 }
 
 void FoldPlanner::HandleLoss(uint64_t unit_id) {
-  for (const auto& summary : summaries_) {
-    if (summary->ledger.HasUnit(unit_id)) summary->ledger.DiscardUnit(unit_id);
-  }
+  for (const auto& summary : summaries_) summary->HandleLoss(unit_id);
 }
 
 void FoldPlanner::HandleSiteLoss(SiteIndex site) {
   RangeSet units;
   for (const auto& summary : summaries_) {
+    summary->DiscardFloor(site);
     for (const auto& [partial_id, partial] : summary->ledger.partials()) {
       if (partial.site == site) units.Insert(partial_id);
     }
@@ -429,6 +510,14 @@ void FoldPlanner::SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bo
   shared_->sites[site].used_size = used_size;
   shared_->sites[site].store_size = size;
   shared_->sites[site].is_nearly_full = is_nearly_full;
+}
+
+void FoldPlanner::SetSiteIdle(SiteIndex site, bool is_idle) { shared_->sites[site].is_idle = is_idle; }
+
+Duration FoldPlanner::EstimateFinalTransferTime(SiteIndex site) const {
+  double seconds = 0;
+  for (const auto& summary : summaries_) seconds += summary->EstimateTransferSeconds(site);
+  return FromSeconds(seconds);
 }
 
 uint64_t FoldPlanner::EstimatePartialSize() const {
@@ -486,7 +575,7 @@ std::vector<std::vector<uint64_t>> FoldPlanner::ListPartialsAtMaster(size_t summ
   ledger.VerifyPartials();
   std::vector<std::vector<uint64_t>> partials;
   for (const auto& [partial_id, partial] : ledger.partials()) {
-    if (partial.IsAtMaster() && partial.is_verified) partials.push_back(partial.chunk_unit_ids);
+    if (ledger.IsReadable(partial_id)) partials.push_back(partial.chunk_unit_ids);
   }
   return partials;
 }
@@ -496,7 +585,7 @@ RangeSet FoldPlanner::ListMembersAtMaster(size_t summary_index) const {
   ledger.VerifyPartials();
   RangeSet members;
   for (const auto& [partial_id, partial] : ledger.partials()) {
-    if (partial.IsAtMaster() && partial.is_verified) members.Insert(partial.members);
+    if (ledger.IsReadable(partial_id)) members.Insert(partial.members);
   }
   return members;
 }

@@ -14,6 +14,7 @@ struct FoldedSummary {
   uint64_t member_count = 0;
   std::vector<double> weights;          // By member, or none.
   std::vector<uint32_t> group_indices;  // By member, or none. They number the groups from 0.
+  bool uses_floors = false;             // It has ranks or return levels, which low values do not change.
 };
 
 struct SummaryMember {
@@ -59,6 +60,8 @@ struct FoldLimits {
   // A summary has about that many partials at the master, unless the links are too slow for them.
   uint64_t partial_count = 32;
   uint64_t chunk_size = uint64_t{8} << 20;
+  // A site whose partials cross sooner keeps no floor.
+  Duration min_floor_transfer_time = 2s;
 };
 
 // The state of a fold unit in the log.
@@ -97,6 +100,10 @@ class FoldPlanner {
   // without partials, or `size` if a write has found no room. A site that has no room for another partial
   // first sends those that it has.
   void SetStore(SiteIndex site, uint64_t size, uint64_t used_size, bool is_nearly_full);
+  // Whether the site holds no unit at all. Near the end of the run, its last partial then leaves.
+  void SetSiteIdle(SiteIndex site, bool is_idle);
+  // How long the site's last partials will take after its last member. 0 until it has sent one.
+  Duration EstimateFinalTransferTime(SiteIndex site) const;
   // The room that one fold of each summary is expected to need.
   uint64_t EstimatePartialSize() const;
 

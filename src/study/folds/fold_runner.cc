@@ -77,6 +77,7 @@ TypePtr FoldStatistics(const FoldInput& input, const FoldStore& store, Bytes& ou
   FieldFolder folder(input.definition, {.may_list_members = true}, std::filesystem::temp_directory_path());
   for (const auto& segments : input.partials) folder.AddPartial(OpenStoredPartial(segments, store.reader));
   for (const StoredMember& member : input.members) folder.AddMember(member, store.reader);
+  if (!input.floor.empty()) folder.SetFloor(OpenStoredPartial(input.floor, store.reader));
   SegmentWriter writer(store, output);
   folder.WritePartial([&](ByteView bytes) { writer.Write(bytes); });
   return writer.Finish();
@@ -84,7 +85,8 @@ TypePtr FoldStatistics(const FoldInput& input, const FoldStore& store, Bytes& ou
 
 TypePtr ComputeFoldResult(const FoldInput& input, const FoldStore& store, Bytes& output) {
   BlobReader& reader = store.reader;
-  if (input.kind == FoldPlan::Kind::kStatistics) return FoldStatistics(input, store, output);
+  if (input.kind == FoldPlan::Kind::kStatistics || input.kind == FoldPlan::Kind::kFloor)
+    return FoldStatistics(input, store, output);
   if (input.kind == FoldPlan::Kind::kGroupMaximum) {
     const GroupMaximum maximum = ComputeGroupMaximum(input.members.at(0).arrays, reader);
     output.insert(output.end(), maximum.packed.begin(), maximum.packed.end());

@@ -15,8 +15,9 @@ struct FoldInput {
   SummaryDefinition definition;
   std::vector<StoredMember> members;                 // kGroupMaximum has one.
   std::vector<std::vector<BlobReference>> partials;  // The segments of each.
+  std::vector<BlobReference> floor;                  // Likewise, or none.
   uint64_t chunk_index = 0, chunk_count = 0;
-  METACOMM_FIELDS(kind, summary_name, definition, members, partials, chunk_index, chunk_count)
+  METACOMM_FIELDS(kind, summary_name, definition, members, partials, floor, chunk_index, chunk_count)
 };
 
 struct FoldStore {

@@ -101,6 +101,7 @@ class FoldSimulation {
   SummaryProgress GetProgress() const { return planner_->GetProgress(0); }
   size_t CountForeignBlobs() const { return stores_.foreign_blobs.size(); }
   uint64_t execution_count() const { return execution_count_; }
+  uint64_t floored_fold_count() const { return floored_fold_count_; }
   uint64_t early_at_master_count() const { return early_at_master_count_; }
 
  private:
@@ -251,6 +252,7 @@ class FoldSimulation {
 
   // The master may die after any prefix of the records.
   void LogActions() {
+    planner_->SetSiteIdle(Draw(kSimulatedSiteCount), has_faults_ && Draw(3) == 0);
     const FoldActions actions = planner_->PlanFolds(now_, next_unit_id_, has_faults_ && Draw(30) == 0);
     const auto dies = [&] { return has_faults_ && Draw(25) == 0; };
     if (!actions.withdrawn_units.empty() && dies()) return RestartMaster();
@@ -261,6 +263,7 @@ class FoldSimulation {
     });
     for (const FoldAddition& addition : actions.additions) {
       if (dies()) return RestartMaster();
+      floored_fold_count_ += addition.plan.floor_unit_id ? 1 : 0;
       open_units_.insert(next_unit_id_);
       folds_[next_unit_id_] = {next_unit_id_, Deserialize<FoldPlan>(Serialize(addition.plan))};
       ++next_unit_id_;
@@ -367,20 +370,24 @@ class FoldSimulation {
   std::unique_ptr<FoldPlanner> planner_;
   bool has_planned_ = false;
   TimePoint now_;
-  uint64_t execution_count_ = 0;
+  uint64_t execution_count_ = 0, floored_fold_count_ = 0;
   uint64_t early_at_master_count_ = 0;  // When no member was left to run.
 };
 
 TEST(FoldSimulationTest, EveryMemberCountsOnceUnderFaults) {
   const uint64_t seed_count = std::stoull(GetEnvironmentVariable("METACOMM_SEED_COUNT", "300"));
+  uint64_t floored_fold_count = 0;
   for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     std::mt19937_64 random(seed);
     FoldScenario scenario{1 + random() % 60, std::array<uint64_t, 4>{0, 0, 3, 15}[seed % 4], true};
-    scenario.limits = {10'000 * (1 + random() % 8), 2 + random() % 8, 5s, 1 + random() % 8,
-                       uint64_t{200} << random() % 5};
-    FoldSimulation(seed, scenario).Run();
+    scenario.limits = {10'000 * (1 + random() % 8),   2 + random() % 8, 5s, 1 + random() % 8,
+                       uint64_t{200} << random() % 5, seed % 3 * 1s};
+    FoldSimulation simulation(seed, scenario);
+    simulation.Run();
+    floored_fold_count += simulation.floored_fold_count();
   }
+  EXPECT_GT(floored_fold_count, seed_count);
 }
 
 TEST(FoldSimulationTest, FieldsStayAtTheirSitesAndPartialsDoNotGrowWithTheMembers) {

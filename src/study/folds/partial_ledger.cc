@@ -199,12 +199,14 @@ void PartialLedger::HandleResult(uint64_t unit_id, const FoldOutcome& outcome) {
   if (!running_folds_.contains(unit_id)) return;
   const FoldPlan plan = RemoveRunningFold(unit_id);
   PartialEntry partial{plan.kind, plan.members, plan.member_checksum, outcome.site, outcome.size};
+  for (const uint64_t partial_id : plan.basis_unit_ids) partial.basis_units.Insert(partial_id);
   RangeSet moved_members = plan.members;
   for (const uint64_t partial_id : plan.input_unit_ids) {
     const PartialEntry input = RemovePartial(partial_id);
     partial.members.Insert(input.members);
     partial.member_checksum += input.member_checksum;
     partial.is_verified &= input.is_verified;
+    partial.basis_units.Insert(input.basis_units);
     if (input.kind == FoldPlan::Kind::kGroupMaximum) moved_members.Insert(input.members);
   }
   unverified_counted_members_.Insert(unverified_folding_members_.Intersect(plan.members));
@@ -225,8 +227,29 @@ void PartialLedger::DiscardUnit(uint64_t unit_id) {
     return SetPhase(RemoveRunningFold(unit_id).members, Phase::kUncounted);
   }
   if (chunk_partial_ids_.contains(unit_id)) unit_id = chunk_partial_ids_.at(unit_id);
+  // An earlier discard may have included it.
+  if (!partials_.contains(unit_id)) return;
+  if (partials_.at(unit_id).IsAtMaster()) DiscardDependents(unit_id);
   if (const std::optional<uint64_t> reader = partials_.at(unit_id).reader_unit_id) DiscardUnit(*reader);
   SetPhase(RemovePartial(unit_id).members, Phase::kUncounted);
+}
+
+void PartialLedger::DiscardDependents(uint64_t partial_id) {
+  RangeSet units;
+  for (const auto& [unit_id, plan] : running_folds_) {
+    if (std::ranges::count(plan.basis_unit_ids, partial_id) > 0) units.Insert(unit_id);
+  }
+  for (const auto& [unit_id, partial] : partials_) {
+    if (partial.basis_units.Contains(partial_id)) units.Insert(unit_id);
+  }
+  units.ForEach([&](uint64_t unit_id) { DiscardUnit(unit_id); });
+}
+
+bool PartialLedger::IsReadable(uint64_t partial_id) const {
+  const PartialEntry& partial = partials_.at(partial_id);
+  bool is_readable = partial.IsAtMaster() && partial.is_verified;
+  partial.basis_units.ForEach([&](uint64_t unit_id) { is_readable = is_readable && IsReadable(unit_id); });
+  return is_readable;
 }
 
 void PartialLedger::ReopenGroup(uint64_t group_index) {
@@ -270,6 +293,7 @@ void PartialLedger::RestorePartial(const LoggedFold& fold, const std::map<uint64
     plans.pop_back();
     partial.members.Insert(plan.members);
     partial.member_checksum += plan.member_checksum;
+    for (const uint64_t unit_id : plan.basis_unit_ids) partial.basis_units.Insert(unit_id);
     for (const uint64_t unit_id : plan.input_unit_ids) {
       merged_units.Insert(unit_id);
       plans.push_back(&folds.at(unit_id)->plan);
@@ -290,6 +314,7 @@ void PartialLedger::RestoreFolds(const std::map<uint64_t, const LoggedFold*>& fo
   std::map<uint64_t, std::vector<const LoggedFold*>> chunks;
   RangeSet merged_units;
   for (const auto& [unit_id, fold] : folds | std::views::reverse) {
+    if (fold->plan.kind == FoldPlan::Kind::kFloor) continue;
     if (fold->plan.kind != FoldPlan::Kind::kTransfer) {
       auto node = chunks.extract(unit_id);
       if (node) std::ranges::reverse(node.mapped());
@@ -299,12 +324,19 @@ void PartialLedger::RestoreFolds(const std::map<uint64_t, const LoggedFold*>& fo
       chunks[fold->plan.input_unit_ids.at(0)].push_back(fold);
     }
   }
+  RangeSet missing_units;
+  for (const auto& [partial_id, partial] : partials_) missing_units.Insert(partial.basis_units);
+  for (const auto& [partial_id, partial] : partials_) {
+    if (partial.IsAtMaster()) missing_units.Erase(partial_id);
+  }
+  missing_units.ForEach([&](uint64_t unit_id) { DiscardDependents(unit_id); });
   for (const auto& [unit_id, fold] : folds) {
     if (fold->is_withdrawn || HasUnit(unit_id)) continue;
     const auto is_free = [&](uint64_t partial_id) {
       return partials_.contains(partial_id) && partials_.at(partial_id).IsAvailable();
     };
     if (fold->outcome || fold->has_failed || fold->plan.kind == FoldPlan::Kind::kTransfer ||
+        fold->plan.kind == FoldPlan::Kind::kFloor || fold->plan.floor_unit_id ||
         !AreUncounted(fold->plan.members) || !std::ranges::all_of(fold->plan.input_unit_ids, is_free)) {
       withdrawn_units_.Insert(unit_id);
       continue;

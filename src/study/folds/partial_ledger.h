@@ -19,6 +19,8 @@ struct PartialEntry {
   std::optional<uint64_t> reader_unit_id;  // Of the running fold that merges it.
   std::vector<uint64_t> chunk_unit_ids;    // Of its transfer, once that has started.
   RangeSet missing_chunk_units;
+  RangeSet
+      basis_units;  // The partials at the master without which it lacks values. It is discarded with them.
 
   bool IsAtMaster() const { return !chunk_unit_ids.empty() && missing_chunk_units.empty(); }
   bool IsAvailable() const { return is_verified && !reader_unit_id && chunk_unit_ids.empty(); }
@@ -51,6 +53,8 @@ class PartialLedger {
   // Gives up a running fold, a partial, or the partial of a chunk.
   void DiscardUnit(uint64_t unit_id);
   bool HasUnit(uint64_t unit_id) const;
+  // Whether that partial and its basis are at the master, and verified.
+  bool IsReadable(uint64_t partial_id) const;
   // Discards the partials with statistics that have members of the group, if it has others besides.
   void ReopenGroup(uint64_t group_index);
 
@@ -93,6 +97,7 @@ class PartialLedger {
   FoldPlan RemoveRunningFold(uint64_t unit_id);
   void AddPartial(uint64_t partial_id, PartialEntry partial);
   PartialEntry RemovePartial(uint64_t partial_id);
+  void DiscardDependents(uint64_t partial_id);
   void MarkPartialChanged(const PartialEntry& partial);
   void RestorePartial(const LoggedFold& fold, const std::map<uint64_t, const LoggedFold*>& folds,
                       const std::vector<const LoggedFold*>& chunks, RangeSet& merged_units);

@@ -32,6 +32,13 @@ BlobReference FindStoredField(const UpstreamResult& result, const std::string& n
   throw Error(ErrorCode::kCorruption, "an input of a fold lacks its stored field " + name);
 }
 
+std::vector<BlobReference> ListSegments(const UpstreamResult& result) {
+  std::vector<BlobReference> segments;
+  for (const StoredField& field : ListStoredFields(*result.type, result.bytes))
+    segments.push_back(field.reference);
+  return segments;
+}
+
 }  // namespace
 
 std::vector<size_t> ListFoldedSummaries(const StudyDefinition& study) {
@@ -50,6 +57,9 @@ std::vector<FoldedSummary> DescribeFoldedSummaries(const StudyDefinition& study)
     const MemberTable& table = GetSummaryTable(study, summary);
     FoldedSummary& folded =
         summaries.emplace_back(FoldedSummary{ComputeSummaryKey(summary), table.row_count()});
+    const SummaryDefinition& definition = summary.definition;
+    folded.uses_floors =
+        !definition.ranks.empty() || (!definition.return_periods.empty() && definition.probabilities.empty());
     for (uint64_t row = 0; summary.weight_column && row < table.row_count(); ++row)
       folded.weights.push_back(ReadSummaryWeight(table, summary, row));
     if (!summary.maximum_by_column) continue;
@@ -65,7 +75,8 @@ Bytes BuildFoldInput(const StudyDefinition& study, const FoldPlan& plan, const J
   const auto summary = std::ranges::find(study.summaries, plan.summary_key, ComputeSummaryKey);
   METACOMM_CHECK(summary != study.summaries.end());
   const MemberTable& table = GetSummaryTable(study, *summary);
-  FoldInput input{plan.kind, summary->name, summary->definition, {}, {}, plan.chunk_index, plan.chunk_count};
+  FoldInput input{plan.kind, summary->name,    summary->definition, {}, {},
+                  {},        plan.chunk_index, plan.chunk_count};
   std::map<std::string_view, size_t> group_positions;
   const auto add_array = [&](uint64_t member_index, const BlobReference& reference) {
     size_t position = input.members.size();
@@ -85,15 +96,14 @@ Bytes BuildFoldInput(const StudyDefinition& study, const FoldPlan& plan, const J
   for (const uint64_t unit_id : plan.input_unit_ids) {
     const UpstreamResult result = read_result(unit_id);
     FoldPlan source = read_plan(unit_id);
-    if (source.kind == FoldPlan::Kind::kStatistics) {
-      std::vector<BlobReference>& segments = input.partials.emplace_back();
-      for (const StoredField& field : ListStoredFields(*result.type, result.bytes))
-        segments.push_back(field.reference);
+    if (source.kind != FoldPlan::Kind::kGroupMaximum) {
+      input.partials.push_back(ListSegments(result));
       continue;
     }
     while (source.members.empty()) source = read_plan(source.input_unit_ids.at(0));
     add_array(source.members.front(), FindStoredField(result));
   }
+  if (plan.floor_unit_id) input.floor = ListSegments(read_result(*plan.floor_unit_id));
   return Serialize(input);
 }
 

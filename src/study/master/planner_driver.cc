@@ -136,6 +136,8 @@ void PlannerDriver::ClassifyUnits(const RangeSet& units, UnitClasses& classes) {
     // A fold releases data, and is short.
     UnitClass unit_class = member ? ComputeDeclaredClass(*member) : UnitClass{.priority = INT32_MAX};
     unit_class.rank = member ? graph_.GetNode(member->stage_index).rank : graph_.GetFoldRank();
+    unit_class.is_transfer =
+        !member && planner_.summaries().folds().at(unit_id).plan.kind == FoldPlan::Kind::kTransfer;
     unit_class.preferred_site = planner_.FindPreferredSite(unit_id);
     classes[unit_class].Insert(unit_id);
   });

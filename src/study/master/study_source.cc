@@ -84,6 +84,7 @@ void StudySource::DescribeSites(PlannerStepInput& input) {
                            state.steering.IsSiteDraining(index) ? 0 : worker_count,
                            master_.store.GetUsage(index).capacity,
                            !master_.store.GetUsage(index).refused_field.empty()});
+    input.sites.back().unit_count = record.leases.units().size();
     if (is_connected) {
       contact_times_[index] = input.now;
       input.slot_count += record.load.running_count + record.load.idle_count;

@@ -15,7 +15,8 @@ struct PlannerSite {
   Contact contact = Contact::kSilent;
   uint64_t worker_count = 0;
   uint64_t store_capacity = UINT64_MAX;  // In bytes; the maximum while it is unknown.
-  bool has_refused_write = false;        // And nothing has been freed since.
+  bool has_refused_write = false;        // And it would still find no room.
+  uint64_t unit_count = UINT64_MAX;      // Those that it holds, whether queued, running or unsaved.
   bool operator==(const PlannerSite&) const = default;
 };
 

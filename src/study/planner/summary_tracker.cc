@@ -128,9 +128,12 @@ void SummaryTracker::UpdateHold(size_t folded_index, uint32_t member_index) {
 
 FoldActions SummaryTracker::PlanFolds(TimePoint now, uint64_t first_unit_id, bool is_idle, bool lacks_space) {
   for (size_t site = 0; site < sites_.size(); ++site) {
-    const uint64_t capacity = sites_[site].store_capacity;
+    const uint64_t capacity = sites_[site].store_capacity, unit_count = sites_[site].unit_count;
+    // A budget that holds members back is no reason for small folds while the site's workers have enough.
+    const bool has_queue = unit_count != UINT64_MAX && unit_count > 2 * sites_[site].worker_count;
     planner_->SetStore(site, capacity, sites_[site].has_refused_write ? capacity : data_.GetUsedSize(site),
-                       lacks_space || data_.GetUsedSize(site) > capacity / 2);
+                       (lacks_space && !has_queue) || data_.GetUsedSize(site) > capacity / 2);
+    planner_->SetSiteIdle(site, unit_count == 0);
   }
   FoldActions actions = planner_->PlanFolds(now, first_unit_id, is_idle);
   for (const FoldAddition& addition : actions.additions) {

@@ -6,7 +6,6 @@ namespace metacomm {
 namespace {
 
 constexpr double kDigitBase = 0x1p40;
-constexpr uint64_t kDigitMask = (uint64_t{1} << ExactSums::kDigitBits) - 1;
 // Each adds at most kDigitBase to a digit, and Normalize needs two more of a double's 53 bits.
 constexpr size_t kMaxAdditionCount = 1 << 10;
 // Beyond those of the product of three doubles.
@@ -85,28 +84,17 @@ WideFloat ExactSums::GetSum(size_t index) const {
   return sum;
 }
 
-void ExactSums::Write(ByteWriter& writer) const {
+void ExactSums::Write(PlaneWriter& writer) const {
   writer.WriteVarint(first_digit_index_ + kMaxDigitIndex);
   writer.WriteVarint(digits_.size());
-  std::vector<uint64_t> words(width_);
-  for (const Plane& digits : digits_) {
-    std::ranges::transform(digits, words.begin(),
-                           [](double digit) { return static_cast<int64_t>(digit) & kDigitMask; });
-    WriteWords(words, writer);
-  }
+  for (const Plane& digits : digits_) writer.WritePlane(digits, PlaneContents::kCounts);
 }
 
-void ExactSums::Read(ByteReader& reader) {
+void ExactSums::Read(PlaneReader& reader) {
   constexpr uint64_t kMaxDigitCount = 2 * uint64_t{kMaxDigitIndex};
   first_digit_index_ = static_cast<int>(reader.ReadVarint(kMaxDigitCount)) - kMaxDigitIndex;
   digits_.assign(reader.ReadVarint(kMaxDigitCount), Plane(width_));
-  std::vector<uint64_t> words(width_);
-  for (Plane& digits : digits_) {
-    ReadWords(reader, words);
-    std::ranges::transform(words, digits.begin(), [](uint64_t word) {
-      return static_cast<double>(static_cast<int64_t>(word << (64 - kDigitBits)) >> (64 - kDigitBits));
-    });
-  }
+  for (Plane& digits : digits_) reader.ReadPlane(PlaneContents::kCounts, digits);
 }
 
 }  // namespace metacomm

@@ -43,8 +43,8 @@ class ExactSums {
   void Normalize();
   // Has at least the 106 leading bits.
   WideFloat GetSum(size_t index) const;
-  void Write(ByteWriter& writer) const;
-  void Read(ByteReader& reader);
+  void Write(PlaneWriter& writer) const;
+  void Read(PlaneReader& reader);
 
  private:
   static constexpr size_t kMaxLevelCount = 2 * 800 / kDigitBits + 2;

@@ -14,7 +14,7 @@
 namespace metacomm {
 namespace {
 
-constexpr uint64_t kPartialVersion = 2;
+constexpr uint64_t kPartialVersion = 3;
 // The planes of such a tile fit in the second-level cache, and its temporary ones in the first.
 constexpr uint64_t kMaxTileWidth = 1024;
 constexpr uint64_t kMaxTileRankCount = 1 << 22;
@@ -101,6 +101,9 @@ class TileFolder {
       : definition_(definition), inputs_(inputs), resources_(resources) {
     for (const ByteSource& partial : inputs.partials)
       element_count_ = std::max(element_count_, partials_.emplace_back(definition, partial).element_count());
+    if (inputs.floor)
+      element_count_ =
+          std::max(element_count_, partials_.emplace_back(definition, *inputs.floor).element_count());
     for (const FoldMember& member : inputs.members) {
       MemberParameters& parameters = parameters_.emplace_back(MemberParameters{
           member.weight, definition.thresholds, member.RoundLikeValues(definition.missing_as.replacement)});
@@ -163,12 +166,13 @@ class TileFolder {
     const size_t width = layout.GetWidth(tile_index),
                  first_index = (tile_index - band.first_tile) * layout.tile_width;
     TileBuilder tile(definition_, width);
-    for (size_t index = 0; index < partials_.size(); ++index) {
+    const auto add_partial = [&](size_t index, TileBuilder& builder) {
       const TileLayout& source = partials_[index].layout();
       const uint64_t source_index = std::min(tile_index, source.CountTiles() - 1);
-      tile.AddPartialTile(band.partial_tiles[tile_index - band.first_tile][index],
-                          source.GetWidth(source_index), source_index < tile_index);
-    }
+      builder.AddPartialTile(band.partial_tiles[tile_index - band.first_tile][index],
+                             source.GetWidth(source_index), source_index < tile_index);
+    };
+    for (size_t index = 0; index < inputs_.partials.size(); ++index) add_partial(index, tile);
     Plane other_values;
     auto elements = band.elements.begin();
     for (size_t index = 0; index < inputs_.members.size(); ++index) {
@@ -195,13 +199,19 @@ class TileFolder {
     tile.Finish();
     if (const std::optional<size_t> cell = tile.summary().FindRefusedCell())
       throw RefusedElement(tile_index * layout.tile_width + *cell);
+    if (inputs_.floor) {
+      TileBuilder floor(definition_, width);
+      add_partial(partials_.size() - 1, floor);
+      floor.Finish();
+      tile.RemoveLowValues(floor);
+    }
     return tile;
   }
 
   const SummaryDefinition& definition_;
   const FoldInputs& inputs_;
   const FoldResources resources_;
-  std::vector<PartialReader> partials_;
+  std::vector<PartialReader> partials_;  // The floor is last.
   std::vector<MemberParameters> parameters_;
   uint64_t element_count_ = 0;
   uint64_t cell_size_ = 0;  // The bytes of one element of all arrays.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "datatype/abi.h"
 #include "summary/summary_maps.h"
@@ -47,6 +48,9 @@ struct FoldMember {
 struct FoldInputs {
   std::vector<FoldMember> members;
   std::vector<ByteSource> partials;  // Of the same definition, and of other members.
+  // A partial of yet other members. The result lacks the values that it makes irrelevant, so it gives the
+  // right maps only together with those members.
+  std::optional<ByteSource> floor;
 };
 
 struct FoldResources {

@@ -137,6 +137,25 @@ TEST(FoldTest, NeitherListedMembersNorTheVectorWidthChangeTheAggregate) {
   }
 }
 
+TEST(FoldTest, FloorChangesNoMap) {
+  const auto encode_maps = [](const RandomEnsemble& ensemble, const FoldInputs& inputs) {
+    ByteWriter writer;
+    const SummaryMaps maps = MakeMaps(ensemble.definition, inputs, ensemble.element_count);
+    for (const SummaryVariable& variable : maps.variables()) WriteValue(writer, variable.values);
+    return writer.TakeBytes();
+  };
+  for (uint64_t seed = 40; seed < 52; ++seed) {
+    const RandomEnsemble ensemble(seed);
+    const std::vector<FoldMember>& members = ensemble.inputs.members;
+    const auto split = members.begin() + std::ssize(members) * 2 / 3;
+    const ByteSource floor = ByteSource::FromBytes(
+        MakePartial(ensemble.definition, {{members.begin(), split}}, {.may_list_members = seed % 4 == 0}));
+    const ByteSource rest =
+        ByteSource::FromBytes(MakePartial(ensemble.definition, {{split, members.end()}, {}, floor}));
+    EXPECT_TRUE(encode_maps(ensemble, {{}, {rest, floor}}) == encode_maps(ensemble, ensemble.inputs)) << seed;
+  }
+}
+
 TEST(FoldTest, PartialIsNoLargerThanItsMembers) {
   constexpr size_t kCellCount = 5000;
   const SummaryDefinition definition{.thresholds = {0.5}, .weight_column = "rate"};
@@ -167,7 +186,8 @@ TEST(FoldTest, BlockOfMembersEqualsSingleMembers) {
     };
     const auto draw_value = make_generator();
     const auto draw_weight = make_generator();
-    const SummaryDefinition definition{.thresholds = {0}, .weight_column = iteration % 2 == 0 ? "rate" : ""};
+    const SummaryDefinition definition{.thresholds = {0, -1, 1, 1e9, 1e-9},
+                                       .weight_column = iteration % 2 == 0 ? "rate" : ""};
     FoldInputs members, partials;
     for (uint64_t count = 1 + random() % 80; count > 0; --count) {
       members.members.push_back({{PackArray<double>({draw_value(), -draw_value(), 0, draw_value()})},

@@ -37,27 +37,34 @@ void LargestValues::Normalize() {
   for (std::vector<double>& heap : heaps_) std::ranges::sort(heap);
 }
 
-void LargestValues::Write(ByteWriter& writer) const {
+void LargestValues::RemoveLowValues(const LargestValues& floor) {
+  for (size_t index = 0; index < heaps_.size(); ++index) {
+    if (std::erase_if(heaps_[index], [&](double value) { return value <= floor.floors_[index]; }) > 0)
+      floors_[index] = NAN;
+  }
+}
+
+void LargestValues::Write(PlaneWriter& writer) const {
   std::vector<uint64_t> counts;
   Plane values;
   for (const std::vector<double>& heap : heaps_) {
     counts.push_back(heap.size());
     values.insert(values.end(), heap.begin(), heap.end());
   }
-  WriteWords(counts, writer);
-  WritePlane(values, PlaneContents::kNumbers, writer);
+  writer.WriteWords(counts);
+  writer.WritePlane(values, PlaneContents::kNumbers);
 }
 
-void LargestValues::Read(ByteReader& reader) {
+void LargestValues::Read(PlaneReader& reader) {
   std::vector<uint64_t> counts(heaps_.size());
-  ReadWords(reader, counts);
+  reader.ReadWords(counts);
   size_t total_count = 0;
   for (const uint64_t count : counts) {
     if (count > capacity_) throw Error(ErrorCode::kProtocol, "a cell has more values than the largest rank");
     total_count += count;
   }
   Plane values(total_count);
-  ReadPlane(reader, PlaneContents::kNumbers, values);
+  reader.ReadPlane(PlaneContents::kNumbers, values);
   const double* next = values.data();
   for (size_t index = 0; index < heaps_.size(); next += counts[index++]) {
     heaps_[index].assign(next, next + counts[index]);

@@ -14,8 +14,9 @@ class LargestValues {
   void Merge(const LargestValues& other, CellMapping mapping);
   // Write and GetValue need this.
   void Normalize();
-  void Write(ByteWriter& writer) const;
-  void Read(ByteReader& reader);
+  void RemoveLowValues(const LargestValues& floor);
+  void Write(PlaneWriter& writer) const;
+  void Read(PlaneReader& reader);
 
   // The rank 1 is the maximum. Returns NaN if the cell has fewer values.
   double GetValue(size_t index, size_t rank) const;

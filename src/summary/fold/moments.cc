@@ -157,16 +157,16 @@ void Moments::Normalize() {
   for (ExactSums& sums : sums_) sums.Normalize();
 }
 
-void Moments::Write(ByteWriter& writer) const {
+void Moments::Write(PlaneWriter& writer) const {
   for (const ExactSums& sums : sums_) sums.Write(writer);
   for (const Plane* plane : {&infinities_, &weighted_infinities_})
-    WritePlane(*plane, PlaneContents::kNumbers, writer);
+    writer.WritePlane(*plane, PlaneContents::kNumbers);
 }
 
-void Moments::Read(ByteReader& reader) {
+void Moments::Read(PlaneReader& reader) {
   for (ExactSums& sums : sums_) sums.Read(reader);
   for (Plane* plane : {&infinities_, &weighted_infinities_})
-    ReadPlane(reader, PlaneContents::kNumbers, *plane);
+    reader.ReadPlane(PlaneContents::kNumbers, *plane);
 }
 
 WideFloat Moments::GetWeight(size_t index, double count) const {

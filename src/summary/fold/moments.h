@@ -16,8 +16,8 @@ class Moments {
   void Merge(const Moments& other, CellMapping mapping);
   // The const methods need this, as does the argument of Merge.
   void Normalize();
-  void Write(ByteWriter& writer) const;
-  void Read(ByteReader& reader);
+  void Write(PlaneWriter& writer) const;
+  void Read(PlaneReader& reader);
 
   // `count` is the number of the cell's values. Without any weight, all but the first give NaN.
   double GetSum(size_t index) const;

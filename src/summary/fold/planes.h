@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "base/byte_stream.h"
+#include "summary/fold/plane_coding.h"
 
 namespace metacomm {
 
@@ -55,17 +55,5 @@ struct CellMapping {
 
   size_t GetSourceIndex(size_t index) const { return std::min(first_index + index, last_index); }
 };
-
-// The encodings do not have the length. They group the bytes by significance, and omit the constant ones.
-void WriteWords(std::span<const uint64_t> words, ByteWriter& writer);
-void ReadWords(ByteReader& reader, std::span<uint64_t> words);
-
-enum class PlaneContents : uint8_t { kNumbers, kCounts };
-void WritePlane(std::span<const double> plane, PlaneContents contents, ByteWriter& writer);
-void ReadPlane(ByteReader& reader, PlaneContents contents, std::span<double> plane);
-
-// A compressed block has a checksum, and is not empty. Damage throws kProtocol.
-Bytes CompressBlock(ByteView bytes);
-Bytes DecompressBlock(ByteView compressed);
 
 }  // namespace metacomm

@@ -47,6 +47,7 @@ class TileBuilder {
   }
 
   // The following need Finish.
+  void RemoveLowValues(const TileBuilder& floor) { summary_.RemoveLowValues(floor.summary_); }
   const TileSummary& summary() const { return summary_; }
   Bytes Encode(bool may_list_members) const {
     const Bytes aggregate = summary_.Encode();

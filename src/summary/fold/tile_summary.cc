@@ -9,20 +9,33 @@ void MergePlane(Plane& plane, const Plane& other, CellMapping mapping, Function 
     plane[index] = function(plane[index], other[mapping.GetSourceIndex(index)]);
 }
 
-// Adds the members for which is_counted(values, member_index) is true to `counts`.
-template <typename Function>
-void CountMembers(const MemberBlock& block, Plane& counts, const Function& is_counted) {
+// `counts` are small integers: a true comparison is -1, so they are the negated sums of comparisons.
+template <typename Vector, typename Counts>
+void AddCounts(double* totals, Counts counts) {
+  constexpr double kBias = 0x1p52;
+  const auto addends = std::bit_cast<Vector>(counts + std::bit_cast<int64_t>(kBias)) - kBias;
+  StoreLanes(totals, LoadLanes<Vector>(totals) + addends);
+}
+
+// Adds to each of `planes` the members whose values exceed that plane's threshold.
+template <size_t kCount>
+void CountExceedances(const MemberBlock& block, std::span<Plane, kCount> planes,
+                      size_t first_threshold_index) {
   const double* const values = block.GetRow(0).data();
   const size_t stride = block.GetStride(), member_count = block.members().size();
+  std::array<std::array<double, MemberBlock::kMaxMemberCount>, kCount> thresholds;
+  for (size_t plane = 0; plane < kCount; ++plane)
+    thresholds[plane] = block.ListThresholds(first_threshold_index + plane);
   RunOnLanes([&]<typename Vector>(Vector zeros) {
-    // A true comparison is -1. The last bits of this double take a small integer.
-    constexpr double kBias = 0x1p52;
-    for (size_t cell = 0; cell < counts.size(); cell += sizeof(Vector) / sizeof(double)) {
-      auto count = std::bit_cast<decltype(zeros > 0)>(zeros + kBias);
+    for (size_t cell = 0; cell < block.width(); cell += sizeof(Vector) / sizeof(double)) {
+      std::array<decltype(zeros > 0), kCount> counts{};
+      for (size_t index = 0; index < member_count; ++index) {
+        const auto lanes = LoadLanes<Vector>(values + index * stride + cell);
 #pragma GCC unroll 4
-      for (size_t index = 0; index < member_count; ++index)
-        count -= is_counted(LoadLanes<Vector>(values + index * stride + cell), index);
-      StoreLanes(&counts[cell], LoadLanes<Vector>(&counts[cell]) + (std::bit_cast<Vector>(count) - kBias));
+        for (size_t plane = 0; plane < kCount; ++plane) counts[plane] -= lanes > thresholds[plane][index];
+      }
+#pragma GCC unroll 4
+      for (size_t plane = 0; plane < kCount; ++plane) AddCounts<Vector>(&planes[plane][cell], counts[plane]);
     }
   });
 }
@@ -39,14 +52,6 @@ TileSummary::TileSummary(const SummaryDefinition& definition, size_t width)
       moments_(definition, width),
       largest_(definition.ranks.empty() ? 0 : std::ranges::max(definition.ranks), width),
       histograms_(definition, width) {}
-
-void TileSummary::CountMissingValues(const MemberBlock& block) {
-  CountMembers(block, missing_counts_, [](auto values, size_t) { return ~SelectPresent(values); });
-  // An array that ends early is no reason for a refusal.
-  for (const MemberBlock::Member& member : block.members()) {
-    for (double& count : std::span(missing_counts_).subspan(member.own_count)) --count;
-  }
-}
 
 MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
   double* const values = block.GetRow(0).data();
@@ -65,6 +70,7 @@ MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
     Bits bits{};
     for (size_t cell = 0; cell < counts_.size(); cell += sizeof(Vector) / sizeof(double)) {
       Vector minimum = zeros + HUGE_VAL, maximum = zeros - HUGE_VAL;
+      Bits counts{};
       for (size_t index = 0; index < member_count; ++index) {
         double* const address = values + index * stride + cell;
         const auto original = LoadLanes<Vector>(address);
@@ -72,6 +78,7 @@ MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
         const Vector value =
             (SelectPresent(original) ? original : FillLanes<Vector>(replacements[index])) + 0.0;
         StoreLanes(address, value);
+        counts -= SelectPresent(value);
         minimum = get_minimum(value, minimum);
         maximum = get_maximum(value, maximum);
         bits |= std::bit_cast<Bits>(value);
@@ -79,6 +86,9 @@ MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
         least_predecessor = get_minimum(std::bit_cast<Vector>((std::bit_cast<Bits>(value) & INT64_MAX) - 1),
                                         least_predecessor);
       }
+      AddCounts<Vector>(&counts_[cell], counts);
+      if (!missing_counts_.empty())
+        AddCounts<Vector>(&missing_counts_[cell], static_cast<int64_t>(member_count) - counts);
       greatest_magnitude = get_maximum(maximum, get_maximum(-minimum, greatest_magnitude));
       if (!minima_.empty())
         StoreLanes(&minima_[cell], get_minimum(minimum, LoadLanes<Vector>(&minima_[cell])));
@@ -91,18 +101,21 @@ MagnitudeSurvey TileSummary::AddCountsAndExtremes(MemberBlock& block) {
       survey.bits |= bits[lane];
     }
   });
-  CountMembers(block, counts_, [](auto lanes, size_t) { return SelectPresent(lanes); });
+  // An array that ends early is no reason for a refusal.
+  for (const MemberBlock::Member& member : block.members()) {
+    for (size_t cell = member.own_count; cell < missing_counts_.size(); ++cell) --missing_counts_[cell];
+  }
   return survey;
 }
 
 void TileSummary::AddMembers(MemberBlock& block) {
   if (block.members().empty()) return;
-  if (!missing_counts_.empty()) CountMissingValues(block);
   const MagnitudeSurvey survey = AddCountsAndExtremes(block);
-  for (size_t threshold_index = 0; threshold_index < exceedance_counts_.size(); ++threshold_index) {
-    const auto thresholds = block.ListThresholds(threshold_index);
-    CountMembers(block, exceedance_counts_[threshold_index],
-                 [&](auto values, size_t index) { return values > thresholds[index]; });
+  for (size_t index = 0; index < exceedance_counts_.size();) {
+    const std::span<Plane> planes = std::span(exceedance_counts_).subspan(index);
+    planes.size() >= 4 ? CountExceedances(block, planes.first<4>(), index)
+                       : CountExceedances(block, planes.first<1>(), index);
+    index += planes.size() >= 4 ? 4 : 1;
   }
   moments_.AddMembers(block, survey);
   for (size_t index = 0; index < block.members().size(); ++index) {
@@ -127,6 +140,11 @@ void TileSummary::Normalize() {
   moments_.Normalize();
   largest_.Normalize();
   histograms_.Normalize();
+}
+
+void TileSummary::RemoveLowValues(const TileSummary& floor) {
+  largest_.RemoveLowValues(floor.largest_);
+  histograms_.RemoveLowValues(floor.histograms_);
 }
 
 std::optional<size_t> TileSummary::FindRefusedCell() const {
@@ -171,24 +189,23 @@ void TileSummary::StoreOrderStatistics(uint64_t first_element, size_t cell_count
 }
 
 Bytes TileSummary::Encode() const {
-  ByteWriter writer;
-  for (const Plane* plane : {&counts_, &missing_counts_}) WritePlane(*plane, PlaneContents::kCounts, writer);
-  for (const Plane& plane : exceedance_counts_) WritePlane(plane, PlaneContents::kCounts, writer);
-  for (const Plane* plane : {&minima_, &maxima_}) WritePlane(*plane, PlaneContents::kNumbers, writer);
+  PlaneWriter writer;
+  for (const Plane* plane : {&counts_, &missing_counts_}) writer.WritePlane(*plane, PlaneContents::kCounts);
+  for (const Plane& plane : exceedance_counts_) writer.WritePlane(plane, PlaneContents::kCounts);
+  for (const Plane* plane : {&minima_, &maxima_}) writer.WritePlane(*plane, PlaneContents::kNumbers);
   moments_.Write(writer);
   largest_.Write(writer);
   histograms_.Write(writer);
-  return CompressBlock(writer.bytes());
+  return writer.Finish();
 }
 
 TileSummary TileSummary::Decode(const SummaryDefinition& definition, size_t width, ByteView encoded) {
   TileSummary tile(definition, width);
-  const Bytes bytes = DecompressBlock(encoded);
-  ByteReader reader(bytes);
+  PlaneReader reader(encoded);
   for (Plane* plane : {&tile.counts_, &tile.missing_counts_})
-    ReadPlane(reader, PlaneContents::kCounts, *plane);
-  for (Plane& plane : tile.exceedance_counts_) ReadPlane(reader, PlaneContents::kCounts, plane);
-  for (Plane* plane : {&tile.minima_, &tile.maxima_}) ReadPlane(reader, PlaneContents::kNumbers, *plane);
+    reader.ReadPlane(PlaneContents::kCounts, *plane);
+  for (Plane& plane : tile.exceedance_counts_) reader.ReadPlane(PlaneContents::kCounts, plane);
+  for (Plane* plane : {&tile.minima_, &tile.maxima_}) reader.ReadPlane(PlaneContents::kNumbers, *plane);
   tile.moments_.Read(reader);
   tile.largest_.Read(reader);
   tile.histograms_.Read(reader);

@@ -20,6 +20,9 @@ class TileSummary {
   void Merge(const TileSummary& other, CellMapping mapping);
   // The const methods need this.
   void Normalize();
+  // Removes the values that change no rank and no return level once the members of `floor` are added. Both
+  // are normalized, and have the same width.
+  void RemoveLowValues(const TileSummary& floor);
 
   // Returns the first cell that is missing in only some members, unless missing_as allows that.
   std::optional<size_t> FindRefusedCell() const;
@@ -32,7 +35,6 @@ class TileSummary {
   static TileSummary Decode(const SummaryDefinition& definition, size_t width, ByteView encoded);
 
  private:
-  void CountMissingValues(const MemberBlock& block);
   MagnitudeSurvey AddCountsAndExtremes(MemberBlock& block);
   void StoreOrderStatistics(uint64_t first_element, size_t cell_count, SummaryMaps& maps) const;
 

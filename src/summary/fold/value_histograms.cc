@@ -80,7 +80,12 @@ void ValueHistograms::Normalize() {
   for (size_t index = 0; index < bins_.size(); ++index) RemoveLowBins(index);
 }
 
-void ValueHistograms::Write(ByteWriter& writer) const {
+void ValueHistograms::RemoveLowValues(const ValueHistograms& floor) {
+  for (size_t index = 0; index < bins_.size(); ++index)
+    std::erase_if(bins_[index], [&](const Bin& bin) { return bin.multiple < floor.floors_[index]; });
+}
+
+void ValueHistograms::Write(PlaneWriter& writer) const {
   // A step is 1 + the difference from the cell's previous multiple, or 0 if `irregular` has the multiple.
   std::vector<uint64_t> counts, steps;
   Plane irregular;
@@ -99,23 +104,23 @@ void ValueHistograms::Write(ByteWriter& writer) const {
       for (const uint64_t digit : bin.digits) weights.WriteVarint(digit);
     }
   }
-  WriteWords(counts, writer);
-  WriteWords(steps, writer);
-  WritePlane(irregular, PlaneContents::kNumbers, writer);
+  writer.WriteWords(counts);
+  writer.WriteWords(steps);
+  writer.WritePlane(irregular, PlaneContents::kNumbers);
   writer.WriteRaw(weights.bytes());
 }
 
-void ValueHistograms::Read(ByteReader& reader) {
+void ValueHistograms::Read(PlaneReader& reader) {
   std::vector<uint64_t> counts(bins_.size());
-  ReadWords(reader, counts);
+  reader.ReadWords(counts);
   uint64_t total_count = 0;
   for (const uint64_t count : counts) total_count += std::min<uint64_t>(count, UINT32_MAX);
   if (total_count > reader.remaining().size())
     throw Error(ErrorCode::kProtocol, "a histogram has more bins than bytes");
   std::vector<uint64_t> steps(total_count);
-  ReadWords(reader, steps);
+  reader.ReadWords(steps);
   Plane irregular(std::ranges::count(steps, 0));
-  ReadPlane(reader, PlaneContents::kNumbers, irregular);
+  reader.ReadPlane(PlaneContents::kNumbers, irregular);
   auto step = steps.begin();
   auto next_irregular = irregular.begin();
   for (size_t index = 0; index < bins_.size(); ++index) {

@@ -17,8 +17,9 @@ class ValueHistograms {
   void Merge(const ValueHistograms& other, CellMapping mapping);
   // Without quantiles, removes the bins below every return level, which more members can only raise.
   void Normalize();
-  void Write(ByteWriter& writer) const;
-  void Read(ByteReader& reader);
+  void RemoveLowValues(const ValueHistograms& floor);
+  void Write(PlaneWriter& writer) const;
+  void Read(PlaneReader& reader);
 
   // In ascending order.
   std::vector<WeightedValue> ListValues(size_t index) const;

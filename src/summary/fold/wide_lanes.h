@@ -13,7 +13,7 @@ inline bool uses_wide_lanes = true;
 
 #ifdef __x86_64__
 template <typename Kernel>
-[[gnu::target("avx2"), gnu::flatten]] void RunOnWideLanes(const Kernel& kernel) {
+[[gnu::target("avx2,bmi2,lzcnt"), gnu::flatten]] void RunOnWideLanes(const Kernel& kernel) {
   kernel(WideLanes{});
 }
 #endif
@@ -22,7 +22,8 @@ template <typename Kernel>
 template <typename Kernel>
 void RunOnLanes(const Kernel& kernel) {
 #ifdef __x86_64__
-  if (uses_wide_lanes && __builtin_cpu_supports("avx2")) return RunOnWideLanes(kernel);
+  if (uses_wide_lanes && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
+    return RunOnWideLanes(kernel);
 #endif
   kernel(Lanes{});
 }
