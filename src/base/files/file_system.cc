@@ -15,6 +15,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/files/file_parts.h"
 #include "base/files/pinned_directory.h"
 #include "base/files/process_lock.h"
 #include "base/files/range_lock.h"
@@ -308,12 +309,20 @@ std::string ReadFile(const std::string& path, FileSystem& file_system) {
 
 void ReplaceFile(const std::string& path, std::string_view contents, ReplaceOptions options,
                  FileSystem& file_system) {
+  ReplaceFileWithParts(path, std::array{AsBytes(contents)}, options, file_system);
+}
+
+void ReplaceFileWithParts(const std::string& path, std::span<const ByteView> parts, ReplaceOptions options,
+                          FileSystem& file_system) {
   const std::string temporary_path = MakeTemporaryPath(path);
   try {
     const auto file =
         file_system.OpenFile(temporary_path, options.is_private ? OpenMode::kWritePrivate : OpenMode::kWrite);
     file->Truncate(0);
-    file->Write(0, AsBytes(contents));
+    for (uint64_t offset = 0; const ByteView part : parts) {
+      file->Write(offset, part);
+      offset += part.size();
+    }
     if (options.is_durable) file->Sync();
     file_system.RenameFile(temporary_path, path);
   } catch (const Error&) {

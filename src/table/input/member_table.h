@@ -15,6 +15,11 @@ class MemberTable {
  public:
   MemberTable() = default;
   explicit MemberTable(std::vector<std::string> column_names) : column_names_(std::move(column_names)) {}
+  // The rows overwrite `buffer` from its start. A cell that is appended may lie in it, after the end of its
+  // own copy. Call FinishRows after the last row.
+  MemberTable(std::vector<std::string> column_names, std::shared_ptr<std::string> buffer,
+              size_t row_capacity);
+  void FinishRows();
 
   // `cells` has one element per column. No cell contains a NUL byte.
   void AppendRow(std::span<const std::string_view> cells);
@@ -29,6 +34,7 @@ class MemberTable {
   // A packed row is its cells, each followed by a NUL byte.
   std::string_view GetPackedRow(uint64_t row_index) const;
   std::string_view GetCell(uint64_t row_index, size_t column_index) const;
+  std::string_view GetPackedRows() const { return rows_->packed; }
   // Identifies the first `row_count` rows.
   uint64_t ComputeRowChecksum(uint64_t row_count) const;
 
@@ -37,13 +43,18 @@ class MemberTable {
   bool IsSharedWith(const MemberTable& other) const;
 
   void Write(ByteWriter& writer) const;
+  // All that precedes GetPackedRows in the output of Write.
+  void WriteHeader(ByteWriter& writer) const;
   static MemberTable Read(ByteReader& reader);
+  // The rows stay in `source`, which `reader` reads.
+  static MemberTable ReadInPlace(ByteReader& reader, const SharedBytes& source);
 
  private:
   struct Rows {
-    std::string packed;
+    std::string_view packed;  // In `buffer`, or else in `source`.
+    std::shared_ptr<std::string> buffer;
+    SharedBytes source;
     std::vector<uint64_t> offsets = {0};
-    bool operator==(const Rows&) const = default;
   };
 
   std::vector<std::string> column_names_;

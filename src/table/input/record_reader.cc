@@ -188,7 +188,8 @@ void RecordReader::SkipBlanks() {
 }
 
 bool RecordReader::IsCellEnd(char byte) const {
-  return byte == delimiter_ || IsLineEnd(byte) || (byte == '\t' && delimiter_ == kWhitespaceDelimiter);
+  return byte == delimiter_ ||
+         (byte <= '\r' && (IsLineEnd(byte) || (byte == '\t' && delimiter_ == kWhitespaceDelimiter)));
 }
 
 std::optional<std::string_view> RecordReader::ReadQuotedCell() {
@@ -229,7 +230,8 @@ void RecordReader::ReadCells() {
     if (!cell) {
       const size_t size =
           std::ranges::find_if(remaining_, [&](char byte) { return IsCellEnd(byte); }) - remaining_.begin();
-      cell = TrimWhitespace(remaining_.substr(0, size));
+      cell = remaining_.substr(0, size);
+      if (size > 0 && (cell->front() <= ' ' || cell->back() <= ' ')) cell = TrimWhitespace(*cell);
       remaining_.remove_prefix(size);
     }
     cells_.push_back(*cell);

@@ -1,6 +1,8 @@
 #include "table/input/table_job.h"
 
 #include <fmt/format.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <filesystem>
 #include <fstream>
@@ -8,7 +10,7 @@
 #include <utility>
 
 #include "base/checksum.h"
-#include "base/files/file_system.h"
+#include "base/files/file_parts.h"
 #include "table/input/text.h"
 #include "wire/directory_layout.h"
 
@@ -89,8 +91,35 @@ TableJob ParseVersion1Job(const SharedBytes& bytes) {
   return job;
 }
 
-void WriteJob(ByteWriter& writer, const TableJob& job) {
-  WriteValue(writer, job);
+// The contents of table.bin. It refers to the rows of tables, which must outlive it, and copies the rest.
+class TableFileWriter {
+ public:
+  ByteWriter& writer() { return writer_; }
+
+  template <typename T>
+  void WriteField(const T& value) {
+    WriteValue(writer_, value);
+  }
+  void WriteField(const MemberTable& table) {
+    table.WriteHeader(writer_);
+    parts_.emplace_back(std::exchange(writer_, {}).TakeBytes());
+    parts_.emplace_back(nullptr, AsBytes(table.GetPackedRows()));
+  }
+
+  std::vector<ByteView> ListParts() {
+    std::vector<ByteView> parts(parts_.begin(), parts_.end());
+    parts.emplace_back(writer_.bytes());
+    return parts;
+  }
+
+ private:
+  std::vector<SharedBytes> parts_;
+  ByteWriter writer_;  // Of the last part.
+};
+
+void WriteJob(TableFileWriter& file, const TableJob& job) {
+  std::apply([&](const auto&... fields) { (file.WriteField(fields), ...); }, job.GetFields());
+  ByteWriter& writer = file.writer();
   WriteValue(writer, job.members.text_columns());
   VisitMetadata(job.definition, [&](const auto& field) { WriteValue(writer, field); });
   WriteValue(writer, job.cell_content_checksums);
@@ -106,9 +135,15 @@ void ReadTextColumns(ByteReader& reader, MemberTable& table) {
 }
 
 TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view signature) {
-  const auto read = [&](auto& field) { ReadValue(reader, body, field); };
+  const auto read = [&]<typename T>(T& field) {
+    if constexpr (std::is_same_v<T, MemberTable>) {
+      field = MemberTable::ReadInPlace(reader, body);
+    } else {
+      ReadValue(reader, body, field);
+    }
+  };
   TableJob job{.has_time_stamps = true};
-  read(job);
+  std::apply([&](auto&... fields) { (read(fields), ...); }, job.GetFields());
   job.definition.counts_empty_footer_lines = false;
   if (signature == kVersion2Signature) return job;
   ReadTextColumns(reader, job.members);
@@ -125,16 +160,15 @@ TableJob ReadJob(ByteReader& reader, const SharedBytes& body, std::string_view s
 
 StoredJobs ParseStudyJobs(const SharedBytes& body) {
   ByteReader reader(body);
-  // The contents of files refer to their part, which then does not keep the rows in memory twice.
-  StoredJobs stored{.study = SharedBytes::Copy(reader.ReadBlob())};
+  StoredJobs stored{.study = body.Slice(reader.ReadBlob())};
   std::vector<MemberTable> tables;
   const auto read_table = [&] {
     if (const uint64_t index = reader.ReadVarint(tables.size()); index < tables.size()) return tables[index];
-    ReadTextColumns(reader, tables.emplace_back(MemberTable::Read(reader)));
+    ReadTextColumns(reader, tables.emplace_back(MemberTable::ReadInPlace(reader, body)));
     return tables.back();
   };
   while (!reader.remaining().empty()) {
-    const SharedBytes part = SharedBytes::Copy(reader.ReadBlob());
+    const SharedBytes part = body.Slice(reader.ReadBlob());
     ByteReader job_reader(part);
     stored.jobs.push_back(ReadJob(job_reader, part, kSignature));
     stored.jobs.back().members = read_table();
@@ -143,13 +177,16 @@ StoredJobs ParseStudyJobs(const SharedBytes& body) {
   return stored;
 }
 
-void WriteTableFile(ByteWriter& writer, std::filesystem::perms permissions,
+void WriteTableFile(TableFileWriter& file, std::filesystem::perms permissions,
                     const std::string& output_directory) {
   namespace fs = std::filesystem;
-  writer.WriteFixed(ComputeChecksum(writer.bytes()));
+  XXH3_state_t checksum;
+  XXH3_64bits_reset(&checksum);
+  for (const ByteView part : file.ListParts()) XXH3_64bits_update(&checksum, part.data(), part.size());
+  file.writer().WriteFixed<uint64_t>(XXH3_64bits_digest(&checksum));
   const std::string path = GetTableJobPath(output_directory);
   const bool is_private = (permissions & fs::perms::others_read) == fs::perms::none;
-  ReplaceFile(path, AsText(writer.bytes()), {.is_private = is_private});
+  ReplaceFileWithParts(path, file.ListParts(), {.is_private = is_private});
   if (std::error_code error; is_private)
     fs::permissions(path, permissions & fs::perms::group_read, fs::perm_options::add, error);
 }
@@ -225,14 +262,15 @@ template MemberDefinition DeserializeWithMetadata(const SharedBytes&);
 template CommandFiles DeserializeWithMetadata(const SharedBytes&);
 
 void StoreTableJob(const TableJob& job, const std::string& output_directory) {
-  ByteWriter writer;
-  writer.WriteRaw(AsBytes(kSignature));
-  WriteJob(writer, job);
-  WriteTableFile(writer, IntersectPermissions(job.definition), output_directory);
+  TableFileWriter file;
+  file.writer().WriteRaw(AsBytes(kSignature));
+  WriteJob(file, job);
+  WriteTableFile(file, IntersectPermissions(job.definition), output_directory);
 }
 
 void StoreStudyJobs(const StoredJobs& stored, const std::string& output_directory) {
-  ByteWriter writer;
+  TableFileWriter file;
+  ByteWriter& writer = file.writer();
   writer.WriteRaw(AsBytes(kStudySignature));
   writer.WriteBlob(stored.study);
   std::vector<MemberTable> tables;
@@ -240,21 +278,23 @@ void StoreStudyJobs(const StoredJobs& stored, const std::string& output_director
     const auto known = std::ranges::find_if(tables, std::bind_front(&MemberTable::IsSharedWith, &table));
     writer.WriteVarint(known - tables.begin());
     if (known != tables.end()) return;
-    WriteValue(writer, tables.emplace_back(table));
+    file.WriteField(tables.emplace_back(table));
     WriteValue(writer, table.text_columns());
   };
   auto permissions = std::filesystem::perms::all;
   for (size_t index = 0; index < stored.jobs.size(); ++index) {
     TableJob job = stored.jobs[index];
     const MemberTable members = std::exchange(job.members, {});
+    TableFileWriter job_file;
+    WriteJob(job_file, job);
     ByteWriter job_writer;
-    WriteJob(job_writer, job);
+    for (const ByteView part : job_file.ListParts()) job_writer.WriteRaw(part);
     writer.WriteBlob(job_writer.bytes());
     write_table(members);
     write_table(stored.tables[index]);
     permissions &= IntersectPermissions(job.definition);
   }
-  WriteTableFile(writer, permissions, output_directory);
+  WriteTableFile(file, permissions, output_directory);
 }
 
 bool HasTableJob(const std::string& directory) {

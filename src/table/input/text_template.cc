@@ -328,6 +328,12 @@ std::optional<CellProblem> TextTemplate::CheckCells(std::span<const std::string_
   return std::nullopt;
 }
 
+bool TextTemplate::RestrictsCells() const {
+  return std::ranges::any_of(placeholders_, [&](const Placeholder& placeholder) {
+    return syntax_ == Syntax::kShellScript || placeholder.field.is_integer || placeholder.field.width > 0;
+  });
+}
+
 std::string TextTemplate::Render(uint64_t unit_id, std::span<const std::string_view> cells) const {
   std::string text;
   for (const auto& [kind, field, prefix] : placeholders_) {

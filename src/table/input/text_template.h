@@ -44,6 +44,8 @@ class TextTemplate {
 
   // Returns the first cell that is too wide for its field, or unsafe in a shell script.
   std::optional<CellProblem> CheckCells(std::span<const std::string_view> cells) const;
+  // Whether CheckCells can find a problem.
+  bool RestrictsCells() const;
   // The cells must have passed CheckCells.
   std::string Render(uint64_t unit_id, std::span<const std::string_view> cells) const;
 

@@ -117,6 +117,7 @@ std::string ReadUserFile(const std::string& path, std::string_view option) {
   if (fs::is_directory(path)) RefuseOption(option, path, "expected a file, found a directory");
   CheckReadable(path, option);
   std::string contents;
+  if (std::error_code error; fs::is_regular_file(path, error)) contents.reserve(fs::file_size(path));
   ReadBlocks(path, 0, [&](ByteView block) { contents += AsText(block); });
   return contents;
 }

@@ -52,18 +52,19 @@ std::vector<ParameterUses::Text> ListLiteralOptions(const MemberDefinition& defi
 }
 
 // A run that an earlier release has begun keeps the rows which that release read from the same file.
-ParsedTable ReadTable(std::string_view contents, const TableRequest& request, const ParameterUses& uses,
+ParsedTable ReadTable(std::string contents, const TableRequest& request, const ParameterUses& uses,
                       const TableJob& job) {
   const TableFormat& format = request.format;
   const std::optional<TableJob>& earlier = request.earlier_job;
   if (!earlier || earlier->definition.command != job.definition.command ||
       !std::ranges::equal(earlier->definition.templates, job.definition.templates, {}, &InputFile::sha256,
                           &InputFile::sha256))
-    return ReadParameterTable(contents, request.table_path, format, uses);
+    return ReadParameterTable(std::move(contents), request.table_path, format, uses);
   const bool keeps_rows = !earlier->keeps_input_links && earlier->table_sha256 == job.table_sha256;
   std::string reason = "this release reads other rows from it";
   try {
-    ParsedTable table = ReadParameterTable(contents, request.table_path, format, uses, &earlier->members);
+    ParsedTable table =
+        ReadParameterTable(std::move(contents), request.table_path, format, uses, &earlier->members);
     // Such an option may be the user's correction of the stored rows.
     const bool has_format_option = format.delimiter || format.header_line || format.decimal_mark ||
                                    !format.encoding.empty() || !format.text_columns.empty();
@@ -99,7 +100,7 @@ TableJob ReadTableJob(const TableRequest& request) {
   ReadInputOptions(request.templates, request.shared_inputs, definition);
   CheckOutputs(definition);
 
-  const std::string contents = ReadUserFile(request.table_path, "--table");
+  std::string contents = ReadUserFile(request.table_path, "--table");
   job.table_sha256 = Sha256Digest(AsBytes(contents)).FormatDigest();
   ParameterUses uses{definition.command};
   for (size_t index = 0; index < request.templates.size(); ++index)
@@ -120,7 +121,7 @@ TableJob ReadTableJob(const TableRequest& request) {
         "with --nodes, members run below the site's shared `directory`; remove --scratch-directory");
   uses.field_names = request.field_names;
   uses.literals = ListLiteralOptions(definition);
-  ParsedTable table = ReadTable(contents, request, uses, job);
+  ParsedTable table = ReadTable(std::move(contents), request, uses, job);
   definition.column_names = table.members.column_names();
   std::vector<std::string> names = definition.column_names;
   names.insert(names.end(), request.field_names.begin(), request.field_names.end());

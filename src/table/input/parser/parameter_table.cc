@@ -149,6 +149,7 @@ void CheckFieldKinds(std::vector<FixedField> fields, const ParsedTable& table) {
 }
 
 void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& table, size_t name_count) {
+  if (std::ranges::none_of(templates, &TextTemplate::RestrictsCells)) return;
   std::vector<std::string_view> cells;
   for (uint64_t row = 0; row < table.members.row_count(); ++row) {
     SplitPackedRow(table.members.GetPackedRow(row), cells);
@@ -162,10 +163,9 @@ void CheckRows(const std::vector<TextTemplate>& templates, const ParsedTable& ta
 
 }  // namespace
 
-ParsedTable ReadParameterTable(std::string_view contents, const std::string& file_name,
-                               const TableFormat& format, const ParameterUses& uses,
-                               const MemberTable* stored) {
-  ParsedTable table = ParseTable(contents, file_name, format, ListUsedNames(uses));
+ParsedTable ReadParameterTable(std::string contents, const std::string& file_name, const TableFormat& format,
+                               const ParameterUses& uses, const MemberTable* stored) {
+  ParsedTable table = ParseTable(std::move(contents), file_name, format, ListUsedNames(uses));
   std::vector<std::string> names = table.members.column_names();
   names.insert(names.end(), uses.field_names.begin(), uses.field_names.end());
   const std::vector<TextTemplate> templates = ParseTemplates(uses, NameIndex(names));

@@ -22,8 +22,7 @@ struct ParameterUses {
 // Parses the table, and checks every row against `uses`. With format.rounds_to_field, replaces each number
 // that is too wide for a field by its rounded value. `stored` has the rows of an earlier start with the same
 // `uses`, whose integers do not change because a real is appended. Throws kInvalidArgument.
-ParsedTable ReadParameterTable(std::string_view contents, const std::string& file_name,
-                               const TableFormat& format, const ParameterUses& uses,
-                               const MemberTable* stored = nullptr);
+ParsedTable ReadParameterTable(std::string contents, const std::string& file_name, const TableFormat& format,
+                               const ParameterUses& uses, const MemberTable* stored = nullptr);
 
 }  // namespace metacomm

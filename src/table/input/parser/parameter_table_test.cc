@@ -16,7 +16,7 @@ std::string ReadToText(std::string_view contents, std::string_view template_text
     const ParameterUses uses{.command = {"model"},
                              .templates = {{"in.tpl", template_text}},
                              .literals = {{"--check", check_command}}};
-    const MemberTable members = ReadParameterTable(contents, "t.csv", format, uses).members;
+    const MemberTable members = ReadParameterTable(std::string(contents), "t.csv", format, uses).members;
     std::string text;
     for (uint64_t row = 0; row < members.row_count(); ++row) text += members.GetPackedRow(row);
     std::ranges::replace(text, '\0', '|');

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "table/input/number_text.h"
 #include "table/input/parser/summary_rows.h"
@@ -22,11 +23,35 @@ constexpr uint64_t kMinNumbersPerStrayText = 3;
   throw Error(ErrorCode::kInvalidArgument, fmt::format("{}:{}: {}", file_name, line_number, problem));
 }
 
+bool IsAsciiText(std::string_view text) {
+  uint8_t bits = 0;
+  for (const char byte : text) bits |= static_cast<uint8_t>(byte);
+  return bits < 0x80 && text.find('\0') == std::string_view::npos;
+}
+
+// Of a number such as "-12" or "0.25", which NormalizeNumber leaves as it is with a decimal point.
+enum class PlainNumberKind : uint8_t { kNone, kInteger, kFraction, kFractionOrGroups };
+
+PlainNumberKind ClassifyPlainNumber(std::string_view cell) {
+  const auto skip_digits = [&](size_t offset) {
+    while (offset < cell.size() && static_cast<uint8_t>(cell[offset] - '0') < 10) ++offset;
+    return offset;
+  };
+  const size_t begin = cell.starts_with('-') ? 1 : 0, point = skip_digits(begin);
+  if (point == begin) return PlainNumberKind::kNone;
+  if (point == cell.size()) return PlainNumberKind::kInteger;
+  if (cell[point] != '.' || skip_digits(point + 1) < cell.size()) return PlainNumberKind::kNone;
+  return point - begin <= 3 && cell[begin] != '0' && cell.size() - point == 4
+             ? PlainNumberKind::kFractionOrGroups
+             : PlainNumberKind::kFraction;
+}
+
 // Returns UTF-8.
-std::string DecodeText(std::string_view contents, const std::string& file_name, std::string encoding) {
+std::string DecodeText(std::string contents, const std::string& file_name, std::string encoding) {
   if (contents.starts_with("PK\3\4"))
     RefuseLine(file_name, 1, "this is a workbook or archive; save the table as CSV");
   if (encoding.empty()) encoding = HasUtf16ByteOrderMark(contents) ? "UTF-16" : "UTF-8";
+  if (encoding == "UTF-8" && IsAsciiText(contents)) return contents;
   std::string text;
   const bool is_valid = ConvertToUtf8(contents, encoding, text);
   if (const size_t valid_size = std::min(text.size(), text.find('\0'));
@@ -54,6 +79,7 @@ struct ColumnProfile {
   std::optional<uint64_t> numeric_text_row;  // Text that may be meant as a number, such as "0.o3" or "(5)".
   bool has_certain_groups = false;           // Such as "1,200.5" or "1 000".
   bool is_declared_text = false;
+  bool has_unnormalized_number = false;  // With a decimal point, NormalizeNumber changes it.
 
   bool is_numeric() const { return text_count == 0 && number_count > bare_exponent_count; }
 };
@@ -66,17 +92,21 @@ class TableParser {
     table_.file_name = file_name;
   }
 
-  ParsedTable ParseText(std::string_view text) {
+  // The rows overwrite the text, so that it is in memory once.
+  ParsedTable ParseText(std::string contents) {
+    const auto buffer = std::make_shared<std::string>(std::move(contents));
+    const std::string_view text = RemoveFileMarks(*buffer);
     std::optional<TableLayout> layout = LocateHeader(text);
     if (!layout)
       ThrowInvalidArgument(format_.header_line.value_or(1), "expected a header with the column names");
     layout_ = std::move(*layout);
     if (layout_.alternative_line) RefuseAmbiguousHeader(*layout_.alternative_line);
-    ReadHeader();
+    const std::string titles(FindTitles(text));
+    const size_t row_capacity = std::ranges::count(text, '\n');
+    table_.line_numbers.reserve(row_capacity);
+    ReadHeader(buffer, row_capacity);
     ReadRows(text);
-    for (RecordReader reader(text, layout_.delimiter);
-         reader.ReadRecord() && reader.line_number() < layout_.header_line;)
-      CheckTitle(reader);
+    for (RecordReader reader(titles, layout_.delimiter); reader.ReadRecord();) CheckTitle(reader);
     CheckUnitsRow();
     CheckUsedColumns();
     const char decimal_mark = ChooseDecimalMark();
@@ -99,7 +129,8 @@ class TableParser {
   }
 
   bool IsNumber(std::string_view text) {
-    return NormalizeNumber(text, '.', buffer_) || NormalizeNumber(text, ',', buffer_);
+    return ClassifyPlainNumber(text) != PlainNumberKind::kNone || NormalizeNumber(text, '.', buffer_) ||
+           NormalizeNumber(text, ',', buffer_);
   }
 
   [[noreturn]] void RefuseAmbiguousHeader(size_t line_number) const {
@@ -127,7 +158,14 @@ class TableParser {
     return other;
   }
 
-  void ReadHeader() {
+  // Returns the text above the header.
+  std::string_view FindTitles(std::string_view text) const {
+    RecordReader reader(text, layout_.delimiter);
+    while (reader.ReadRecord() && reader.line_number() < layout_.header_line) continue;
+    return {text.begin(), reader.line().begin()};
+  }
+
+  void ReadHeader(std::shared_ptr<std::string> buffer, size_t row_capacity) {
     std::vector<std::string> names = layout_.column_names;
     if (names.size() > kMaxColumnCount) {
       ThrowInvalidArgument(layout_.header_line,
@@ -162,7 +200,7 @@ class TableParser {
                              "--text-column: the header has no column " + QuoteText(name));
       profiles_[*column].is_declared_text = true;
     }
-    table_.members = MemberTable(std::move(names));
+    table_.members = MemberTable(std::move(names), std::move(buffer), row_capacity);
     for (size_t column = 0; column < profiles_.size(); ++column) {
       if (profiles_[column].is_declared_text) table_.members.DeclareTextColumn(column);
     }
@@ -213,9 +251,10 @@ class TableParser {
           (!IsNumber(cells[0]) && std::ranges::is_permutation(row_cells, layout_.column_names))) {
         table_.RefuseCell(row, 0, "the row repeats the header; remove it");
       }
-      table_.members.AppendRow(row_cells);
       for (size_t column = 0; column < column_count; ++column) ProfileCell(row, column, cells[column]);
+      table_.members.AppendRow(row_cells);
     }
+    table_.members.FinishRows();
     if (table_.line_numbers.empty())
       ThrowInvalidArgument(layout_.header_line, "the table has no rows below its header");
     if (!marked_rows.empty() && marked_rows.size() < table_.line_numbers.size()) {
@@ -282,8 +321,17 @@ class TableParser {
     const auto record_row = [row](std::optional<uint64_t>& first_row) {
       first_row = first_row.value_or(row);
     };
-    if (cell.size() > kMaxCellSize) RefuseValue(row, column, fmt::format("exceeds {} bytes", kMaxCellSize));
-    cell = TrimWhitespace(cell);
+    if (cell.size() > kMaxCellSize)
+      table_.RefuseCell(row, column, fmt::format("{} exceeds {} bytes", QuoteText(cell), kMaxCellSize));
+    if (const PlainNumberKind kind = ClassifyPlainNumber(cell);
+        kind != PlainNumberKind::kNone && !profile.is_declared_text && format_.decimal_mark != ',') {
+      ++profile.number_count;
+      const bool is_ambiguous = kind == PlainNumberKind::kFractionOrGroups && !format_.decimal_mark;
+      if (kind != PlainNumberKind::kInteger)
+        record_row(is_ambiguous ? profile.ambiguous_point_row : profile.point_row);
+      return;
+    }
+    const std::string_view untrimmed_cell = std::exchange(cell, TrimWhitespace(cell));
     if (cell.empty()) return record_row(profile.empty_row);
     if (profile.is_declared_text) {
       ++profile.text_count;
@@ -292,6 +340,7 @@ class TableParser {
     const bool has_point = cell.find('.') != std::string_view::npos;
     const bool has_comma = cell.find(',') != std::string_view::npos;
     const bool fits_point = format_.decimal_mark != ',' && NormalizeNumber(cell, '.', buffer_);
+    profile.has_unnormalized_number |= fits_point && buffer_ != untrimmed_cell;
     const bool fits_comma = format_.decimal_mark != '.' && NormalizeNumber(cell, ',', buffer_);
     if (!fits_point && !fits_comma) {
       // A spreadsheet shows "#####" for a number that is wider than its column.
@@ -448,7 +497,7 @@ class TableParser {
 
   // Also drops unnamed columns without any value.
   void NormalizeCells(char decimal_mark) {
-    const MemberTable source = std::move(table_.members);
+    const MemberTable source = table_.members;
     std::vector<size_t> columns;
     std::vector<std::string> names;
     for (size_t column = 0; column < profiles_.size(); ++column) {
@@ -457,6 +506,9 @@ class TableParser {
       columns.push_back(column);
       names.push_back(source.column_names()[column]);
     }
+    if (decimal_mark == '.' && columns.size() == profiles_.size() &&
+        std::ranges::none_of(profiles_, &ColumnProfile::has_unnormalized_number))
+      return;
     table_.members = MemberTable(std::move(names));
     for (size_t index = 0; index < columns.size(); ++index) {
       if (source.IsTextColumn(columns[index])) table_.members.DeclareTextColumn(index);
@@ -498,10 +550,10 @@ void ParsedTable::RefuseCell(uint64_t row_index, size_t column_index, const std:
   throw Error(ErrorCode::kInvalidArgument, DescribeCell(row_index, column_index) + problem);
 }
 
-ParsedTable ParseTable(std::string_view contents, const std::string& file_name, const TableFormat& format,
+ParsedTable ParseTable(std::string contents, const std::string& file_name, const TableFormat& format,
                        const std::vector<std::string>& used_names) {
   return TableParser(file_name, format, used_names)
-      .ParseText(RemoveFileMarks(DecodeText(contents, file_name, format.encoding)));
+      .ParseText(DecodeText(std::move(contents), file_name, format.encoding));
 }
 
 }  // namespace metacomm

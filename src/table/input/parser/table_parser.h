@@ -32,7 +32,7 @@ struct ParsedTable {
 // `used_names` are the names that the command and templates may refer to. They identify the header, and
 // their columns must not have empty cells or NaN. Numeric columns are normalized by NormalizeNumber.
 // Throws kInvalidArgument for a malformed or ambiguous table.
-ParsedTable ParseTable(std::string_view contents, const std::string& file_name, const TableFormat& format,
+ParsedTable ParseTable(std::string contents, const std::string& file_name, const TableFormat& format,
                        const std::vector<std::string>& used_names);
 
 }  // namespace metacomm

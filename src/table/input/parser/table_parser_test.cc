@@ -13,7 +13,7 @@ using testing::HasSubstr;
 std::string ParseToText(std::string_view contents, const std::vector<std::string>& used_names,
                         const TableFormat& format = {}) {
   try {
-    const MemberTable members = ParseTable(contents, "t.csv", format, used_names).members;
+    const MemberTable members = ParseTable(std::string(contents), "t.csv", format, used_names).members;
     std::string text;
     for (const std::string& name : members.column_names()) text += name + '|';
     for (uint64_t row = 0; row < members.row_count(); ++row)

@@ -1,6 +1,7 @@
 #include "table/member/staging/cell_files.h"
 
 #include <algorithm>
+#include <bitset>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -47,27 +48,48 @@ PathChecksums ComputePathChecksums(const std::string& word, const TableJob& job)
 }
 
 // Most arguments are numbers, and asking the file system for 2 million of those would take seconds.
-bool MayNameFile(const std::string& word, const std::unordered_set<std::string>& entry_names) {
-  return std::ranges::any_of(ListPathCandidates(word), [&](const std::string& path) {
-    return path.starts_with("./") || entry_names.contains(path.substr(0, path.find('/')));
-  });
-}
+class DirectoryEntries {
+ public:
+  explicit DirectoryEntries(const fs::path& directory) {
+    for (const fs::directory_entry& entry :
+         fs::directory_iterator(directory, fs::directory_options::skip_permission_denied)) {
+      const std::string& name = *names_.insert(entry.path().filename()).first;
+      first_bytes_.set(static_cast<uint8_t>(name[0]));
+    }
+    first_bytes_.set('.');
+  }
+
+  bool MayNameFile(std::string_view word) const {
+    if (word.empty() ||
+        (!first_bytes_[static_cast<uint8_t>(word[0])] && word.find('=') == std::string_view::npos))
+      return false;
+    return std::ranges::any_of(ListPathCandidates(std::string(word)), [&](const std::string& path) {
+      return path.starts_with("./") || names_.contains(path.substr(0, path.find('/')));
+    });
+  }
+
+ private:
+  std::unordered_set<std::string> names_;
+  std::bitset<256> first_bytes_;  // Of the names, and of "./".
+};
 
 }  // namespace
 
 void ComputeCellFileChecksums(TableJob& job) {
   const uint64_t row_count = job.members.row_count();
   std::unordered_map<std::string, PathChecksums> checksums_by_word;
-  std::unordered_set<std::string> entry_names;
-  for (const fs::directory_entry& entry :
-       fs::directory_iterator(job.working_directory, fs::directory_options::skip_permission_denied))
-    entry_names.insert(entry.path().filename());
+  const DirectoryEntries entries(job.working_directory);
   std::vector<std::string_view> cells;
   const auto compute_checksum = [&](const TextTemplate& argument, uint64_t row) {
+    // A stage's upstream fields are not known yet.
+    if (const std::optional<size_t> column = argument.FindSoleColumn();
+        column && (*column >= job.members.column_names().size() ||
+                   !entries.MayNameFile(job.members.GetCell(row, *column))))
+      return PathChecksums();
     SplitPackedRow(job.members.GetPackedRow(row), cells);
-    cells.resize(job.definition.column_names.size());  // A stage's upstream fields are not known yet.
+    cells.resize(job.definition.column_names.size());
     std::string word = argument.Render(row, cells);
-    if (!MayNameFile(word, entry_names)) return PathChecksums();
+    if (!entries.MayNameFile(word)) return PathChecksums();
     const auto [entry, is_new] = checksums_by_word.try_emplace(std::move(word));
     if (is_new) entry->second = ComputePathChecksums(entry->first, job);
     return entry->second;
