@@ -15,6 +15,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 LARGE_STUDY = """table = "events.csv"
 [[stage]]
 name = "runoff"
@@ -70,27 +72,58 @@ def read_peak_mebibytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
 
 
-def measure_size(directory: Path, row_count: int, saved_count: int, worker_count: int) -> None:
-    generator = random.Random(1)
-    rows = "".join(f"{generator.uniform(0, 100):.3f},{row // 100}\n" for row in range(row_count))
+def cancel_study(directory: Path, process: "subprocess.Popen[bytes]") -> None:
+    subprocess.run(["metacomm", "cancel", "output"], cwd=directory, check=True)
+    process.wait()
+
+
+def wait_for_result(directory: Path, earlier: dict[str, Any]) -> dict[str, Any]:
+    """Waits until a master other than that of the status `earlier` has planned, and has saved a result."""
+    first = wait_for_status(
+        directory, lambda now: now["incarnation"] != earlier["incarnation"] and now["stages"]
+    )
+    return wait_for_status(directory, lambda now: now["saved_count"] > first["saved_count"])
+
+
+def print_step(name: str, start_time: float, directory: Path) -> None:
+    seconds, pid = time.monotonic() - start_time, find_master(directory)
+    cpu_seconds = sum(psutil.Process(pid).cpu_times()[:2])
+    time.sleep(5)
+    print(
+        f"{name}: {seconds:.1f} s; master: {cpu_seconds:.1f} s of CPU, {read_peak_mebibytes(pid)} MiB",
+        flush=True,
+    )
+
+
+def measure_size(directory: Path, arguments: argparse.Namespace) -> None:
+    generator, workers = random.Random(1), f"--workers={arguments.workers}"
+    rows = "".join(f"{generator.uniform(0, 100):.3f},{row // 100}\n" for row in range(arguments.rows))
     (directory / "events.csv").write_text("rain,year\n" + rows)
     (directory / "study.toml").write_text(LARGE_STUDY)
     start_time = time.monotonic()
-    process = start_study(directory, "--workers", str(worker_count))
+    process = start_study(directory, workers)
     wait_for_status(directory, lambda status: bool(status["stages"]) and status["saved_count"] > 0)
-    print(f"first result after {time.monotonic() - start_time:.1f} s")
-    status = wait_for_status(directory, lambda status: status["saved_count"] >= saved_count)
-    print(f"peak memory of the master: {read_peak_mebibytes(find_master(directory))} MiB")
+    print_step("first result", start_time, directory)
+    status = wait_for_status(
+        directory,
+        lambda status: all(stage["saved_count"] + stage["provisional_count"] for stage in status["stages"]),
+    )
+    cancel_study(directory, process)
+    subprocess.run([arguments.extend_study_log, "output", str(arguments.saved)], cwd=directory, check=True)
+
+    start_time = time.monotonic()
+    process = start_study(directory, workers)
+    status = wait_for_result(directory, status)
+    print_step("resume", start_time, directory)
     start_time = time.monotonic()
     os.kill(find_master(directory), signal.SIGKILL)
-    wait_for_status(
-        directory, lambda later: later["incarnation"] != status["incarnation"] and bool(later["stages"])
-    )
-    print(f"restart with {status['saved_count']} results: {time.monotonic() - start_time:.1f} s")
-    time.sleep(2)
-    print(f"peak memory of the restarted master: {read_peak_mebibytes(find_master(directory))} MiB")
-    subprocess.run(["metacomm", "cancel", "output"], cwd=directory, check=True)
-    process.wait()
+    wait_for_result(directory, status)
+    print_step(f"restart with {status['saved_count']} results", start_time, directory)
+    cancel_study(directory, process)
+    start_time = time.monotonic()
+    command = ["metacomm", "export", "output", "--stage=share", "--units=0-9"]
+    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    print(f"export of 10 rows: {time.monotonic() - start_time:.1f} s")
 
 
 def measure_delay(directory: Path) -> None:
@@ -116,12 +149,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=["size", "delay"])
     parser.add_argument("--rows", type=int, default=1_000_000)
-    parser.add_argument("--saved", type=int, default=5000, help="the number of results before the restart")
+    parser.add_argument("--saved", type=int, default=3_000_000, help="the results before the restart")
+    parser.add_argument(
+        "--extend-study-log", default=Path(__file__).parents[1] / "build/bin/extend_study_log"
+    )
+    parser.add_argument("--directory", type=Path, help="keeps the files there")
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         if arguments.measurement == "size":
-            measure_size(Path(name), arguments.rows, arguments.saved, arguments.workers)
+            measure_size(arguments.directory or Path(name), arguments)
         else:
             measure_delay(Path(name))
 

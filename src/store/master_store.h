@@ -35,6 +35,9 @@ class MasterStore {
   // The same for one stored field (BlobId::field_index) or all, of every execution of `units` until a
   // generation discards them.
   virtual void ReleaseUnits(const RangeSet& units, std::optional<uint32_t> field_index) = 0;
+  // Call it once, after the log's first commit. The results of earlier masters are read for their blobs,
+  // apart from those of these units, whose files are deleted only by a release.
+  virtual void ScanEarlierResults(const RangeSet& skipped_units) = 0;
   // Reads a blob to the master. The callback gets nullopt if it is lost, or if its site has been out of reach
   // for reissue_timeout.
   virtual void FetchBlob(const BlobReference& reference,

@@ -79,7 +79,14 @@ void StoreCollector::ReleaseUnits(const RangeSet& units, std::optional<uint32_t>
   RangeSet& released_units = released_units_[field_index];
   const RangeSet new_units = units.Subtract(released_units);
   released_units.Insert(new_units);
-  for (const auto& [begin, end] : new_units.ranges()) ReconsiderUnits(begin, end);
+  const auto is_released = [&](const BlobReference& reference) { return IsReleased(reference.id); };
+  for (const auto& [begin, end] : new_units.ranges()) {
+    ReconsiderUnits(begin, end);
+    // So the memory grows with the stores' contents, and not with the job.
+    for (auto saved = saved_blobs_.lower_bound(begin); saved != saved_blobs_.end() && saved->first < end;)
+      saved = std::ranges::all_of(saved->second.references, is_released) ? saved_blobs_.erase(saved)
+                                                                         : std::next(saved);
+  }
 }
 
 void StoreCollector::SetPinnedUnits(const RangeSet& units) {

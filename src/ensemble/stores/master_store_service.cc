@@ -60,8 +60,13 @@ bool MasterStoreService::ReadsPayloads() const {
 
 void MasterStoreService::HandleCommit(uint64_t position) {
   collector_.HandleCommit(position);
-  if (position < initial_position_ || initial_units_.empty()) return;
-  if (const RangeSet units = std::exchange(initial_units_, {}); ReadsPayloads()) ScanSavedResults(units);
+  if (releases_temporary_fields_ && position >= initial_position_ && !initial_units_.empty())
+    ScanEarlierResults({});
+}
+
+void MasterStoreService::ScanEarlierResults(const RangeSet& skipped_units) {
+  const RangeSet units = std::exchange(initial_units_, {}).Subtract(skipped_units);
+  if (ReadsPayloads()) ScanSavedResults(units);
 }
 
 void MasterStoreService::HandleSaved(const ResultBatch& batch, const RangeSet& units) {

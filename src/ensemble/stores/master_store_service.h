@@ -40,6 +40,7 @@ class MasterStoreService : public MasterStore {
   void ReleaseUnits(const RangeSet& units, std::optional<uint32_t> field_index) override {
     collector_.ReleaseUnits(units, field_index);
   }
+  void ScanEarlierResults(const RangeSet& skipped_units) override;
   void FetchBlob(const BlobReference& reference,
                  std::function<void(std::optional<SharedBytes>)> handle_contents) override {
     client().FetchBlob(reference, std::move(handle_contents));

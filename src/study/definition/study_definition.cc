@@ -106,7 +106,9 @@ std::vector<uint32_t> StageDefinition::ListUpstreamStages() const {
 
 uint64_t StageDefinition::ComputeUnitChecksum(uint64_t unit_index,
                                               std::span<const uint32_t> row_indices) const {
-  ByteWriter writer;
+  // A restart calls this for each row.
+  thread_local ByteWriter writer;
+  writer.bytes().clear();
   const auto write_element = [&](const std::vector<uint64_t>& values, uint64_t index) {
     writer.WriteVarint(index < values.size() ? values[index] : 0);
   };

@@ -36,6 +36,7 @@ struct FoldOutcome {
   SiteIndex site = 0;   // That has the partial.
   uint64_t size = 0;    // Of the partial.
   std::string refusal;  // Why the members cannot be summarized. There is then no partial.
+  METACOMM_FIELDS(site, size, refusal)
 };
 
 }  // namespace metacomm

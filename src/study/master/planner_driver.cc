@@ -20,7 +20,8 @@ PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext&
     : study_(study),
       planner_(graph_,
                {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
-      log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_),
+      log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_,
+                  PlannerIndex::kDefaultBlockSize),
       check_references_(planner_, log_reader_),
       input_builder_(study, context.output_directory) {
   for (const StageDefinition& stage : study.stages) {
@@ -46,7 +47,7 @@ void PlannerDriver::UpdateSites(PlannerStepInput& input) {
 }
 
 PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   planner_.SetSideEffectStages(std::move(input.side_effect_stages));
   if (input.stored_state) log_reader_.ReplayLog(*input.stored_state);
   log_reader_.FollowLog(input.commit_position);
@@ -71,6 +72,7 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   if (input.stored_state) {
     output.plan.withdrawn_units.Insert(log_reader_.discarded_units());
     output.releases = log_reader_.TakeLoggedReleases();
+    output.units_without_blobs = ListUnitsWithoutBlobs();
   }
   if (input.stored_state || input.priorities) {
     opened_units.Insert(planner_.summaries().open_units());
@@ -87,9 +89,30 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
   output.pinned_units = check_references_.ListPinnedUnits();
   output.is_finished = planner_.IsFinished();
   if (!output.is_finished) output.stop_reason = planner_.GetStopReason();
+  // The search for provisional members visits every row, and changes nothing that MakeInput reads.
+  lock.unlock();
   output.progress =
       progress_meter_.Measure(planner_, log_reader_, output.is_finished || !output.stop_reason.empty());
   return output;
+}
+
+RangeSet PlannerDriver::ListUnitsWithoutBlobs() const {
+  RangeSet units;
+  for (uint64_t unit_id = 0; unit_id < planner_.unit_count(); ++unit_id) {
+    const std::optional<MemberId> member = planner_.FindMember(unit_id);
+    const auto is_released = [&](uint32_t field_index) {
+      return planner_.members().GetMember(*member).unit_id == unit_id &&
+             planner_.data().GetBlob(*member, field_index).state == StoredDataTracker::Blob::State::kReleased;
+    };
+    if (member && std::ranges::all_of(graph_.GetNode(member->stage_index).stored_fields, is_released))
+      units.Insert(unit_id);
+  }
+  // These tell the master which sites have stores.
+  for (uint32_t index = 0; index < graph_.stage_count(); ++index) {
+    if (graph_.GetNode(index).stored_fields.empty()) continue;
+    for (const auto& [site, unit_id] : log_reader_.GetStageResults(index).latest_units) units.Erase(unit_id);
+  }
+  return units;
 }
 
 UnitClass PlannerDriver::ResolveClass(MemberId member) {

@@ -36,6 +36,7 @@ struct PlannerStepOutput {
   // The members of the units that earlier steps have not named, up to the last added one.
   std::vector<std::optional<MemberId>> new_members;
   BlobReleases releases;
+  std::optional<RangeSet> units_without_blobs;  // Only in the first step.
   std::vector<std::set<SiteIndex>> full_sites;  // By stage.
   std::vector<StageProgress> progress;          // Empty if it is not due.
   std::vector<CheckedStage> checked_stages;
@@ -65,6 +66,7 @@ class PlannerDriver {
   // Such a member gets the default class, and fails.
   UnitClass ComputeDeclaredClass(MemberId member);
   void ClassifyUnits(const RangeSet& units, UnitClasses& classes);
+  RangeSet ListUnitsWithoutBlobs() const;
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
   void MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output);
 

@@ -161,6 +161,7 @@ void StudySource::ApplyPlan(PlannerStepOutput& output) {
   }
   if (!plan.withdrawn_units.empty()) master_.store.ReleaseUnits(plan.withdrawn_units, std::nullopt);
   ReleaseBlobs(std::move(output.releases), output.pinned_units);
+  if (output.units_without_blobs) master_.store.ScanEarlierResults(*output.units_without_blobs);
   checked_stages_ = std::move(output.checked_stages);
   for (const std::optional<MemberId>& member : output.new_members) {
     if (member) stage_units_[member->stage_index].Insert(members_.size());

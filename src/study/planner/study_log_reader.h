@@ -5,7 +5,7 @@
 
 #include "result_log/reader/outcome_scanner.h"
 #include "result_log/reader/position_reader.h"
-#include "study/planner/result_facts.h"
+#include "study/planner/planner_index.h"
 #include "study/planner/study_planner.h"
 #include "study/worker/stage_input.h"
 
@@ -29,7 +29,8 @@ class StudyLogReader {
   };
 
   // `planner` is new, and must outlive this object.
-  StudyLogReader(LogDirectory directory, StudyPlanner& planner);
+  // Only the master gives an `index_block_size`, and so writes the PlannerIndex.
+  StudyLogReader(LogDirectory directory, StudyPlanner& planner, size_t index_block_size = 0);
 
   // Reads the records of earlier masters. `state` is the state after them, and must be committed.
   void ReplayLog(const LogState& state);
@@ -46,20 +47,32 @@ class StudyLogReader {
   const RangeSet& discarded_units() const { return discarded_units_; }  // Those that are not withdrawn.
   // For a type of a result that has been read.
   const TypePtr& GetType(uint64_t type_id);
-  uint64_t position() const { return scanner_.state().end_position; }
+  uint64_t position() const { return scanner_->state().end_position; }
   const StageResults& GetStageResults(uint32_t stage_index) const { return stage_results_[stage_index]; }
   const LogDirectory& directory() const { return directory_; }
 
  private:
-  void ReplayAddition(const Record& record, const LogState& state);
-  void HandleOutcome(const LogEntry& entry);
-  // `read_bytes` returns the result.
+  // Returns the releases, which must follow the results that precede the record.
+  FieldReleases ReplayAddition(uint64_t position, const SharedBytes& body, const LogState& state);
+  void ReplayReleases(const FieldReleases& releases);
+  void ReplayBlock(const PlannerIndexBlock& block, const LogState& state);
+  // For each record that the index lacks.
+  void HandleEntry(const LogEntry& entry);
+  void ReadOutcomes(const LogEntry& entry);
+  // Sets the kind and the contents of outcome_. `read_bytes` returns the result of its unit, which is open.
   template <typename Function>
-  void HandleResult(uint64_t unit_id, const LogEntry& entry, Duration duration, Function&& read_bytes);
+  void DecodeResult(uint64_t type_id, Function&& read_bytes);
+  void ApplyOutcome();
+  void WriteIndexBlock(const Record& last_record);
 
   const LogDirectory directory_;
   StudyPlanner& planner_;
-  OutcomeScanner scanner_{directory_};
+  const size_t index_block_size_;
+  std::optional<PlannerIndex> index_;
+  std::optional<OutcomeScanner> scanner_{directory_};
+  uint64_t logged_unit_count_ = 0;
+  LoggedOutcome outcome_;
+  std::map<uint64_t, SharedBytes> type_descriptions_;  // At the start; the scanner has the later ones.
   std::map<uint64_t, TypePtr> types_;
   std::deque<uint64_t> positions_;                                // By unit id.
   std::map<uint64_t, std::vector<uint64_t>> fragment_positions_;  // Likewise, of the large results.

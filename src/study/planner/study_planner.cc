@@ -28,12 +28,20 @@ std::optional<MemberId> StudyPlanner::FindMember(uint64_t unit_id) const {
   return unit_members_[unit_id];
 }
 
+bool StudyPlanner::IsOpen(uint64_t unit_id) const {
+  const std::optional<MemberId> member = FindMember(unit_id);
+  if (!member) return summaries_.open_units().Contains(unit_id);
+  return replayed_open_units_ ? (*replayed_open_units_)[unit_id]
+                              : stages_[member->stage_index].open_units.Contains(unit_id);
+}
+
 // ---- The log's records. ----
 
 void StudyPlanner::AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& record,
                                   const RangeSet& removed_units) {
   unit_members_.resize(std::max<size_t>(unit_members_.size(), first_unit_id + record.units.size()),
                        kNoMember);
+  replayed_open_units_.value().resize(unit_members_.size());
   auto fold_plan = record.fold_plans.begin();
   for (size_t index = 0; index < record.units.size(); ++index) {
     const PlannedUnit& unit = record.units[index];
@@ -73,10 +81,14 @@ void StudyPlanner::AddLoggedUnit(uint32_t unit_id, const PlannedUnit& unit) {
   } else {
     return withdrawn_units_.Insert(unit_id);
   }
-  stages_[unit.member.stage_index].open_units.Insert(unit_id);
+  replayed_open_units_.value()[unit_id] = true;
 }
 
 void StudyPlanner::FinishReplay(uint64_t unit_count) {
+  const std::vector<bool> is_open = std::exchange(replayed_open_units_, std::nullopt).value();
+  for (uint64_t unit_id = 0; unit_id < is_open.size(); ++unit_id) {
+    if (is_open[unit_id]) stages_[unit_members_[unit_id].stage_index].open_units.Insert(unit_id);
+  }
   unit_members_.resize(std::max<size_t>(unit_members_.size(), unit_count), kNoMember);
   summaries_.Start();
   UpdateStates();
@@ -86,7 +98,8 @@ void StudyPlanner::FinishReplay(uint64_t unit_count) {
 
 std::optional<MemberId> StudyPlanner::CloseUnit(uint64_t unit_id) {
   const std::optional<MemberId> member = FindMember(unit_id);
-  if (!member || !stages_[member->stage_index].open_units.Contains(unit_id)) return std::nullopt;
+  if (!member || !IsOpen(unit_id)) return std::nullopt;
+  if (replayed_open_units_) (*replayed_open_units_)[unit_id] = false;
   stages_[member->stage_index].open_units.Erase(unit_id);
   if (members_.GetMember(*member).unit_id == unit_id) return member;
   repetitions_.at(*member).has_ended = true;

@@ -84,6 +84,8 @@ class StudyPlanner {
 
   // Returns nullopt for a fold, and for a unit that the study has no member for.
   std::optional<MemberId> FindMember(uint64_t unit_id) const;
+  // Whether the unit, which may be a fold, awaits its outcome. Unlike GetOpenUnits, it holds during a replay.
+  bool IsOpen(uint64_t unit_id) const;
   // Those without an outcome, apart from folds.
   const RangeSet& GetOpenUnits(uint32_t stage_index) const { return stages_[stage_index].open_units; }
   uint64_t unit_count() const { return unit_members_.size(); }
@@ -166,6 +168,8 @@ class StudyPlanner {
   SummaryTracker summaries_{graph_, members_, data_, sites_, options_.fold_limits};
   std::vector<Stage> stages_;
   std::vector<MemberId> unit_members_;  // By unit id.
+  // By unit id. Until FinishReplay, it stands for Stage::open_units, whose updates would take longer.
+  std::optional<std::vector<bool>> replayed_open_units_{std::in_place};
   std::map<MemberId, Repetition> repetitions_;
   std::vector<MemberId> ended_repetitions_;
   bool has_unneeded_repetitions_ = false;  // Perhaps.
