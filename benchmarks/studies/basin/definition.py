@@ -1,0 +1,126 @@
+"""The basin study's members as arrays, and its files. Both follow from the plan."""
+
+import dataclasses
+import functools
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import numpy
+
+from ..generators import TEMPORARY_ARRAY, TEMPORARY_FILE, THRESHOLDS, Study
+from ..members import VALUE_LIMIT, compute_grid, compute_value, mix_bits, sum_words
+from ..sites import SITES
+from .plan import Plan
+
+STAGES = ["spinup", "runoff", "flood", "loss"]
+BASIN_COUNT, YEAR_SIZE, SELECTED_COUNT = 40, 100, 15
+STATE_SIDE, RUNOFF_SIDE = 128, 32
+RANKS = [1, 10]
+FLOOD_CORE_SHARES = {1: 0.5, 4: 0.35, 8: 0.14, 32: 0.01}
+# The median times, before they are scaled to Plan.work_seconds.
+MEDIAN_SECONDS = {"spinup": 1, "runoff": 1.5, "flood": 10, "loss": 1}
+SIGMA, LONGEST_RATIO = 0.8, 6
+
+
+@dataclasses.dataclass
+class Basin:
+    plan: Plan
+    basin_keys: numpy.ndarray
+    keys: numpy.ndarray
+    basins: numpy.ndarray
+    cores: numpy.ndarray  # Of the stage flood.
+    seconds: dict[str, numpy.ndarray]  # By stage and row, at a site without slowdown.
+
+    @functools.cached_property
+    def spinup_values(self) -> list[int]:
+        return [compute_value([int(key)]) for key in self.basin_keys]
+
+    @functools.cached_property
+    def runoff_values(self) -> numpy.ndarray:
+        state_sums = numpy.array([sum_words(compute_grid(value, STATE_SIDE)) for value in self.spinup_values])
+        return (mix_bits((1 + self.keys + state_sums[self.basins]).astype(numpy.uint64)) >> 33).astype(int)
+
+    @functools.cached_property
+    def selected_rows(self) -> numpy.ndarray:
+        """Has a row of SELECTED_COUNT events for each year."""
+        order = numpy.argsort(-self.runoff_values.reshape(-1, YEAR_SIZE), kind="stable")[:, :SELECTED_COUNT]
+        return order + YEAR_SIZE * numpy.arange(len(order))[:, None]
+
+    def list_rows(self, stage: str) -> numpy.ndarray:
+        """Returns those that are not skipped."""
+        is_selected = stage in ("flood", "loss")
+        return self.selected_rows.ravel() if is_selected else numpy.arange(len(self.seconds[stage]))
+
+    def get_core_counts(self, stage: str) -> numpy.ndarray:
+        return self.cores if stage == "flood" else numpy.ones(len(self.seconds[stage]), int)
+
+    def sum_core_seconds(self, stage: str) -> float:
+        return float((self.seconds[stage] * self.get_core_counts(stage))[self.list_rows(stage)].sum())
+
+
+def generate_basin(plan: Plan) -> Basin:
+    generator, count = numpy.random.default_rng(plan.seed), plan.event_count
+    basin_weights = 1 / numpy.arange(1, BASIN_COUNT + 1) ** 1.5
+    cores = generator.choice(list(FLOOD_CORE_SHARES), count, p=list(FLOOD_CORE_SHARES.values()))
+    basin = Basin(
+        plan,
+        basin_keys=generator.integers(VALUE_LIMIT, size=BASIN_COUNT),
+        keys=generator.integers(VALUE_LIMIT, size=count),
+        basins=generator.choice(BASIN_COUNT, count, p=basin_weights / basin_weights.sum()),
+        cores=cores.clip(max=plan.worker_count),
+        seconds={},
+    )
+    for stage, median in MEDIAN_SECONDS.items():
+        ratios = generator.lognormal(0, SIGMA, BASIN_COUNT if stage == "spinup" else count)
+        basin.seconds[stage] = median * ratios.clip(max=LONGEST_RATIO)
+    speed = sum(plan.count_cores(site.name) / site.slowdown for site in SITES)
+    factor = plan.work_seconds * speed / sum(map(basin.sum_core_seconds, STAGES))
+    basin.seconds = {stage: (factor * seconds).round(3) for stage, seconds in basin.seconds.items()}
+    return basin
+
+
+def count_output_bytes(basin: Basin) -> int:
+    sides = {"spinup": STATE_SIDE, "runoff": RUNOFF_SIDE, "flood": basin.plan.grid_side}
+    return sum(4 * side**2 * len(basin.list_rows(stage)) for stage, side in sides.items())
+
+
+def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
+    """Each machine's members append to the file `trace` in its `scratch_directory`."""
+    program, count, seconds = directory / "study_member", basin.plan.event_count, basin.seconds
+    subprocess.run(["cc", "-O2", Path(__file__).parents[1] / "study_member.c", "-o", program], check=True)
+    tables = Study(directory, program, 0, 1)
+    tables.write_table(
+        "basins.csv", basin=range(BASIN_COUNT), key=basin.basin_keys, seconds=seconds["spinup"]
+    )
+    columns = {"key": basin.keys, "basin": basin.basins, "year": numpy.arange(count) // YEAR_SIZE}
+    columns |= {"cores": basin.cores} | {stage: seconds[stage] for stage in STAGES[1:]}
+    tables.write_table("events.csv", **{name: column.tolist() for name, column in columns.items()})
+
+    study = Study(scratch_directory, program, 0, 1)
+    options: dict[str, Any] = {"table": "basins.csv", "output_file": ["state=grid.npy,store=site"]}
+    study.add_stage("spinup", BASIN_COUNT, "{seconds}", STATE_SIDE, ["{key}"], **options)
+    options = {"join": {"spinup": "basin"}, "output_file": TEMPORARY_FILE}
+    study.add_stage("runoff", count, "{runoff}", RUNOFF_SIDE, ["{key}", "{spinup.state}"], **options)
+    highest = {"count": SELECTED_COUNT, "by": ["runoff.value"], "group_by": "year"}
+    options = {"highest": highest, "cores": "{cores}", "output_array": TEMPORARY_ARRAY}
+    study.add_stage("flood", count, "{flood}", basin.plan.grid_side, ["{runoff.grid}"], **options)
+    study.add_stage("loss", count, "{loss}", 0, ["{flood.depth}"])
+    options = {"statistics": ["sum"], "exceedance": THRESHOLDS, "largest": RANKS}
+    study.add_table("summary", name="hazard", field="flood.depth", maximum_by="year", missing_as=0, **options)
+    (directory / "study.toml").write_text(study.text)
+
+
+def format_configuration(
+    plan: Plan, scratch_directory: Path, store_size: int, has_replica_sites: bool
+) -> str:
+    text = f'ignored_paths = ["{scratch_directory}/trace"]\nlog_replicas = 0\n'
+    if has_replica_sites:
+        text += f'replica_sites = {[site.name for site in SITES[1:]]}\nsite_takeover_timeout = "10s"\n'
+    for site in SITES:
+        names = {machine.role: machine.name for machine in plan.machines if machine.site == site.name}
+        if "master" in names:
+            text = f'master_host = "{names["master"]}"\n' + text
+        text += f'[[site]]\nname = "{site.name}"\nabi = "{site.abi}"\nlauncher = "manual"\nworkers = 0\n'
+        text += f'hosts = ["{names["gateway"]}"]\nstore_size = "{store_size}B"\n'
+    return text
