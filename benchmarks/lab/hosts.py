@@ -26,11 +26,15 @@ REBOOT_SECONDS = 40
 # From SIGTERM to SIGKILL: the 30 s of Slurm's KillWait, with 15 s for a member of half an hour.
 KILL_DELAY_SECONDS = 0.25
 PID_INTERVAL_SECONDS = 10
+MAX_THREAD_COUNT = 4  # Of a worker.
 
 
 def freeze_host(process: subprocess.Popen[bytes]) -> list[int]:
     """Stops the host without closing a connection, as a power loss does. Returns its process ids."""
-    signal_tree(process, signal.SIGSTOP)
+    # While its tracer is stopped, each SIGSTOP stops only one thread of a worker.
+    for _ in range(MAX_THREAD_COUNT):
+        signal_tree(process, signal.SIGSTOP)
+        time.sleep(0.01)
     with contextlib.suppress(psutil.NoSuchProcess):
         return [child.pid for child in psutil.Process(process.pid).children(recursive=True)]
     return []
