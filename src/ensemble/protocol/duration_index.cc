@@ -21,8 +21,10 @@ uint8_t DurationIndex::Classify(double seconds) {
 
 void DurationIndex::SetClass(uint64_t unit_id, uint8_t duration_class) {
   if (duration_class == 0) return;
-  pages_[unit_id / kPageSize][unit_id % kPageSize] = duration_class;
-  units_by_class_[duration_class].push_back(unit_id);
+  Page& page = pages_[unit_id / kPageSize];
+  page.classes[unit_id % kPageSize] = page.visible_classes[unit_id % kPageSize] = duration_class;
+  if (!page.listing_classes[duration_class]) pages_by_class_[duration_class].push_back(unit_id / kPageSize);
+  page.listing_classes.set(duration_class);
   ++entry_count_;
 }
 
@@ -33,7 +35,7 @@ void DurationIndex::SetClasses(const DurationClasses& classes) {
 
 uint8_t DurationIndex::GetClass(uint64_t unit_id) const {
   const auto page = pages_.find(unit_id / kPageSize);
-  return page == pages_.end() ? 0 : page->second[unit_id % kPageSize];
+  return page == pages_.end() ? 0 : page->second.classes[unit_id % kPageSize];
 }
 
 std::optional<double> DurationIndex::FindSeconds(uint64_t unit_id) const {
@@ -48,14 +50,22 @@ RangeSet DurationIndex::SelectLongest(const RangeSet& candidates, double min_sec
   uint8_t duration_class = empty() ? 0 : Classify(max_seconds);
   if (duration_class > 0 && GetClassSeconds(duration_class) > max_seconds) --duration_class;
   for (; duration_class >= min_class && selection.size() < count; --duration_class) {
-    std::vector<uint64_t>& units = units_by_class_[duration_class];
-    for (size_t index = units.size(); index-- > 0 && selection.size() < count;) {
-      if (GetClass(units[index]) == duration_class && candidates.Contains(units[index])) {
-        selection.Insert(units[index]);
-      } else {
-        units[index] = units.back();
-        units.pop_back();
+    std::vector<uint64_t>& page_ids = pages_by_class_[duration_class];
+    for (size_t index = page_ids.size(); index-- > 0 && selection.size() < count;) {
+      Page& page = pages_.at(page_ids[index]);
+      const uint64_t previous_size = selection.size();
+      for (uint64_t offset = kPageSize; offset-- > 0 && selection.size() < count;) {
+        if (page.visible_classes[offset] != duration_class) continue;
+        if (const uint64_t unit_id = page_ids[index] * kPageSize + offset; candidates.Contains(unit_id)) {
+          selection.Insert(unit_id);
+        } else {
+          page.visible_classes[offset] = 0;
+        }
       }
+      if (selection.size() > previous_size) continue;
+      page.listing_classes.reset(duration_class);
+      page_ids[index] = page_ids.back();
+      page_ids.pop_back();
     }
   }
   return selection;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -12,7 +13,7 @@ namespace metacomm {
 // Units by their duration class. Adjacent classes differ by 9%, and class 0 means no prediction.
 using DurationClasses = std::map<uint8_t, RangeSet>;
 
-// The predicted durations of units, at about 10 bytes each, with a search for the longest.
+// The predicted durations of units, at about 3 bytes each, with a search for the longest.
 class DurationIndex {
  public:
   static uint8_t Classify(double seconds);
@@ -30,10 +31,17 @@ class DurationIndex {
   bool empty() const { return pages_.empty(); }
 
  private:
-  static constexpr uint64_t kPageSize = 64;
+  static constexpr uint64_t kPageSize = 512;
+  static constexpr size_t kClassCount = 256;
 
-  std::unordered_map<uint64_t, std::array<uint8_t, kPageSize>> pages_;
-  std::array<std::vector<uint64_t>, 256> units_by_class_;  // May have units whose class has changed.
+  struct Page {
+    std::array<uint8_t, kPageSize> classes{};
+    std::array<uint8_t, kPageSize> visible_classes{};  // 0 for an invisible unit.
+    std::bitset<kClassCount> listing_classes;          // Those that have it in pages_by_class_.
+  };
+
+  std::unordered_map<uint64_t, Page> pages_;
+  std::array<std::vector<uint64_t>, kClassCount> pages_by_class_;  // A page may lack a visible unit of it.
   uint64_t entry_count_ = 0;
 };
 

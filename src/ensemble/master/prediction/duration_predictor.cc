@@ -18,40 +18,31 @@ constexpr size_t kMinSampleCount = 16;
 constexpr double kMinStandardError = 0.1;
 // The features must reduce the standard error to this share, less a margin for chance.
 constexpr double kUsableErrorRatio = 0.95, kChanceMargin = 1.4;
-constexpr size_t kMaxStoredSize = size_t{96} << 20;
+constexpr size_t kMaxStoredSize = size_t{32} << 20;
 // One update takes a few milliseconds.
 constexpr uint64_t kMaxUpdateCount = 16384;
 constexpr uint64_t kPredictionSampleCount = 512;
 
 }  // namespace
 
-bool DurationPredictor::HasRoom() const {
-  return feature_pages_.size() * kPageSize * feature_count_ * sizeof(float) < kMaxStoredSize;
-}
+bool DurationPredictor::HasRoom() const { return features_.GetSize() < kMaxStoredSize; }
 
 void DurationPredictor::AddFeatures(uint64_t unit_id, const Features& features) {
-  if (feature_count_ == 0) feature_count_ = features.size();
   known_units_.Insert(unit_id);
-  if (feature_count_ == 0) return;
-  Features& page =
-      feature_pages_.try_emplace(unit_id / kPageSize, kPageSize * feature_count_, NAN).first->second;
-  std::copy_n(features.begin(), std::min(features.size(), feature_count_),
-              &page[unit_id % kPageSize * feature_count_]);
+  features_.SetFeatures(unit_id, features);
   if (is_usable_) PredictUnit(unit_id);
 }
 
-std::span<const float> DurationPredictor::GetFeatures(uint64_t unit_id) const {
-  const auto page = feature_pages_.find(unit_id / kPageSize);
-  if (page == feature_pages_.end() || !known_units_.Contains(unit_id)) return {};
-  return std::span(page->second).subspan(unit_id % kPageSize * feature_count_, feature_count_);
+Features DurationPredictor::GetFeatures(uint64_t unit_id) const {
+  return known_units_.Contains(unit_id) ? features_.GetFeatures(unit_id) : Features();
 }
 
 void DurationPredictor::AddSample(uint64_t unit_id, size_t site, double seconds, uint64_t worker_count) {
   const uint64_t stride =
       std::max<uint64_t>(std::min(sample_count_, kSampledUnitsPerWorker * worker_count) / kMaxSampleCount, 1);
-  const std::span<const float> features = GetFeatures(unit_id);
+  const Features features = GetFeatures(unit_id);
   const auto append_sample = [&](std::deque<DurationSample>& samples, DurationRegression& regression) {
-    DurationSample sample{{features.begin(), features.end()}, site, std::log(std::max(seconds, 1e-6))};
+    DurationSample sample{features, site, std::log(std::max(seconds, 1e-6))};
     if (!samples.empty()) regression.CheckSample(sample);
     if (samples.size() < kMaxSampleCount || sample_count_ % stride == 0) samples.push_back(std::move(sample));
     if (samples.size() > kMaxSampleCount) samples.pop_front();
@@ -104,9 +95,7 @@ void DurationPredictor::Prune(const RangeSet& live_units) {
   known_units_ = known_units_.Intersect(live_units);
   stale_units_ = stale_units_.Intersect(live_units);
   index_.Prune(known_units_);
-  std::erase_if(feature_pages_, [&](const auto& page) {
-    return known_units_.Intersect({page.first * kPageSize, (page.first + 1) * kPageSize}).empty();
-  });
+  features_.Prune(known_units_);
 }
 
 DurationClasses DurationPredictor::ListClasses(const RangeSet& units) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/prediction/duration_regression.h"
+#include "ensemble/master/prediction/feature_table.h"
 #include "ensemble/protocol/duration_index.h"
 
 namespace metacomm {
@@ -38,16 +39,13 @@ class DurationPredictor {
   const DurationIndex& index() const { return index_; }
 
  private:
-  static constexpr uint64_t kPageSize = 64;
-
-  std::span<const float> GetFeatures(uint64_t unit_id) const;
+  Features GetFeatures(uint64_t unit_id) const;
   void FitRegressions();
   // Returns whether the unit's class has changed.
   bool PredictUnit(uint64_t unit_id);
 
   size_t site_count_;
-  size_t feature_count_ = 0;  // Of the first unit that had any.
-  std::unordered_map<uint64_t, Features> feature_pages_;
+  FeatureTable features_;
   RangeSet known_units_, stale_units_;
   // A restarted master lacks the features of the first units that end.
   std::deque<DurationSample> samples_, feature_samples_;
