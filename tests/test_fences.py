@@ -57,3 +57,30 @@ def test_further_node_of_a_silent_member_is_killed_before_its_successor_writes(w
             server.suspend()
     job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
     assert (workspace.directory / "peak.txt").read_text() == "second\n"
+
+
+def test_member_on_two_nodes_of_a_site_that_is_cut_off_is_replaced(workspace):
+    workspace.write_file("member.py", MEMBER)
+    script = f"""#!/bin/sh
+        echo $METACOMM_SITE > {workspace.directory}/site.txt
+        metacomm-rsh $(tail -n 1 "$METACOMM_HOST_FILE") {sys.executable} -S {workspace.directory}/member.py $1
+        """
+    workspace.write_file("member.sh", script, 0o755)
+    hosts = {"emulate_hosts": {"count": 2, "cores": 1}}
+    sites = [{"name": "home", "workers": 0}, {"name": "east"} | hosts, {"name": "west"} | hosts]
+    links = [{"sites": ["home", name], "emulate": {"delay": "1ms"}} for name in ("east", "west")]
+    configuration = workspace.write_configuration(sites, links, reissue_timeout="6s")
+    write_rows(workspace, [{"x": 0}])
+    options = ["--table", "rows.csv", "--nodes", "2"]
+    job = workspace.start_job(
+        "./member.sh", workspace.directory, configuration=configuration, options=options
+    )
+    wait_until((workspace.directory / "first").exists)
+    first_site = (workspace.directory / "site.txt").read_text().strip()
+    fault = f'[[fault]]\nat = "0s"\naction = "cut"\nsite = "{first_site}"\nduration = "1h"\n'
+    workspace.start_command(
+        "metacomm", "testbed", "faults", "output", workspace.write_file("cut.toml", fault)
+    )
+    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
+    assert (workspace.directory / "site.txt").read_text().strip() != first_site
+    assert (workspace.directory / "peak.txt").read_text() == "second\n"

@@ -2,6 +2,7 @@
 
 import fcntl
 import re
+import signal
 
 import pytest
 from harness import Job, wait_until
@@ -152,7 +153,23 @@ def test_job_starts_and_resumes_while_one_site_is_down(workspace):
     sites.restore_host(ARM)
     sites.start_command(ORIGIN)
     sites.wait_for_takeover_availability(ORIGIN)
-    saved_results = sites.finish_job(sites.get_job(ORIGIN))
+    workspace.run_metacomm("cancel", job.output_directory, timeout=LONG_TIMEOUT)
+    sites.get_job(ORIGIN).wait_for_exit(3, LONG_TIMEOUT)
     workspace.write_file(f"hosts/down-{LEGACY}", "")
+    saved_results = sites.finish_job(sites.start_command(ORIGIN))
+    sites.restore_host(LEGACY)
     sites.append_rows()
     assert sites.finish_job(sites.start_command(ORIGIN)).items() >= saved_results.items()
+
+
+def test_resume_after_a_crash_needs_recover_while_one_site_is_down(sites):
+    for host in (ARM, LEGACY, HOME, ORIGIN):
+        sites.kill_host(host)
+    for host in (HOME, LEGACY):
+        sites.restore_host(host)
+    job = sites.start_command(ORIGIN)
+    job.wait_for_status(lambda status: "metacomm recover" in status["message"], LONG_TIMEOUT)
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_exit(3, LONG_TIMEOUT)
+    sites.workspace.run_metacomm("recover", job.output_directory, timeout=LONG_TIMEOUT)
+    sites.finish_job(sites.start_command(ORIGIN))

@@ -223,7 +223,11 @@ class Supervisor {
       const bool has_detached_site = std::ranges::any_of(links_, [&](const AgentLink& link) {
         return link.access && !link.has_hello && HasRole(plan_.agents[link.index], ProcessRole::kGateway);
       });
-      const bool lingers = has_detached_site && directive.mode == ProcessMode::kEnsemble;
+      // The gateways carry the confirmation of a stop that the log has not committed.
+      const bool needs_confirmation =
+          role_.HasReplicaSites() && directive.outcome->exit_status > kExitFailure;
+      const bool lingers =
+          (has_detached_site || needs_confirmation) && directive.mode == ProcessMode::kEnsemble;
       termination_time_ = now + (lingers ? kEndAnnouncementTime : 0s);
     }
     if (now < termination_time_.value_or(now))

@@ -27,6 +27,7 @@ class SupervisorRole {
   bool IsResponsibleFor(const AgentPlan& agent) const;
   // Without a master, only holders are started: the run may have ended elsewhere, and they would know.
   bool MayStartAgent(const AgentPlan& agent) const;
+  bool HasReplicaSites() const { return job_.HasReplicaSites(); }
   // With replica_sites, those other than the origin's.
   std::set<std::string> ListDispensableSites() const;
   // Set once the run has ended.

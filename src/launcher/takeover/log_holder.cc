@@ -187,7 +187,9 @@ void LogHolder::AnnounceStop(const std::optional<JobOutcome>& outcome) {
   if (outcome && task_ == Task::kMaster && state_.master_index == options_.index &&
       memory_.synced_epoch != 0 && memory_.synced_epoch == memory_.promised_epoch) {
     awaits_stop_confirmation_ = true;
-    confirmation_deadline_ = GetMonotonicTime() + kStopConfirmationTimeout;
+    // The gateways stop before another site's voter has answered, and the committed end serves as well.
+    if (outcome->exit_status > kExitFailure || !leadership_.sites().HasVotePerSite())
+      confirmation_deadline_ = GetMonotonicTime() + kStopConfirmationTimeout;
   }
   UpdateState();
   SendReports();

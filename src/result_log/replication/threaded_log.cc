@@ -81,6 +81,9 @@ class ThreadedLog : private LogResources, public ResultLog {
       message += fmt::format("; {}:{}: {}", link.address.host, link.address.port,
                              link.connection && link.connection->IsOpen() ? "no answer" : link.last_error);
     }
+    if (const auto holders = GetAwaitedHolders();
+        !IsReady() && !NeedsRecovery() && holders.size() == 1 && dialer_.IsAtOtherSite(*holders.begin()))
+      message += "; to go on without that site, stop the job, run `metacomm recover` and start it again";
     return message;
   }
 
