@@ -43,6 +43,11 @@ At the lab's pace, the cost is about 3.7 s for either length, so it is no share 
 each of the master's two links, which takes 115 s. Without the option, the master's site computes most of the units itself. With
 `site_takeover_timeout = "20s"`, saving paused for 22.8 s and 22.2 s when the master's site went.
 
+Two of those 3.7 s were the origin's wait for another voter to confirm the stop, after the gateways had ended. It never came, so a cancelled
+job also lacked the marker `latest`. A committed end now needs no confirmation, and for another one the gateways stay for a second. A run of 12 units of
+1 s took 3.5 s without and 7.1 s with `replica_sites` before (once), and 3.9, 3.8 and 4.2 s against 5.6, 5.7 and 5.7 s afterwards, on a loaded machine. The rest is
+round trips: the promises and the first commit at the start, and the end's own epoch.
+
 ## Open
 
 - References in place of payloads would let the results of a full link cross it once.

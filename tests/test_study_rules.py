@@ -143,6 +143,17 @@ def test_change_at_a_late_site_repeats_its_stage_of_a_finished_study(workspace, 
     assert read_nonces(job)["a"] == nonces["a"]
 
 
+def test_batch_site_gets_an_allocation_to_compare_its_files(workspace):
+    write_three_stages(workspace)
+    batch = {"emulate_hosts": {"count": 1, "cores": 2}, "emulate_batch": {"queue_wait": "4s"}}
+    sites = [{"name": "home", "workers": 0}, {"name": "away"} | batch]
+    configuration = workspace.write_configuration(sites, LINKS, site_files=["data"])
+    run_study(workspace, configuration=configuration)
+    workspace.write_file("data/b.txt", "10\n")
+    job = run_study(workspace, "--accept-changes", configuration=configuration)
+    assert list_cells(job, "c", "y") == ["11", "12"]
+
+
 def test_lost_site_data_of_a_row_with_side_effects_is_not_computed_again(workspace):
     text = f"""
         table = "rows.csv"
@@ -343,6 +354,9 @@ def test_each_stage_is_checked_although_one_has_side_effects(workspace, differin
     text = '        table = "rows.csv"' + write_rendezvous_stage(workspace, "a", "{x}", terms["a"])
     text += write_rendezvous_stage(workspace, "b", "{a.y}", f"{terms['b']} + {side_effect}")
     write_study(workspace, text, "x\n" + "".join(f"{row}\n" for row in range(1, 21)))
+    if differing_stage == "a":
+        # That site may be refused before it reaches the second stage.
+        workspace.write_file("started.b.away", "")
     away = {"name": "away", "workers": 1, "command_prefix": ["env", "RAIN_FACTOR=2"]}
     configuration = workspace.write_configuration([{"name": "home", "workers": 1}, away], LINKS)
     job = run_study(workspace, configuration=configuration, expected_status=2 if differing_stage else 0)

@@ -332,16 +332,19 @@ std::optional<AdmissionVerdict> ExperimentGuard::RequestSiteFiles(SiteIndex site
                           .files = std::move(files)};
 }
 
+bool ExperimentGuard::AwaitsSite(SiteIndex site) const {
+  const SiteDescription& description = context_.job.sites.at(site);
+  return MustCompareSite(site) && description.worker_count > 0 && !description.IsRetired() &&
+         !log_.state().steering.IsSiteDraining(site) && !revisions_.rejections().contains(site);
+}
+
 std::string ExperimentGuard::DescribeAwaitedSite() const {
   for (size_t site = 0; site < context_.job.sites.size(); ++site) {
-    const SiteDescription& description = context_.job.sites[site];
-    if (!MustCompareSite(site) || description.worker_count == 0 || description.IsRetired() ||
-        log_.state().steering.IsSiteDraining(site) || revisions_.rejections().contains(site))
-      continue;
+    if (!AwaitsSite(site)) continue;
     return fmt::format(
         "waiting for a worker of site {0} to compare its programs and files with those of its saved results; "
         "`metacomm drain DIR --site {0}` keeps them without that",
-        description.name);
+        context_.job.sites[site].name);
   }
   return "";
 }

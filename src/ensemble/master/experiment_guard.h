@@ -62,7 +62,9 @@ class ExperimentGuard {
   std::vector<std::string> ListRejections() const;
   // Why the saved results may not be those that this launch would compute, or an empty string.
   std::string GetResumeWarning();
-  // Why a study that accepts changes may not end yet, or an empty string.
+  // Whether a study that accepts changes may not end before it has admitted a worker of the site.
+  bool AwaitsSite(SiteIndex site) const;
+  // Names the first such site, or returns an empty string.
   std::string DescribeAwaitedSite() const;
   // Stores the units that the log lacks. May throw RestartRequired.
   void RecordAddition(const AdditionRecord& addition);

@@ -116,7 +116,14 @@ class MasterProcess : private MasterResources, private MasterCore {
       source_ = ensemble_.make_unit_source(
           {loop, context_, *log_, *node_, [this](uint64_t unit_count) { OpenUnitsBelow(unit_count); },
            *store_, std::bind_front(&ExperimentGuard::CheckNewCode, &*guard_), has_side_effects});
-      status_.amend_status = [this](JobStatus& status) { source_->AmendStatus(status); };
+      status_.amend_status = [this](JobStatus& status) {
+        source_->AmendStatus(status);
+        // A batch site without work would get no allocation.
+        for (size_t site = 0; site < status.sites.size(); ++site) {
+          if (uint64_t& count = status.sites[site].startable_count; count == 0 && guard_->AwaitsSite(site))
+            count = 1;
+        }
+      };
       guard_->contexts().checker().SetStages(
           source_->GetCheckedStages(),
           {std::bind_front(&UnitSource::FindUnitStage, source_.get()), has_side_effects});
