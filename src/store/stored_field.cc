@@ -7,6 +7,7 @@
 #include <array>
 #include <charconv>
 
+#include "base/system/large_buffer.h"
 #include "datatype/field_attributes.h"
 #include "datatype/packed_value.h"
 
@@ -254,12 +255,13 @@ TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blo
     end = FindGroupEnd(type.fields(), index);
     const PackedValue group = SelectGroup(type, values, index, end);
     const Bytes description = SerializeType(*group.type);
-    ByteWriter writer;
-    writer.bytes().reserve(group.bytes.size() + description.size() + kTypeSizeSize);
-    writer.WriteRaw(group.bytes);
-    writer.WriteRaw(description);
-    writer.WriteFixed(static_cast<uint32_t>(description.size()));
-    const SharedBytes blob = writer.TakeBytes();
+    ByteWriter trailer;
+    trailer.WriteRaw(description);
+    trailer.WriteFixed(static_cast<uint32_t>(description.size()));
+    const size_t size = group.bytes.size() + trailer.bytes().size();
+    const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(size);
+    std::ranges::copy(trailer.bytes(), std::ranges::copy(group.bytes, buffer.get()).out);
+    const SharedBytes blob(buffer, {buffer.get(), size});
     const BlobId id{.field_index = stored_count++, .digest = ComputeBlobDigest(blob), .size = blob.size()};
     logged_result.WriteRaw(PackReference(write_blob(id, field.name, blob)));
     Field& reference = logged_fields.emplace_back(
@@ -267,7 +269,8 @@ TypePtr StoreFields(const Type& type, Bytes& packed, const BlobWriter& write_blo
     SetStorePolicy(reference, policy);
     reference.attributes[kBlobTypeAttribute] = fmt::format("{:02x}", fmt::join(description, ""));
   }
-  packed = logged_result.TakeBytes();
+  // The worker reuses the memory of `packed` for its next result.
+  packed.assign(logged_result.bytes().begin(), logged_result.bytes().end());
   return Type::MakeRecord(std::move(logged_fields));
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <fstream>
 
 #include "base/text.h"
@@ -46,9 +48,14 @@ std::string ReadProcessName(pid_t pid) {
   return name;
 }
 
+std::string ReadLinkTarget(const std::string& path) {
+  std::array<char, PATH_MAX> target;
+  const ssize_t size = readlink(path.c_str(), target.data(), target.size());
+  return {target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name) {
-  std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", pid, name), error);
+  return ReadLinkTarget(fmt::format("/proc/{}/{}", pid, name));
 }
 
 std::set<std::string> ListFilesOpenForWriting(pid_t pid) {

@@ -33,6 +33,9 @@ int64_t ReadStatField(pid_t thread_id, size_t number);
 // The name in /proc/PID/comm. Those of a worker's own helper processes start with "metacomm-".
 std::string ReadProcessName(pid_t pid);
 
+// Returns an empty string after an error. It takes one system call, and std::filesystem::read_symlink up to
+// three.
+std::string ReadLinkTarget(const std::string& path);
 // Returns an empty path if the process is gone.
 std::filesystem::path ReadProcessLink(pid_t pid, std::string_view name);
 

@@ -14,8 +14,10 @@
 #include "base/files/file_system.h"
 #include "base/files/process_lock.h"
 #include "base/files/range_lock.h"
+#include "base/system/process_status.h"
 #include "ensemble/identity/fingerprint.h"
 #include "ensemble/observer/fence_directory.h"
+#include "ensemble/observer/system_calls.h"
 
 namespace metacomm {
 namespace {
@@ -118,6 +120,18 @@ FileState FindDatabaseLog(const std::string& path, uint64_t size) {
   return log.size > 0 ? log : FileState();
 }
 
+// Whether `path` is normal, and has no symbolic link up to its end or its first missing name. It is false
+// before Linux 5.6, which has added openat2(2).
+bool HasNoLinks(const std::string& path) {
+  constexpr long kOpenat2Number = 437;
+  constexpr uint64_t kResolveNoSymlinks = 4;
+  const std::array<uint64_t, 3> how = {O_PATH | O_CLOEXEC, 0, kResolveNoSymlinks};
+  if (!IsNormalPath(path)) return false;
+  const FileDescriptor file(
+      static_cast<int>(syscall(kOpenat2Number, AT_FDCWD, path.c_str(), how.data(), sizeof how)));
+  return file || errno == ENOENT;
+}
+
 }  // namespace
 
 bool IsOnLocalFileSystem(const std::string& path) {
@@ -138,10 +152,10 @@ HostFiles::HostFiles(const std::string& directory, uint64_t run_id, std::functio
       journal_(directory, run_id) {}
 
 std::string HostFiles::ResolvePath(const std::string& path, bool follows_link) {
+  if (follows_link && HasNoLinks(path)) return path;
   // Unlike realpath(3), this takes no system call per component.
   const FileDescriptor file(follows_link ? open(path.c_str(), O_PATH | O_CLOEXEC) : -1);
-  std::error_code error;
-  if (file) return fs::read_symlink(fmt::format("/proc/self/fd/{}", file.get()), error);
+  if (file) return ReadLinkTarget(fmt::format("/proc/self/fd/{}", file.get()));
   const bool is_missing = follows_link && errno == ENOENT;
   const size_t name_offset = path.rfind('/');
   if (name_offset == 0 || name_offset == std::string::npos) return path;
@@ -170,10 +184,7 @@ Duration HostFiles::ReadPathTime(const std::string& path) {
   return std::max(time, entry_time);
 }
 
-std::string HostFiles::ReadLink(const std::string& path) {
-  std::error_code error;
-  return fs::read_symlink(path, error);
-}
+std::string HostFiles::ReadLink(const std::string& path) { return ReadLinkTarget(path); }
 
 FileState ReadFileState(const std::string& path, bool follows_link) {
   using Type = FileState::Type;

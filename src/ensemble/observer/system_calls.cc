@@ -132,8 +132,7 @@ constexpr FilteredCall kFilteredCalls[] = {
 // ".." leads to the parent of a link's target.
 std::string NormalizePath(std::string path) {
   namespace fs = std::filesystem;
-  if (path.find("/.") == std::string::npos && path.find("//") == std::string::npos && !path.ends_with('/'))
-    return path;
+  if (IsNormalPath(path)) return path;
   if (const size_t offset = (path + '/').rfind("/../"); offset != std::string::npos) {
     std::error_code error;
     const fs::path directory = fs::canonical(path.substr(0, offset + 3), error);
@@ -176,6 +175,15 @@ bool TransferMemory(pid_t thread_id, uint64_t address, void* data, size_t size, 
 }  // namespace
 
 const long seccomp::kCall = kSeccompCall;
+
+bool IsNormalPath(std::string_view path) {
+  for (size_t offset = 0; offset < path.size();) {
+    const std::string_view name = path.substr(offset + 1, path.find('/', offset + 1) - offset - 1);
+    if (name.empty() || name == "." || name == "..") return false;
+    offset += 1 + name.size();
+  }
+  return path.starts_with('/');
+}
 
 SystemCallStop ReadSystemCallStop(pid_t thread_id, SystemCallStop::Phase phase) {
   SystemCallStop stop;
@@ -354,10 +362,11 @@ std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const 
   if (!path.starts_with('/')) {
     const int directory =
         call.has_directory ? static_cast<int>(stop.arguments[argument_index - 1]) : AT_FDCWD;
-    const std::filesystem::path base =
-        ReadProcessLink(thread_id, directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", directory));
-    if (!base.is_absolute()) return "";
-    path = base.native() + '/' + path;
+    const std::string base =
+        ReadLinkTarget(directory == AT_FDCWD ? fmt::format("/proc/{}/cwd", thread_id)
+                                             : fmt::format("/proc/{}/fd/{}", thread_id, directory));
+    if (!base.starts_with('/')) return "";
+    path = base + '/' + path;
   }
   return NormalizePath(std::move(path));
 }

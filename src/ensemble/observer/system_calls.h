@@ -111,6 +111,8 @@ bool ReadTraceeMemory(pid_t thread_id, uint64_t address, void* data, size_t size
 bool WriteTraceeMemory(pid_t thread_id, uint64_t address, const void* data, size_t size);
 // Returns an empty string if the memory cannot be read, or has no terminator within PATH_MAX bytes.
 std::string ReadTraceeString(pid_t thread_id, uint64_t address);
+// Whether `path` is absolute, and has no empty name, "." or "..". That excludes the root directory.
+bool IsNormalPath(std::string_view path);
 // Returns the path in the argument `index` of `call`, absolute and without "." or "..", or else an empty one.
 std::string ReadPathArgument(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call,
                              size_t index);

@@ -194,6 +194,12 @@ class Tracer {
     }
   }
 
+  // Reads it once for each call of HandleWaitStatus, before any redirection.
+  std::string ReadFirstPath(pid_t thread_id, const SystemCallStop& stop, const FilteredCall& call) {
+    if (!first_path_) first_path_ = ReadPathArgument(thread_id, stop, call, 0);
+    return *first_path_;
+  }
+
   // Whether the thread may perform the system call at which it is stopped.
   bool IsAdmittedByFence(pid_t thread_id, const Tracee& tracee, const SystemCallStop& stop) {
     if (stop.phase == Phase::kEntry) {
@@ -209,7 +215,8 @@ class Tracer {
       return !path || fence_.AdmitDescriptorWrite(*path);
     }
     return call == nullptr || fence_.AdmitPathCall(thread_id, stop, *call, [&](size_t index) {
-      const std::string path = ReadPathArgument(thread_id, stop, *call, index);
+      const std::string path = index == 0 ? ReadFirstPath(thread_id, stop, *call)
+                                          : ReadPathArgument(thread_id, stop, *call, index);
       return UsesCodeView() ? code_view_.GetOriginalPath(path) : FindHostPath(thread_id, path);
     });
   }
@@ -402,6 +409,7 @@ class Tracer {
     if (!WIFSTOPPED(status)) return HandleExit(thread_id, status);
     Tracee& tracee = tracees_[thread_id];
     tracee.parked_status.reset();
+    first_path_.reset();
     const int event = status >> 16;
     int signal_number = WSTOPSIG(status);
     // A stop for job control lasts until SIGCONT, which causes another stop with SIGTRAP.
@@ -521,7 +529,7 @@ class Tracer {
     }
     commit_gate_.BeginCall(thread_id, stop, *call);
     rules_.TakeUnconfirmedPath();  // That of a snapshot belongs to no call.
-    const std::string path = ReadPathArgument(thread_id, stop, *call, 0);
+    const std::string path = ReadFirstPath(thread_id, stop, *call);
     if (UsesCodeView()) {
       HandleViewedPathCall(thread_id, tracee, stop, *call, path);
     } else if (const std::string host_path = FindHostPath(thread_id, path); !host_path.empty()) {
@@ -539,9 +547,9 @@ class Tracer {
     switch (call.operation) {
       case Operation::kReadLink:
         if (page_.records_seen_files && page_.searching_thread_id != thread_id)
-          RecordSeenPath(thread_id, stop, call, ReadPathArgument(thread_id, stop, call, 0));
+          RecordSeenPath(thread_id, stop, call, ReadFirstPath(thread_id, stop, call));
         if (UsesCodeView() && !IsRankThread(thread_id))
-          HandleViewedPathCall(thread_id, tracee, stop, call, ReadPathArgument(thread_id, stop, call, 0));
+          HandleViewedPathCall(thread_id, tracee, stop, call, ReadFirstPath(thread_id, stop, call));
         return;
       case Operation::kTruncateDescriptor:
         if (const std::optional<std::string> path = FindAppendedPath(thread_id, arguments[0]))
@@ -695,9 +703,17 @@ class Tracer {
         if ((flags & O_APPEND) != 0 && KillSecondAppender(thread_id, path)) return;
         RedirectAppend(thread_id, tracee, call, path, static_cast<int>(flags));
         CopySharedInode(path, static_cast<int>(flags));
-        if ((flags & O_CREAT) != 0) follow_creation();
+        // Fortran opens the files that exist with O_CREAT too, which takes no space.
+        if ((flags & O_CREAT) != 0 && private_files_.Contains(path) &&
+            ((flags & O_TRUNC) != 0 || access(path.c_str(), F_OK) != 0))
+          follow_creation();
         tracee.old_output_path = private_files_.OpenFile(path, static_cast<int>(flags));
         tracee.opening_path = rules_.OpenFile(path, static_cast<int>(flags));
+        // The descriptor would be lost at the call's exit. That stop is needed only if the call may fail, or
+        // if it creates or truncates the file.
+        if (tracee.opening_path && step_count_ > kMaxStepCount && !rules_.HasWritten(*tracee.opening_path) &&
+            access(path.c_str(), R_OK | W_OK) == 0)
+          rules_.LoseDescriptor(*std::exchange(tracee.opening_path, {}));
         return;
       case Operation::kTruncate:
         // truncate(2) may keep a part of the contents.
@@ -794,7 +810,7 @@ class Tracer {
     if (!HasSeparateTruncationFilter() || call == nullptr ||
         (ReadOpenFlags(thread_id, stop, *call).value_or(0) & O_APPEND) == 0)
       return false;
-    const std::string path = FindHostPath(thread_id, ReadPathArgument(thread_id, stop, *call, 0));
+    const std::string path = FindHostPath(thread_id, ReadFirstPath(thread_id, stop, *call));
     if (path.empty() || !rules_.FindOutputPath(path, true)) return false;
     const Tracee* main_thread = FindMainThread(thread_id);
     return main_thread == nullptr || !main_thread->truncation_filter.covers_process();
@@ -1008,6 +1024,7 @@ class Tracer {
       database_read_locks_;                              // By path and process id.
   std::optional<Duration> attempt_start_time_;           // Of its first stop, since the Unix epoch.
   std::deque<std::pair<pid_t, int>> deferred_statuses_;  // From waitpid.
+  std::optional<std::string> first_path_;                // See ReadFirstPath.
   Bytes request_, reply_;
   ByteView unsent_reply_;  // The end of reply_.
   int step_count_ = 0;
