@@ -52,10 +52,17 @@ struct SharedFile {
   bool is_prefetched = true;              // Each site fetches it before its first unit, and keeps it.
   std::function<std::string()> get_path;  // Called on another thread. May throw.
 };
-// Passes a SharedFile from `offset` on to `consume`, in blocks. Waits while the master is out of reach, and
-// throws kSystem if the master cannot read the file.
-using SharedFileReader = std::function<void(const std::string& digest, uint64_t size, uint64_t offset,
-                                            const std::function<void(ByteView)>& consume)>;
+class SharedFileReader {
+ public:
+  virtual ~SharedFileReader() = default;
+
+  // Passes a SharedFile from `offset` on to `consume`, in blocks. Waits while the master is out of reach, and
+  // throws kSystem if the master cannot read the file.
+  virtual void ReadFile(const std::string& digest, uint64_t size, uint64_t offset,
+                        const std::function<void(ByteView)>& consume) = 0;
+  // A hint with the distinct digests and the sizes of the next reads, in their order.
+  virtual void ExpectFiles(std::vector<std::pair<std::string, uint64_t>> files) = 0;
+};
 
 // The members of an EnsembleDefinition that change when rows are appended to its table.
 struct ExtendedTable {
@@ -170,7 +177,7 @@ struct EnsembleDefinition {
   // Optional. Called first, with a BlobWriter by which compute_result may store fields before it returns.
   std::function<void(std::function<BlobReference(BlobId, const std::string&, const SharedBytes&)>)>
       accept_blob_writer;
-  std::function<void(SharedFileReader reader)> accept_shared_file_reader;  // Optional. Called first.
+  std::function<void(SharedFileReader& reader)> accept_shared_file_reader;  // Optional. Called first.
   // Optional. Called before the first unit. If it throws kConversion, this site refuses every unit.
   std::function<void(const TypePtr& type, ByteView shared_input)> accept_shared_input;
   // Optional. Multiplies the floating-point numbers of a packed input whose type does not show them.

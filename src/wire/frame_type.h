@@ -40,8 +40,9 @@ enum class FrameType : uint8_t {
   // Empty. The last frame of a tunnel in each direction, and the gateway's first on the direct connection
   // that continues it.
   kTunnelMove = 28,
-  kCheckpoint = 32,  // Between a worker and a gateway: ensemble/protocol/checkpoint_messages.h.
-  kPilot = 60,       // Between a pilot and the agent on its submit host: launcher/agent/pilot_protocol.h.
+  kCheckpoint = 32,   // Between a worker and a gateway or agent: ensemble/protocol/checkpoint_messages.h.
+  kSharedChunk = 33,  // To an agent: a SharedChunkRequest. From it: a SharedChunk.
+  kPilot = 60,        // Between a pilot and the agent on its submit host: launcher/agent/pilot_protocol.h.
 };
 
 }  // namespace metacomm

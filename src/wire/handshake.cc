@@ -86,7 +86,7 @@ void Handshake::HandleGreeting(const SharedBytes& message) {
     RefusePeer(
         "the two processes belong to different runs of one job directory; stop those of the earlier run");
   }
-  if (greeting.identity.role > ClientRole::kCheckpointClient) RefusePeer("the greeting has an unknown role");
+  if (greeting.identity.role > ClientRole::kChunkClient) RefusePeer("the greeting has an unknown role");
   peer_ = std::move(greeting.identity);
   // An ensemble continues across launches, but an MPI job does not.
   if ((peer_.role == ClientRole::kMpiRank || credentials_.identity.role == ClientRole::kMpiRank) &&

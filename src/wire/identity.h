@@ -15,7 +15,8 @@ enum class ClientRole : uint8_t {
   kGateway,
   kReplica,
   kHolderRelayClient,
-  kCheckpointClient
+  kCheckpointClient,
+  kChunkClient  // Of an agent's ChunkRelay.
 };
 
 // What each end of a Connection states about itself in the handshake.

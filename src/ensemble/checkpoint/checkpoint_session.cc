@@ -29,8 +29,6 @@ constexpr Duration kUploadTimeout = 1h;
 // An interrupted attempt's unit is returned when its last checkpoint is stored, or after this time.
 constexpr Duration kFinalUploadTimeout = 1min;
 constexpr Duration kMinRetryDelay = 100ms;
-// `status` says that the interval has grown once a checkpoint is late by half of it, and by this much.
-constexpr Duration kMinReportedDelay = 2s;
 
 CheckpointSession* worker_session = nullptr;
 
@@ -90,6 +88,7 @@ bool CheckpointSession::HandleMessage(uint16_t gateway_index, const Message& mes
   inputs_.BeginAttempt(attempt_.start_time);
   stored_time_ = attempt_.start_time;
   has_upload_slot_ = false;
+  upload_neighbors_.clear();
   slot_request_time_.reset();
   schedule_.BeginAttempt(GetWarningCount(), attempt_.start_time);
 }
@@ -177,7 +176,8 @@ bool CheckpointSession::LoadCheckpoint(const std::function<void(const SharedByte
 
 void CheckpointSession::QueryGateways(std::unique_lock<std::mutex>& lock, const std::set<uint16_t>& gateways,
                                       bool is_upload) {
-  const CheckpointQuery query{++query_id_, GetKey(), is_upload};
+  const bool is_late = is_upload && GetMonotonicTime() - slot_request_time_.value() > GetMaxDelay() / 4;
+  const CheckpointQuery query{++query_id_, GetKey(), is_upload, is_late, is_upload ? context_.host : ""};
   offers_.clear();
   awaited_gateways_ = gateways;
   loop_.RunInline([&] {
@@ -186,6 +186,31 @@ void CheckpointSession::QueryGateways(std::unique_lock<std::mutex>& lock, const 
   state_changed_.wait_for(lock, is_upload ? kSlotQueryTimeout : kQueryTimeout,
                           [&] { return awaited_gateways_.empty(); });
   awaited_gateways_.clear();
+}
+
+std::vector<std::pair<CheckpointSession::Location, CheckpointHeader>> CheckpointSession::SelectOffers() {
+  std::vector<std::pair<Location, CheckpointHeader>> offers;
+  const auto add_offer = [&](const Location& location, const CheckpointHeader& header) {
+    if (!GetKey().Accepts(header.key)) return;
+    if (attempt_.ensemble->SelectDiscardedUnits(RangeSet::Of(attempt_.unit_id), header.key.generation)
+            .empty()) {
+      // Every gateway names the same neighbors.
+      const auto is_same = [&](const auto& other) {
+        return location.neighbor && other.first.neighbor && other.second.checksum == header.checksum;
+      };
+      if (std::ranges::none_of(offers, is_same)) offers.emplace_back(location, header);
+    } else if (connected_gateways_.contains(location.gateway_index)) {
+      // A log that was lost had that generation, or a retry has just discarded the unit.
+      loop_.RunInline([&] { callbacks_.send(location.gateway_index, CheckpointDiscard{attempt_.unit_id}); });
+    }
+  };
+  for (const auto& [gateway_index, offer] : offers_) {
+    if (offer.header) add_offer({gateway_index}, *offer.header);
+    for (const NeighborCheckpoint& checkpoint : offer.neighbor_checkpoints)
+      add_offer({gateway_index, checkpoint.neighbor}, checkpoint.header);
+  }
+  std::ranges::stable_sort(offers, std::greater(), [](const auto& offer) { return offer.second.progress; });
+  return offers;
 }
 
 std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
@@ -198,28 +223,19 @@ std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
   QueryGateways(lock, connected_gateways_, false);
   // The gateway with the checkpoint may be restarting, or recovering its spool.
   if (!has_asked_all &&
-      std::ranges::none_of(offers_, [](const auto& offer) { return offer.second.header.has_value(); }) &&
+      std::ranges::none_of(offers_,
+                           [](const auto& offer) {
+                             return offer.second.header || !offer.second.neighbor_checkpoints.empty();
+                           }) &&
       state_changed_.wait_until(lock, connection_time_ + context_.job.reissue_timeout / 3, has_all_gateways))
     QueryGateways(lock, connected_gateways_, false);
-  std::multimap<Duration, std::pair<uint16_t, CheckpointHeader>, std::greater<>> headers;  // By progress.
-  for (const auto& [gateway_index, offer] : offers_) {
-    if (!offer.header || !GetKey().Accepts(offer.header->key)) continue;
-    if (attempt_.ensemble->SelectDiscardedUnits(RangeSet::Of(attempt_.unit_id), offer.header->key.generation)
-            .empty()) {
-      headers.emplace(offer.header->progress, std::pair(gateway_index, *offer.header));
-    } else if (connected_gateways_.contains(gateway_index)) {
-      // A log that was lost had that generation, or a retry has just discarded the unit.
-      loop_.RunInline(
-          [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
-    }
-  }
+  const auto offers = SelectOffers();
   // A gateway takes no checkpoint of an earlier generation than the one that it has.
-  for (const auto& [progress, offer] : headers)
-    key_ = {attempt_.unit_id, std::max(GetKey().generation, offer.second.key.generation), GetKey().binding};
-  for (const auto& [progress, offer] : headers) {
-    const auto& [gateway_index, header] = offer;
-    const CheckpointTransfer transfer =
-        DescribeTransfer(gateway_index, header, GetMonotonicTime() + std::max(progress, kMinDownloadTimeout));
+  for (const auto& [location, header] : offers)
+    key_ = {attempt_.unit_id, std::max(GetKey().generation, header.key.generation), GetKey().binding};
+  for (const auto& [location, header] : offers) {
+    const CheckpointTransfer transfer = DescribeTransfer(
+        location, header, GetMonotonicTime() + std::max(header.progress, kMinDownloadTimeout));
     CheckpointParts parts;
     lock.unlock();
     TransferOutcome outcome = TransferOutcome::kBusy;
@@ -231,22 +247,26 @@ std::optional<CheckpointSession::Checkpoint> CheckpointSession::FetchCheckpoint(
     lock.lock();
     if (outcome == TransferOutcome::kDone) return Checkpoint{header, std::move(parts)};
     if (outcome != TransferOutcome::kDamaged) continue;
-    LogMessage(
-        fmt::format("the checkpoint of unit {} at gateway {} is damaged", header.key.unit_id, gateway_index));
+    LogMessage(fmt::format("the checkpoint of unit {} at {} is damaged", header.key.unit_id,
+                           location.neighbor ? location.neighbor->address.host
+                                             : fmt::format("gateway {}", location.gateway_index)));
     loop_.RunInline(
-        [&, index = gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
+        [&, index = location.gateway_index] { callbacks_.send(index, CheckpointDiscard{attempt_.unit_id}); });
   }
   return std::nullopt;
 }
 
-CheckpointTransfer CheckpointSession::DescribeTransfer(uint16_t gateway_index, const CheckpointHeader& header,
-                                                       TimePoint deadline) {
-  return {context_, gateway_index, header, [this, gateway_index, deadline, serial = attempt_serial_] {
+CheckpointTransfer CheckpointSession::DescribeTransfer(const Location& location,
+                                                       const CheckpointHeader& header, TimePoint deadline) {
+  return {context_, location.gateway_index, location.neighbor, header,
+          [this, location, deadline, serial = attempt_serial_] {
             const std::lock_guard lock(loop_.mutex());
-            return serial != attempt_serial_ || !connected_gateways_.contains(gateway_index) ||
-                   GetMonotonicTime() > deadline;
+            return serial != attempt_serial_ || GetMonotonicTime() > deadline ||
+                   (!location.neighbor && !connected_gateways_.contains(location.gateway_index));
           }};
 }
+
+Duration CheckpointSession::GetMaxDelay() const { return GetMaxCheckpointDelay(interval()); }
 
 bool CheckpointSession::IsCheckpointDue() {
   const std::lock_guard lock(loop_.mutex());
@@ -279,7 +299,10 @@ bool CheckpointSession::RequestUploadSlot() {
   for (const uint16_t index : ListUploadGateways()) {
     if (!connected_gateways_.contains(index)) continue;
     QueryGateways(lock, {index}, true);
-    if (!offers_.empty()) reply = offers_.front().second.upload_reply;
+    if (!offers_.empty()) {
+      reply = offers_.front().second.upload_reply;
+      upload_neighbors_ = offers_.front().second.upload_neighbors;
+    }
     if (reply && reply != CheckpointReply::kNoSpace) break;
   }
   has_upload_slot_ = reply == CheckpointReply::kAccepted;
@@ -304,7 +327,7 @@ void CheckpointSession::RetireWorker() {
 }
 
 bool CheckpointSession::AdmitSize(uint64_t size) {
-  if (size <= context_.job.spool_size_limit / kCheckpointShareDivisor) return true;
+  if (size <= GetCheckpointSpace(context_) / kCheckpointShareDivisor) return true;
   const std::lock_guard lock(loop_.mutex());
   schedule_.RecordSave(GetHostState(), GetMonotonicTime());
   ReportUpload({.header = {.size = size}}, TransferOutcome::kNoSpace);
@@ -361,9 +384,8 @@ void CheckpointSession::UploadCheckpoints() {
     const TransferOutcome outcome = UploadToSite(lock, checkpoint);
     if (serial == attempt_serial_) ReportUpload(checkpoint, outcome);
     // It gives way to a newer one, of which the worker would otherwise hold a second copy.
-    const bool is_outdated =
-        is_running_ && !checkpoint.is_final &&
-        GetMonotonicTime() - checkpoint.save_time > std::max(interval(), kMinReportedDelay);
+    const bool is_outdated = is_running_ && !checkpoint.is_final &&
+                             GetMonotonicTime() - checkpoint.save_time > std::max(interval(), GetMaxDelay());
     if ((outcome == TransferOutcome::kBusy || outcome == TransferOutcome::kFailed) && !is_outdated &&
         !state_changed_.wait_for(lock, TakeRetryDelay(),
                                  [&] { return pending_ || serial != attempt_serial_; })) {
@@ -381,10 +403,16 @@ void CheckpointSession::UploadCheckpoints() {
 
 TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lock, Checkpoint& checkpoint) {
   std::deque<CheckpointTransfer> transfers;
+  const TimePoint deadline = GetMonotonicTime() + kUploadTimeout;
   for (const uint16_t index : ListUploadGateways()) {
-    transfers.push_back(DescribeTransfer(index, checkpoint.header, GetMonotonicTime() + kUploadTimeout));
-    transfers.back().requires_other_host = true;
+    transfers.push_back(DescribeTransfer({index}, checkpoint.header, deadline));
+    // The store does not fail with the gateway's host.
+    transfers.back().requires_other_host = GetStoredCheckpointDirectory(context_, index).empty();
+    // The neighbors are likely to end with this host.
+    transfers.back().has_alternative = !upload_neighbors_.empty() && !checkpoint.is_final;
   }
+  for (const NeighborAddress& neighbor : upload_neighbors_)
+    transfers.push_back(DescribeTransfer({0, neighbor}, checkpoint.header, deadline));
   lock.unlock();
   std::call_once(environment_flag_, RecordCheckpointEnvironment, context_.data_directory,
                  context_.job.sites[context_.site].name);
@@ -393,6 +421,7 @@ TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lo
   for (; !transfers.empty(); transfers.pop_front()) {
     CheckpointTransfer& transfer = transfers.front();
     transfer.header = checkpoint.header;
+    const TransferOutcome previous_outcome = outcome;
     try {
       outcome = UploadCheckpoint(transfer, checkpoint.parts);
     } catch (const Error& error) {
@@ -400,9 +429,21 @@ TransferOutcome CheckpointSession::UploadToSite(std::unique_lock<std::mutex>& lo
           fmt::format("cannot store a checkpoint of unit {}: {}", transfer.header.key.unit_id, error.what()));
       outcome = TransferOutcome::kFailed;
     }
-    if (outcome <= TransferOutcome::kBusy) break;
-    // A gateway on the worker's own host comes last.
-    if (outcome == TransferOutcome::kSameHost) transfers.emplace_back(transfer).requires_other_host = false;
+    // The gateways' refusal explains more.
+    if (transfer.neighbor && outcome == TransferOutcome::kFailed) {
+      outcome = previous_outcome;
+      continue;
+    }
+    if (outcome < TransferOutcome::kBusy || (outcome == TransferOutcome::kBusy && !transfer.has_alternative))
+      break;
+    if (transfer.has_alternative && outcome == TransferOutcome::kBusy) {
+      // If the neighbors fail too, it waits for this gateway.
+      transfers.emplace_back(transfer).has_alternative = false;
+    } else if (outcome == TransferOutcome::kSameHost) {
+      // A gateway on the worker's own host comes last.
+      CheckpointTransfer& last = transfers.emplace_back(transfer);
+      last.requires_other_host = last.has_alternative = false;
+    }
   }
   lock.lock();
   return outcome;
@@ -414,17 +455,19 @@ void CheckpointSession::ReportUpload(const Checkpoint& checkpoint, TransferOutco
   CheckpointReport report{is_stored ? CheckpointReport::kStored : CheckpointReport::kLimited,
                           checkpoint.header.progress, checkpoint.header.restart_count};
   const std::string size = FormatSize(static_cast<double>(checkpoint.header.size));
+  const bool has_store = !context_.job.sites[context_.site].store_directory.empty();
+  const char* remedy =
+      has_store ? "" : " (set the site's store_directory to a file system that its hosts share)";
   if (outcome == TransferOutcome::kNoSpace) {
     report.warning = fmt::format(
-        "some units have no checkpoint, because {} exceed a quarter of the gateways' spool_size or free disk "
-        "space",
-        checkpoint.header.size > 0 ? "those of " + size : "the site's checkpoints");
-  } else if ((is_stored || outcome == TransferOutcome::kBusy) &&
-             now - checkpoint.due_time > std::max(interval() / 2, kMinReportedDelay)) {
+        "some units have no checkpoint, because {} exceed a quarter of {} or of the free disk space{}",
+        checkpoint.header.size > 0 ? "those of " + size : "the site's checkpoints",
+        has_store ? "store_size" : "spool_size", remedy);
+  } else if ((is_stored || outcome == TransferOutcome::kBusy) && now - checkpoint.due_time > GetMaxDelay()) {
     report.warning = fmt::format(
-        "the checkpoint interval has grown to {}, because checkpoints of {} may use only a quarter of the "
-        "gateways' network and disk",
-        FormatDuration(now - stored_time_), size);
+        "the checkpoint interval has grown to {}, because checkpoints of {} wait for the site's network and "
+        "disks{}",
+        FormatDuration(now - stored_time_), size, remedy);
   }
   if (is_stored) {
     schedule_.RecordTransfer(now - checkpoint.save_time);

@@ -77,7 +77,7 @@ class CheckpointSession {
   // Asks the gateways whether they would take a checkpoint now, so that no state is copied in vain. Before
   // the end of the host, the answer is always true.
   bool RequestUploadSlot();
-  // Whether a gateway can store this many bytes at all. If not, `status` says so, and the next one is due
+  // Whether the site can store this many bytes at all. If not, `status` says so, and the next one is due
   // after an interval.
   bool AdmitSize(uint64_t size);
   // Returns at once. The checkpoint replaces one that has not left the host yet. If it `is_current_state` and
@@ -101,6 +101,11 @@ class CheckpointSession {
     bool is_final = false;
   };
 
+  struct Location {
+    uint16_t gateway_index = 0;
+    std::optional<NeighborAddress> neighbor;  // If set, the gateway only has named it.
+  };
+
   static CheckpointSchedule::HostState GetHostState();
   void ResetAttemptState();
   CheckpointKey GetKey();
@@ -109,9 +114,13 @@ class CheckpointSession {
   // The connected ones, in the order in which they get the unit's uploads.
   std::vector<uint16_t> ListUploadGateways() const;
   Duration TakeRetryDelay();
+  // A checkpoint is late once it has waited this long.
+  Duration GetMaxDelay() const;
+  // Returns the offered checkpoints that the attempt may continue, the latest first.
+  std::vector<std::pair<Location, CheckpointHeader>> SelectOffers();
   std::optional<Checkpoint> FetchCheckpoint(std::unique_lock<std::mutex>& lock);
-  // The transfer is cancelled when the attempt ends, the gateway is lost, or `deadline` passes.
-  CheckpointTransfer DescribeTransfer(uint16_t gateway_index, const CheckpointHeader& header,
+  // The transfer is cancelled when the attempt ends, its gateway is lost, or `deadline` passes.
+  CheckpointTransfer DescribeTransfer(const Location& location, const CheckpointHeader& header,
                                       TimePoint deadline);
   void UploadCheckpoints();
   TransferOutcome UploadToSite(std::unique_lock<std::mutex>& lock, Checkpoint& checkpoint);
@@ -145,7 +154,8 @@ class CheckpointSession {
   std::set<uint16_t> awaited_gateways_;
   std::vector<std::pair<uint16_t, CheckpointOffer>> offers_;  // With the gateway's index.
   bool has_upload_slot_ = false;
-  std::optional<TimePoint> slot_request_time_;  // Of the first request since the latest save.
+  std::vector<NeighborAddress> upload_neighbors_;  // From the attempt's latest offer of a slot.
+  std::optional<TimePoint> slot_request_time_;     // Of the first request since the latest save.
   TimePoint next_request_time_;
   Duration retry_delay_{};
 

@@ -21,9 +21,11 @@ enum class TransferOutcome : uint8_t {
 struct CheckpointTransfer {
   const ProcessContext& context;
   uint16_t gateway_index = 0;
+  std::optional<NeighborAddress> neighbor;  // If set, it replaces the gateway.
   CheckpointHeader header;
   std::function<bool()> is_cancelled;  // Polled several times a second.
   bool requires_other_host = false;    // Than the worker's.
+  bool has_alternative = false;        // As in CheckpointRequest.
 };
 
 // A checkpoint has a list of the input files that it depends on, and then the unit's own bytes.
@@ -33,6 +35,13 @@ struct CheckpointParts {
   uint64_t ComputeChecksum() const;
 };
 
+// Returns where a gateway keeps checkpoints if its site has a store_directory, and otherwise "".
+std::string GetStoredCheckpointDirectory(const ProcessContext& context, uint16_t gateway_index);
+
+// The bytes of which a gateway's checkpoints get their share, unless its disk has fewer.
+uint64_t GetCheckpointSpace(const ProcessContext& context);
+
+// They use that directory directly if this host sees it.
 TransferOutcome UploadCheckpoint(const CheckpointTransfer& transfer, const CheckpointParts& parts);
 TransferOutcome DownloadCheckpoint(const CheckpointTransfer& transfer, CheckpointParts& parts);
 

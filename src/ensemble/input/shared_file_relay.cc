@@ -11,9 +11,6 @@
 namespace metacomm {
 namespace {
 
-// Fills a link of 400 Mb/s at a round trip of 160 ms. What is in transit is lost when a gateway restarts.
-constexpr uint64_t kWindowSize = 8 << 20;
-constexpr uint64_t kMinRequestCost = 16 << 10;
 constexpr uint64_t kChunkStride = kRecordHeaderSize + kSharedChunkSize;
 // After the master or the disk has failed.
 constexpr Duration kPrefetchPause = 10s;
@@ -77,8 +74,24 @@ void SharedFileRelay::SetFiles(const SharedFileSizes& sizes) {
   });
 }
 
+void SharedFileRelay::SetSharedInput(const std::string& digest, SharedBytes contents) {
+  input_digest_ = digest;
+  input_ = std::move(contents);
+  input_deadline_.reset();
+  for (const auto& [id, peer] : std::exchange(input_requests_, {})) SendInputChunk(peer, id);
+}
+
+void SharedFileRelay::SendInputChunk(const Peer& peer, const SharedChunkId& id) {
+  SharedChunk chunk{id};
+  if (id.digest == input_digest_ && id.index < CountSharedChunks(input_.size()))
+    chunk.tail = input_.Slice(id.index * kSharedChunkSize, GetSharedChunkSize(input_.size(), id.index));
+  environment_.Send(peer, TrafficClass::kBulk, chunk);
+}
+
 void SharedFileRelay::SetUpstream(const std::optional<Peer>& upstream) {
-  if (std::exchange(upstream_, upstream) != upstream) ResendRequests();
+  if (std::exchange(upstream_, upstream) == upstream) return;
+  window_ = {};
+  ResendRequests();
 }
 
 void SharedFileRelay::HandlePeerReset(const Peer& peer) {
@@ -111,6 +124,8 @@ void SharedFileRelay::RequestChunk(const SharedChunkId& id, const std::optional<
 
 // A request that arrives while the directory is being read tries the disk too.
 void SharedFileRelay::HandleRequest(const Peer& peer, const SharedChunkId& id) {
+  if (id.digest == input_digest_) return SendInputChunk(peer, id);
+  if (IsSharedInputDigest(id.digest)) return input_requests_.push_back({id, peer});
   const auto file = files_.find(id.digest);
   if (is_disk_hung_ || !sizes_.contains(id.digest) ||
       (file != files_.end() && file->second.missing_chunks.Contains(id.index)))
@@ -144,6 +159,10 @@ void SharedFileRelay::SetChunkMissing(const SharedChunkId& id) {
 void SharedFileRelay::HandleChunk(const SharedChunk& chunk) {
   const auto request = requests_.extract(chunk.id);
   if (!request) return;
+  if (const auto prefetch = prefetches_.extract(chunk.id)) {
+    prefetch_cost_ -= prefetch.mapped().cost;
+    arrivals_.push_back(prefetch.mapped());
+  }
   for (const Peer& peer : request.mapped()) environment_.Send(peer, TrafficClass::kBulk, chunk);
   if (chunk.tail.empty()) {
     should_pause_ = true;
@@ -175,6 +194,8 @@ void SharedFileRelay::StoreChunk(const SharedChunk& chunk) {
 }
 
 void SharedFileRelay::CheckReadTimeout(TimePoint now) {
+  if (!input_requests_.empty() && !input_deadline_) input_deadline_ = now + kReadTimeout;
+  if (input_deadline_ && now >= *input_deadline_) SetSharedInput(input_digest_, input_);
   if (reads_.empty()) return;
   if (!read_deadline_) read_deadline_ = now + kReadTimeout;
   if (now < *read_deadline_) return;
@@ -185,18 +206,24 @@ void SharedFileRelay::CheckReadTimeout(TimePoint now) {
 }
 
 void SharedFileRelay::PrefetchChunks(TimePoint now) {
+  for (const Prefetch& arrival : std::exchange(arrivals_, {}))
+    window_.RecordArrival(arrival.cost, now - arrival.request_time, now);
   if (std::exchange(should_pause_, false)) prefetch_time_ = now + kPrefetchPause;
   if (now < prefetch_time_ || !upstream_ || is_disk_hung_) return;
   // With a failing disk, one chunk shows whether it works again.
-  const uint64_t window_size = is_storing_ ? kWindowSize : 1;
-  uint64_t size = writing_size_;
-  for (const std::string& digest : incomplete_files_) {
-    const StoredFile& file = files_.at(digest);
+  const uint64_t window_size = is_storing_ ? window_.GetSize() : 1;
+  if (prefetches_.empty()) next_prefetch_ = {};
+  for (auto digest = incomplete_files_.lower_bound(next_prefetch_.digest); digest != incomplete_files_.end();
+       ++digest) {
+    if (*digest != next_prefetch_.digest) next_prefetch_ = {*digest};
+    const StoredFile& file = files_.at(*digest);
     for (const auto& [begin, end] : file.missing_chunks.ranges()) {
-      for (uint64_t index = begin; index < end; ++index) {
-        if (size >= window_size) return;
-        size += std::max(file.GetChunkSize(index), kMinRequestCost);
-        RequestChunk({digest, index}, std::nullopt);
+      for (uint64_t& index = next_prefetch_.index = std::max(next_prefetch_.index, begin); index < end;
+           ++index) {
+        if (prefetch_cost_ + writing_size_ >= window_size) return;
+        const uint64_t cost = std::max(file.GetChunkSize(index), kMinSharedChunkCost);
+        if (prefetches_.try_emplace(next_prefetch_, Prefetch{cost, now}).second) prefetch_cost_ += cost;
+        RequestChunk(next_prefetch_, std::nullopt);
       }
     }
   }

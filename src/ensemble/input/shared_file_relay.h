@@ -3,6 +3,7 @@
 #include <set>
 
 #include "ensemble/input/input_environment.h"
+#include "ensemble/input/prefetch_window.h"
 
 namespace metacomm {
 
@@ -15,11 +16,14 @@ class SharedFileRelay {
 
   // The files to fetch in advance and to keep on disk. Others are removed from there, and only passed on.
   void SetFiles(const SharedFileSizes& sizes);
+  // It is served from memory.
+  void SetSharedInput(const std::string& digest, SharedBytes contents);
   void SetUpstream(const std::optional<Peer>& upstream);
   // `peer` has disconnected or restarted.
   void HandlePeerReset(const Peer& peer);
   // Returns false for a message that is not about shared files.
   bool HandleMessage(const Peer& peer, const Message& message);
+  // Call it after each group of messages.
   void PrefetchChunks(TimePoint now);
   // While the disk finishes no read, requests go upstream. Call it a few times a second.
   void CheckReadTimeout(TimePoint now);
@@ -31,12 +35,16 @@ class SharedFileRelay {
   struct StoredFile {
     uint64_t size = 0;
     RangeSet missing_chunks;
-    uint64_t GetChunkSize(uint64_t index) const {
-      return std::min(kSharedChunkSize, size - index * kSharedChunkSize);
-    }
+    uint64_t GetChunkSize(uint64_t index) const { return GetSharedChunkSize(size, index); }
+  };
+  struct Prefetch {
+    uint64_t cost = 0;
+    TimePoint request_time;
   };
 
   void HandleRequest(const Peer& peer, const SharedChunkId& id);
+  // Without the shared input that has the digest, the chunk is empty.
+  void SendInputChunk(const Peer& peer, const SharedChunkId& id);
   void HandleChunk(const SharedChunk& chunk);
   void RequestChunk(const SharedChunkId& id, const std::optional<Peer>& requester);
   void ResendRequests();
@@ -58,6 +66,18 @@ class SharedFileRelay {
   uint64_t writing_size_ = 0;
   bool should_pause_ = false;
   TimePoint prefetch_time_;
+
+  PrefetchWindow window_;
+  SharedChunkId next_prefetch_;
+  std::map<SharedChunkId, Prefetch> prefetches_;  // Unanswered.
+  uint64_t prefetch_cost_ = 0;                    // Their sum.
+  std::vector<Prefetch> arrivals_;                // Since the latest PrefetchChunks.
+
+  std::string input_digest_;
+  SharedBytes input_;
+  // For another shared input, which the dispatcher may be about to send.
+  std::vector<std::pair<SharedChunkId, Peer>> input_requests_;
+  std::optional<TimePoint> input_deadline_;
 };
 
 }  // namespace metacomm

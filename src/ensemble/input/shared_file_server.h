@@ -4,7 +4,7 @@
 
 #include "base/system/task_thread.h"
 #include "ensemble/ensemble.h"
-#include "ensemble/protocol/shared_file_messages.h"
+#include "store/hosts/shared_file_messages.h"
 
 namespace metacomm {
 

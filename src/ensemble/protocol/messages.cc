@@ -1,5 +1,7 @@
 #include "ensemble/protocol/messages.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -92,6 +94,17 @@ void AttemptRecord::Merge(const AttemptRecord& other) {
   failed_ranks.Insert(other.failed_ranks);
   failed_hosts.insert(other.failed_hosts.begin(), other.failed_hosts.end());
   has_silent_copy = has_silent_copy || other.has_silent_copy;
+}
+
+std::string EnsembleDescription::GetSharedInputDigest() const {
+  return fmt::format("{:0{}x}", GetContentHash(), kSharedInputDigestSize);
+}
+
+EnsembleDescription EnsembleDescription::DetachLargeSharedInput() const {
+  EnsembleDescription detached = *this;
+  if (HasLargeSharedInput())
+    detached.shared_files[GetSharedInputDigest()] = std::exchange(detached.tail, {}).size();
+  return detached;
 }
 
 // With other contents, the difference of the hashes is no known generation.

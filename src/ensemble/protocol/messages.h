@@ -15,8 +15,8 @@
 #include "ensemble/protocol/fence_messages.h"
 #include "ensemble/protocol/input_store.h"
 #include "ensemble/protocol/resource_messages.h"
-#include "ensemble/protocol/shared_file_messages.h"
 #include "ensemble/protocol/transfer_model.h"
+#include "store/hosts/shared_file_messages.h"
 #include "store/store_packet.h"
 #include "wire/identity.h"
 #include "wire/result_batch.h"
@@ -171,6 +171,10 @@ struct EnsembleDescription {
     hash = GetContentHash() + 2 * new_generation;
     generation = new_generation;
   }
+  // Workers get a large shared input as a shared file with this digest, instead of `tail`.
+  std::string GetSharedInputDigest() const;
+  bool HasLargeSharedInput() const { return tail.size() > (size_t{64} << 10); }
+  EnsembleDescription DetachLargeSharedInput() const;
   // Returns those of `units` for which nothing that began in `earlier_generation` counts any longer.
   RangeSet SelectDiscardedUnits(const RangeSet& units, uint64_t earlier_generation) const {
     return earlier_generation == generation ? RangeSet()
@@ -524,7 +528,8 @@ using Message =
                  MasterEpoch, AdmissionRequest, AdmissionVerdict, InputCopyRequest, InputCopy,
                  SharedChunkRequest, SharedChunk, CommitNotice, CheckpointQuery, CheckpointOffer,
                  CheckpointDiscard, ContextAnnouncement, ContextTask, ContextResult, ProgressRequest,
-                 FenceGrant, NodeInvitation, StorePacket>;
+                 FenceGrant, NodeInvitation, StorePacket, TreeMembership, TreeParent, NeighborRequest,
+                 NeighborInventory, NeighborRemoval>;
 
 // The encoding is `header` followed by `tail`, which is not copied.
 struct EncodedMessage {

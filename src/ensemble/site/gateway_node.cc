@@ -98,6 +98,8 @@ void GatewayNode::HandleClientMessage(uint64_t connection, Message message, Time
     dispatcher_->HandleWorkerMessage(connection, worker->second, message, now);
   } else if (const auto* master = std::get_if<MasterEpoch>(&message)) {
     AdmitMaster(connection, master->epoch, now);
+  } else if (std::holds_alternative<SharedChunkRequest>(message)) {
+    inputs_.HandleMessage(connection, message);  // From an agent.
   } else if (connection != state_.master_connection) {
     return;
   } else if (const auto* envelope = std::get_if<SiteEnvelope>(&message)) {

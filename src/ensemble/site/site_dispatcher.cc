@@ -117,7 +117,7 @@ void SiteDispatcher::HandleAttach(Worker& worker, const WorkerAttach& attach, Ti
 void SiteDispatcher::SendDescription(Worker& worker, TimePoint now) {
   const auto size = static_cast<double>(state_.ensemble().tail.size());
   worker.description_time = now + FromSeconds(size / kMinWorkerBytesPerSecond);
-  environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble());
+  environment_.Send(*worker.connection, TrafficClass::kBulk, state_.ensemble().DetachLargeSharedInput());
 }
 
 void SiteDispatcher::HandleProgress(Worker& worker, const WorkerProgress& progress, TimePoint now) {

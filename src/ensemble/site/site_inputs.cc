@@ -103,8 +103,10 @@ void SiteInputs::StoreClasses(TimePoint now) {
 void SiteInputs::FollowEnsemble() {
   const EnsembleDescription& ensemble = state_.ensemble();
   spool_.SetEnsemble(ensemble);
-  if (std::exchange(ensemble_hash_, ensemble.hash) != ensemble.hash && !is_master_site_)
-    shared_files_.SetFiles(ensemble.shared_files);
+  if (std::exchange(ensemble_hash_, ensemble.hash) != ensemble.hash) {
+    shared_files_.SetSharedInput(ensemble.GetSharedInputDigest(), ensemble.tail);
+    if (!is_master_site_) shared_files_.SetFiles(ensemble.shared_files);
+  }
   // The master's own site gets inputs again in no time, so it needs no more of them than fit in memory.
   state_.SetInputSizes(is_master_site_ ? InputSpool::kMemoryCapacity : spool_.GetCapacity(),
                        shared_files_.GetMissingSize());

@@ -87,7 +87,7 @@ class WorkerProcess : private WorkerEnvironment {
                     .end_attempt = std::bind_front(&WorkerProcess::EndRunningAttempt, this),
                     .begin_observation = std::bind_front(&AttemptObservation::BeginAttempt, &observation_),
                     .describe_execution = std::bind_front(&WorkerProcess::DescribeExecution, this)}),
-        shared_files_(loop_, context.rank, std::bind_front(&WorkerProcess::Send, this)),
+        shared_files_(loop_, context, std::bind_front(&WorkerProcess::Send, this)),
         store_(loop_, context, GetStoreDirectory(context), std::bind_front(&WorkerProcess::Send, this)),
         checkpoints_(
             loop_, context,
@@ -131,8 +131,7 @@ class WorkerProcess : private WorkerEnvironment {
     if (ensemble.accept_blob_reader) ensemble.accept_blob_reader(store_);
     if (ensemble.accept_blob_writer)
       ensemble.accept_blob_writer(std::bind_front(&StoreConnection::WriteFieldBlob, &store_));
-    if (ensemble.accept_shared_file_reader)
-      ensemble.accept_shared_file_reader(std::bind_front(&SharedFileClient::ReadFile, &shared_files_));
+    if (ensemble.accept_shared_file_reader) ensemble.accept_shared_file_reader(shared_files_);
   }
 
   [[noreturn]] void Run() {
@@ -517,10 +516,15 @@ class WorkerProcess : private WorkerEnvironment {
       if (node_.is_finished() || node_.IsDrained()) break;
       if (node_.ensemble().GetContentHash() != description_hash) {
         record_.ClearRunningUnit();
-        const EnsembleDescription description = node_.ensemble();
+        EnsembleDescription description = node_.ensemble();
         // Fetching shared files may take hours, which neither a drain nor the end of the run waits for.
         is_computing_ = !description.shared_files.empty();
         lock.unlock();
+        if (!shared_files_.AttachSharedInput(description)) {
+          lock.lock();
+          is_computing_ = false;
+          continue;
+        }
         AcceptDescription(description);
         code_.UpdateFingerprint();
         observation_.EndPreparation(checkpoints_.inputs());

@@ -4,10 +4,10 @@
 
 #include "ensemble/site/gateway_node.h"
 #include "ensemble/site/gateway_storage.h"
-#include "gateway/checkpoint/checkpoint_server.h"
 #include "gateway/compression/compressed_streams.h"
 #include "gateway/holders/master_site_tracker.h"
 #include "gateway/server/bandwidth_probe.h"
+#include "gateway/server/host_service.h"
 #include "gateway/server/link_totals.h"
 #include "gateway/server/result_spool.h"
 #include "gateway/server/store_service.h"
@@ -36,7 +36,10 @@ class EnsembleService::Implementation : private GatewayEnvironment {
         link_totals_(scheduler, context, router),
         bandwidth_probe_(scheduler, context, router),
         file_system_(disk.file_system),
-        checkpoints_(disk.checkpoints),
+        hosts_(disk.checkpoints,
+               [this](ClientId client, const Message& message) {
+                 Send(client, TrafficClass::kControl, message);
+               }),
         storage_(disk.file_system, context.data_directory, context.run.id),
         spool_(disk.file_system, context.data_directory + "/spool", context.run.id, context.job.compression),
         node_(context, *this, storage_.ReadState(), GetRunningTime()),
@@ -77,6 +80,8 @@ class EnsembleService::Implementation : private GatewayEnvironment {
                 RemoveCheckpoints(RangeSet::Of(*notice->running_unit));
               node_.HandleRankDeath({rank, incarnation}, notice, BeginEvent());
             },
+        .on_agent_connected = [this](ClientId agent) { hosts_.HandleAgentConnected(agent); },
+        .on_agent_disconnected = [this](ClientId agent) { hosts_.HandleAgentDisconnected(agent); },
         .get_site_work = [this] { return node_.GetSiteWork(); },
     });
     router.SetHandlers(Service::kEnsemble,
@@ -108,13 +113,9 @@ class EnsembleService::Implementation : private GatewayEnvironment {
 
   void HandleClientMessage(ClientId client, Message message) {
     if (store_ && store_->HandleMessage(client, message)) return;
-    if (const auto* query = std::get_if<CheckpointQuery>(&message);
-        query != nullptr && checkpoints_ != nullptr) {
-      Send(client, TrafficClass::kControl, checkpoints_->AnswerQuery(*query));
-    } else if (const auto* discard = std::get_if<CheckpointDiscard>(&message)) {
-      RemoveCheckpoints(RangeSet::Of(discard->unit_id));
-    } else if (const auto* master = std::get_if<MasterEpoch>(&message);
-               master != nullptr && master_site_ != nullptr && !master_site_->AdmitMaster(master->epoch)) {
+    if (hosts_.HandleMessage(client, message)) return;
+    if (const auto* master = std::get_if<MasterEpoch>(&message);
+        master != nullptr && master_site_ != nullptr && !master_site_->AdmitMaster(master->epoch)) {
       if (master->epoch < master_site_->GetEpoch()) SendKnownEpoch(client);
     } else {
       node_.HandleClientMessage(client, std::move(message), BeginEvent());
@@ -125,9 +126,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
     if (master_site_ != nullptr) Send(master, TrafficClass::kControl, MasterCheck{master_site_->GetEpoch()});
   }
 
-  void RemoveCheckpoints(const RangeSet& units) override {
-    if (checkpoints_ != nullptr && !units.empty()) checkpoints_->RemoveUnits(units);
-  }
+  void RemoveCheckpoints(const RangeSet& units) override { hosts_.RemoveCheckpoints(units); }
 
   void StartTickTimer(Duration interval) {
     tick_interval_ = interval;
@@ -280,7 +279,7 @@ class EnsembleService::Implementation : private GatewayEnvironment {
   LinkTotals link_totals_;
   BandwidthProbe bandwidth_probe_;
   FileSystem& file_system_;
-  CheckpointServer* const checkpoints_;
+  HostService hosts_;
   // After construction, only storage tasks use these two.
   GatewayStorage storage_;
   ResultSpool spool_;

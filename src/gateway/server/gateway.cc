@@ -7,7 +7,7 @@
 #include "base/system/allocator_tuning.h"
 #include "base/system/task_thread.h"
 #include "base/system/termination_signal.h"
-#include "gateway/checkpoint/checkpoint_server.h"
+#include "ensemble/checkpoint/server/checkpoint_server.h"
 #include "gateway/holders/holder_relay_server.h"
 #include "gateway/holders/master_site_tracker.h"
 #include "gateway/routing/router_thread.h"

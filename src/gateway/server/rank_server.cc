@@ -129,6 +129,7 @@ class RankServer::Implementation {
       if (restarter_) UpdateMembership({.locations = restarter_->TakeNewLocations()});
     } else if (identity.role == ClientRole::kAgent) {
       Send(id, FrameType::kRunState, Serialize(run_state_), {});
+      if (callbacks_.on_agent_connected) callbacks_.on_agent_connected(id);
     } else if (IsEnsembleRole(identity.role) && callbacks_.on_connected) {
       callbacks_.on_connected(id, identity);
     }
@@ -247,6 +248,8 @@ class RankServer::Implementation {
     if (restarter_) restarter_->RemoveAgent(id);
     ranks_.erase(MakeRankKey(identity.role, {identity.rank, identity.incarnation}));
     if (IsEnsembleRole(identity.role) && callbacks_.on_disconnected) callbacks_.on_disconnected(id);
+    if (identity.role == ClientRole::kAgent && callbacks_.on_agent_disconnected)
+      callbacks_.on_agent_disconnected(id);
     if (exit) ReportDeath({exit->rank, exit->incarnation}, *exit);
   }
 
@@ -255,7 +258,7 @@ class RankServer::Implementation {
     Client& client = clients_.at(id);
     const ClientIdentity& identity = client.connection->GetPeer();
     client.active_time = clock_.GetTime();
-    if (type == FrameType::kEnsemble && IsEnsembleRole(identity.role)) {
+    if (type == FrameType::kEnsemble && identity.role != ClientRole::kMpiRank) {
       if (callbacks_.on_frame) callbacks_.on_frame(id, std::move(frame));
     } else if (type == FrameType::kTunnel && identity.role == ClientRole::kAgent) {
       client.tunnels->HandleFrame(frame);

@@ -26,6 +26,8 @@ class RankServer {
     // notice, the process was silent towards all of the site's gateways; if it was only paused, it may
     // connect, and be reported dead, again. A newer incarnation may already be connected.
     std::function<void(Rank, Incarnation, const std::optional<ExitNotice>&)> on_rank_died;
+    // For agents, whose FrameType::kEnsemble frames go to on_frame too.
+    std::function<void(ClientId)> on_agent_connected, on_agent_disconnected;
     // For the SiteSurvey of an agent.
     std::function<std::optional<SiteWork>()> get_site_work;
   };

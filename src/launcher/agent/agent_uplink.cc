@@ -7,6 +7,16 @@
 #include "transport/socket.h"
 
 namespace metacomm {
+namespace {
+
+// A worker does not know its agent's id, and expects 0.
+Credentials MakeLocalAgentCredentials(const ProcessContext& context) {
+  Credentials credentials = MakeCredentials(context, ClientRole::kAgent);
+  credentials.identity.rank = 0;
+  return credentials;
+}
+
+}  // namespace
 
 template <typename... Arguments>
 std::function<void(Arguments...)> AgentUplink::BindToOwner(
@@ -28,17 +38,41 @@ AgentUplink::AgentUplink(EventLoop& owner_loop, const ProcessContext& context,
                          const SiteClient::Callbacks& callbacks)
     : owner_loop_(owner_loop),
       socket_name_(fmt::format("{}metacomm-agent-{:016x}", kLocalSocketPrefix, GenerateRandomNumber())),
-      proxy_(loop_, SiteClient::MakeSocketDialer(loop_, context), context,
-             {BindToOwner(callbacks.on_connected), BindToOwner(callbacks.on_disconnected),
-              BindToOwner(callbacks.on_frame), BindToOwner(callbacks.on_fatal_error)}),
-      listener_(loop_, {socket_name_}, MakeCredentials(context, ClientRole::kAgent),
-                std::bind_front(&HostProxy::AddWorker, &proxy_)),
+      store_(loop_, context, [this]() -> SiteClient& { return proxy_.client(); }),
+      proxy_(loop_, SiteClient::MakeSocketDialer(loop_, context), context, MakeCallbacks(callbacks)),
+      listener_(loop_, {socket_name_}, MakeLocalAgentCredentials(context),
+                std::bind_front(&AgentUplink::AddWorker, this)),
       thread_(StartBackgroundThread([this] { loop_.Run(); })) {}
 
 AgentUplink::~AgentUplink() {
   *is_active_ = false;
   loop_.Stop();
   thread_.join();
+}
+
+SiteClient::Callbacks AgentUplink::MakeCallbacks(const SiteClient::Callbacks& owner_callbacks) {
+  return {.on_connected =
+              [this, notify_owner = BindToOwner(owner_callbacks.on_connected)](size_t index) {
+                store_.HandleConnected(index);
+                if (notify_owner) notify_owner(index);
+              },
+          .on_disconnected =
+              [this, notify_owner = BindToOwner(owner_callbacks.on_disconnected)](size_t index) {
+                store_.HandleDisconnected(index);
+                if (notify_owner) notify_owner(index);
+              },
+          .on_frame =
+              [this, notify_owner = BindToOwner(owner_callbacks.on_frame)](size_t index, FrameType type,
+                                                                           const SharedBytes& frame) {
+                if (type == FrameType::kEnsemble) return store_.HandleFrame(index, frame);
+                if (notify_owner) notify_owner(index, type, frame);
+              },
+          .on_fatal_error = BindToOwner(owner_callbacks.on_fatal_error)};
+}
+
+void AgentUplink::AddWorker(std::unique_ptr<Connection> connection) {
+  if (connection->GetPeer().role == ClientRole::kChunkClient) return store_.AddWorker(std::move(connection));
+  proxy_.AddWorker(std::move(connection));
 }
 
 bool AgentUplink::IsConnected(size_t gateway_index) {

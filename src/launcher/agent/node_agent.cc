@@ -102,15 +102,17 @@ NodeAgent::NodeAgent(EventLoop& loop, NodeAgentOptions options, Callbacks callba
     }
   }
   if (needs_gateways) {
-    const ProcessContext context{.job = job_,
-                                 .secret = ReadFile(options_.job_directory / kSecretFile),
-                                 .job_directory = options_.job_directory,
-                                 .site = job_.GetSiteIndex(plan.site),
-                                 .rank = options_.agent_id,
-                                 .incarnation = GetUnixMicroseconds(),
-                                 .host = plan.host,
-                                 .run = options_.hides_run ? RunIdentity() : options_.run,
-                                 .launch_id = options_.session};
+    const ProcessContext context{
+        .job = job_,
+        .secret = ReadFile(options_.job_directory / kSecretFile),
+        .job_directory = options_.job_directory,
+        .site = job_.GetSiteIndex(plan.site),
+        .rank = options_.agent_id,
+        .incarnation = GetUnixMicroseconds(),
+        .host = plan.host,
+        .data_directory = HasRole(plan, ProcessRole::kWorker) ? options_.directory : Path(),
+        .run = options_.hides_run ? RunIdentity() : options_.run,
+        .launch_id = options_.session};
     site_monitor_.emplace(job_, context.site, plan.host, GetMonotonicTime(), options_.master_silence);
     master_site_probe_.emplace(loop_, job_, context.site, plan.host);
     site_client_ = std::make_unique<AgentUplink>(loop_, context, MakeGatewayCallbacks());

@@ -44,7 +44,7 @@ Path GetDataDirectory(const NodeAgentOptions& options, ProcessRole role, uint32_
     case ProcessRole::kWorker:
       return options.directory / "workers" / std::to_string(index);
     case ProcessRole::kGateway:
-      return options.directory / "gateways" / fmt::format("{}-{}", options.plan.site, index);
+      return options.directory / kGatewaysDirectory / fmt::format("{}-{}", options.plan.site, index);
     case ProcessRole::kReplica:
       return options.directory / kReplicasDirectory / std::to_string(index);
     default:

@@ -103,13 +103,15 @@ const FileCache* MemberStager::FindLinkCache(const InputFile& file) const {
 
 void MemberStager::StoreCommonFiles() {
   PinFiles();
+  std::vector<const InputFile*> copied_files;
   for (const InputFile& file : definition_.shared_inputs) {
     if (const FileCache* cache = FindLinkCache(file)) {
       cache->StoreLinkedFile(file);
     } else if (!file.is_inline()) {
-      options_.cache->StoreFile(file);
+      copied_files.push_back(&file);
     }
   }
+  if (!copied_files.empty()) options_.cache->StoreFiles(std::move(copied_files));
 }
 
 void MemberStager::StopSharing(const std::string& target) {

@@ -41,9 +41,15 @@ MemberWorker::MemberWorker(ProcessContext context)
 EnsembleDefinition MemberWorker::DefineEnsemble() {
   EnsembleDefinition ensemble = DefineByteInputs();
   ensemble.isolates_units = true;
-  ensemble.accept_shared_file_reader = [this](const SharedFileReader& reader) {
-    read_from_master_ = [reader](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
-      reader(file.sha256, file.size, offset, consume);
+  ensemble.accept_shared_file_reader = [this](SharedFileReader& reader) {
+    read_from_master_ = [&reader](const InputFile& file, uint64_t offset, const BlockConsumer& consume) {
+      reader.ReadFile(file.sha256, file.size, offset, consume);
+    };
+    announce_files_ = [&reader](const std::vector<const InputFile*>& files) {
+      std::vector<std::pair<std::string, uint64_t>> sizes;
+      sizes.reserve(files.size());
+      for (const InputFile* file : files) sizes.emplace_back(file->sha256, file->size);
+      reader.ExpectFiles(std::move(sizes));
     };
   };
   return ensemble;
@@ -59,7 +65,8 @@ MemberRunner& MemberWorker::AddRunner(ByteView serialized_definition, const Chec
       .scratch_root = definition.scratch_directory.empty()
                           ? data_directory_
                           : std::filesystem::absolute(definition.scratch_directory),
-      .cache = FileCache(data_directory_.parent_path() / "shared-inputs" / site_name(), read_from_master_),
+      .cache = FileCache(data_directory_.parent_path() / "shared-inputs" / site_name(), read_from_master_,
+                         announce_files_),
       .table_directory = GetFileTableDirectory(data_directory_, false),
       .revision_key = ComputeChecksum(serialized_definition, launch_key),
       .checkpoint = checkpoint};

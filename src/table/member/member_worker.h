@@ -34,6 +34,7 @@ class MemberWorker {
   const ProcessContext context_;
   const std::filesystem::path data_directory_;
   FileCache::Source read_from_master_;
+  FileCache::Announcer announce_files_;
   std::string reported_problem_;
   std::deque<MemberRunner> runners_;
 };

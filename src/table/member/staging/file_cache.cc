@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/checksum.h"
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxInlineFileSize = 64 << 10;
 constexpr uint64_t kMaxInlineSize = 8 << 20;
+// A sync of the file system also waits for the writes of other programs, which pays only for many files.
+constexpr size_t kMinGroupSyncFileCount = 64;
 constexpr time_t kSecondsPerHour = 3600;
 
 // An intact copy is dated at a full hour, at least an hour before its last change of status. Any write makes
@@ -73,7 +76,8 @@ void ReadSourcePath(const InputFile& file, uint64_t offset, const BlockConsumer&
 }
 
 // Completes the file at `path` from `source`. Returns whether it then has the digest of `file`.
-bool CompleteCopy(const InputFile& file, const std::string& path, const FileCache::Source& source) {
+bool CompleteCopy(const InputFile& file, const std::string& path, const FileCache::Source& source,
+                  bool is_synced) {
   const FileDescriptor copy(
       open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, GetAllowedMode(file) | S_IWUSR));
   if (!copy) ThrowSystemError("create " + path);
@@ -94,7 +98,7 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
     return false;
   }
   // Without the sync, a file of the right size and time could hold zeros after a power loss.
-  if (fsync(copy.get()) != 0) {
+  if (is_synced && fsync(copy.get()) != 0) {
     const int error_number = errno;
     unlink(path.c_str());
     errno = error_number;
@@ -164,6 +168,46 @@ std::string FileCache::StoreFile(const InputFile& file) const {
   return path;
 }
 
+// A copy that is not yet marked as intact is read again before it is used, so it may be renamed unsynced.
+void FileCache::StoreFiles(std::vector<const InputFile*> files) const {
+  const auto is_stored = [this](const InputFile* file) { return HasFile(*file); };
+  FileDescriptor lock;
+  // The workers that have waited for another one check its copies side by side.
+  do {
+    lock = {};
+    files.erase(files.begin(), std::ranges::find_if_not(files, is_stored));
+    if (files.empty()) return;
+    lock = LockDirectory(directory_);
+  } while (is_stored(files.front()));
+  std::erase_if(files, is_stored);
+  // That is the order in which the files reach a site.
+  const auto get_digest = [](const InputFile* file) -> const std::string& { return file->sha256; };
+  std::ranges::sort(files, {}, get_digest);
+  if (announce_files_) {
+    std::vector<const InputFile*> remote_files;
+    for (const InputFile* file : files) {
+      if (file->source_path.empty() && (remote_files.empty() || remote_files.back()->sha256 != file->sha256))
+        remote_files.push_back(file);
+    }
+    announce_files_(remote_files);
+  }
+  // It is opened first, so that its sync reports the errors of all these writes.
+  const FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const bool has_group_sync = directory && files.size() >= kMinGroupSyncFileCount;
+  for (const InputFile* file : files) {
+    const std::string path = GetPath(*file);
+    if (!HasContents(*file, path))
+      fs::rename(WriteCopy(*file, path, static_cast<bool>(lock), !has_group_sync), path);
+  }
+  if (has_group_sync && syncfs(directory.get()) != 0) {
+    const int error_number = errno;
+    for (const InputFile* file : files) unlink(GetPath(*file).c_str());
+    errno = error_number;
+    ThrowSystemError("write " + directory_);
+  }
+  for (const InputFile* file : files) MarkIntact(*file, GetPath(*file));
+}
+
 std::optional<uint64_t> FileCache::FindLinkedInode(const InputFile& file) const {
   const std::optional<struct stat> status = ReadStatus(file, GetLinkedPath(file));
   if (!status || (status->st_mode & S_IRWXU) != (GetStagedMode(file) & S_IRWXU)) return std::nullopt;
@@ -194,16 +238,17 @@ std::string FileCache::StoreLinkedFile(const InputFile& file) const {
 }
 
 // Only a transfer from the master is worth resuming. Its second try starts from the beginning.
-std::string FileCache::WriteCopy(const InputFile& file, const std::string& path, bool is_locked) const {
+std::string FileCache::WriteCopy(const InputFile& file, const std::string& path, bool is_locked,
+                                 bool is_synced) const {
   std::string partial_path = fmt::format("{}.partial.{}.{}", path, GetHostName(), is_locked ? 0 : getpid());
   std::error_code error;
   if (fs::file_size(file.source_path, error) == file.size && access(file.source_path.c_str(), R_OK) == 0) {
     std::string local_path = partial_path + ".local";
     unlink(local_path.c_str());
-    if (CompleteCopy(file, local_path, ReadSourcePath)) return local_path;
+    if (CompleteCopy(file, local_path, ReadSourcePath, is_synced)) return local_path;
   }
   for (int count = 0; count < 2 && remote_source_; ++count) {
-    if (CompleteCopy(file, partial_path, remote_source_)) return partial_path;
+    if (CompleteCopy(file, partial_path, remote_source_, is_synced)) return partial_path;
   }
   throw Error(ErrorCode::kSystem,
               fmt::format("no copy of {} has the contents that the run started with", file.target));

@@ -25,14 +25,20 @@ class FileCache {
  public:
   // Passes the contents of `file` from `offset` on to `consume`.
   using Source = std::function<void(const InputFile& file, uint64_t offset, const BlockConsumer& consume)>;
+  // Tells the source which files it is about to be asked for. Their digests are distinct.
+  using Announcer = std::function<void(const std::vector<const InputFile*>& files)>;
 
   // A file is read from its source_path. If that is missing or has other contents, `remote_source` is used.
-  explicit FileCache(std::string directory, Source remote_source = {})
-      : directory_(std::move(directory)), remote_source_(std::move(remote_source)) {}
+  explicit FileCache(std::string directory, Source remote_source = {}, Announcer announce_files = {})
+      : directory_(std::move(directory)),
+        remote_source_(std::move(remote_source)),
+        announce_files_(std::move(announce_files)) {}
 
   // Returns the path of a read-only copy of `file`, which it first stores if there is none. An interrupted
   // copy is resumed.
   std::string StoreFile(const InputFile& file) const;
+  // The same for many files, with one sync.
+  void StoreFiles(std::vector<const InputFile*> files) const;
   // Whether StoreFile would find its copy without reading it.
   bool HasFile(const InputFile& file) const;
 
@@ -48,10 +54,12 @@ class FileCache {
   std::string GetPath(const InputFile& file) const;
   std::string GetLinkedPath(const InputFile& file) const;
   // Returns the path of a new, verified copy that is to be renamed to `path`.
-  std::string WriteCopy(const InputFile& file, const std::string& path, bool is_locked) const;
+  std::string WriteCopy(const InputFile& file, const std::string& path, bool is_locked,
+                        bool is_synced = true) const;
 
   std::string directory_;
   Source remote_source_;
+  Announcer announce_files_;
 };
 
 }  // namespace metacomm

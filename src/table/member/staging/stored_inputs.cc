@@ -60,7 +60,9 @@ uint64_t GetUnstoredSize(const MemberDefinition& definition, const std::string& 
 void StoreInputFiles(const MemberDefinition& definition, const std::string& output_directory,
                      const FileCache::Source& remote_source) {
   const FileCache store = OpenStore(output_directory, remote_source);
-  for (const auto& [digest, large] : ListLargeFiles(definition)) store.StoreFile(*large.file);
+  std::vector<const InputFile*> files;
+  for (const auto& [digest, large] : ListLargeFiles(definition)) files.push_back(large.file);
+  store.StoreFiles(std::move(files));
   fs::remove(store.directory() + "/lock");
 }
 

@@ -8,7 +8,7 @@
 
 namespace metacomm {
 
-// Which checkpoints a gateway has, at most one per unit, and which it admits. No I/O.
+// Which checkpoints a gateway or a neighbor has, at most one per unit, and which it admits. No I/O.
 class CheckpointIndex {
  public:
   struct Entry {
@@ -28,6 +28,7 @@ class CheckpointIndex {
   // Keeps the later of `entry` and the unit's previous checkpoint.
   void AddEntry(const Entry& entry);
   void RemoveUnits(const RangeSet& units);
+  std::vector<CheckpointHeader> ListHeaders() const;
   // Returns the files of the entries that have been removed since the previous call.
   std::vector<uint64_t> TakeObsoleteFiles() { return std::exchange(obsolete_files_, {}); }
 

@@ -1,4 +1,4 @@
-#include "gateway/checkpoint/checkpoint_index.h"
+#include "ensemble/checkpoint/server/checkpoint_index.h"
 
 namespace metacomm {
 namespace {
@@ -58,6 +58,13 @@ void CheckpointIndex::RemoveUnits(const RangeSet& units) {
     for (auto entry = entries_.lower_bound(begin); entry != entries_.end() && entry->first < end;)
       entry = RemoveEntry(entry);
   }
+}
+
+std::vector<CheckpointHeader> CheckpointIndex::ListHeaders() const {
+  std::vector<CheckpointHeader> headers;
+  headers.reserve(entries_.size());
+  for (const auto& [unit_id, entry] : entries_) headers.push_back(entry.header);
+  return headers;
 }
 
 // Such entries are kept while there is space: their site may be waiting in a batch queue.

@@ -1,9 +1,9 @@
-#include "gateway/checkpoint/checkpoint_index.h"
+#include "ensemble/checkpoint/server/checkpoint_index.h"
 
 #include <gmock/gmock.h>
 
+#include "ensemble/checkpoint/server/checkpoint_server.h"
 #include "ensemble/input/checked_record.h"
-#include "gateway/checkpoint/checkpoint_server.h"
 #include "testing/simulated_file_system.h"
 
 namespace metacomm {
