@@ -1,6 +1,6 @@
-/* Usage: host_transfer_probe UNIT_COUNT SHARED_SIZE CHECKPOINT_SIZE DIRECTORY. Each unit checks the shared input, appends
-   its id, its host and the step that it has loaded to DIRECTORY/trace, and saves checkpoints while
-   DIRECTORY/hold exists. Its result is that step, or -1. */
+/* Usage: host_transfer_probe UNIT_COUNT SHARED_SIZE CHECKPOINT_SIZE DIRECTORY. Each unit checks the shared
+   input, appends its id, its host and the step that it has loaded to DIRECTORY/trace, and saves checkpoints
+   while DIRECTORY/hold exists. Its result is that step, or -1. */
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>

@@ -107,28 +107,31 @@ class TreeSimulation {
   Host& AddHost(size_t worker_count) {
     const auto host_index = static_cast<Rank>(hosts.size());
     Host& host = hosts.emplace_back(events);
-    host.relay.emplace(
-        host, host_index,
-        ChunkRelay::Callbacks{
-            [this, &host](uint16_t index, const SharedChunkRequest& request) {
-              RequestFromGateway(host, index, request.id, [&host](const SharedChunk& chunk) { host.relay->HandleGatewayChunk(chunk); });
-            },
-            [this, &host, host_index](uint16_t index, const TreeMembership& membership) {
-              Gateway& gateway = *gateways_[index];
-              host.Transmit(gateway, 0, [&host, &gateway, index, host_index, membership] {
-                if (host.gateways.contains(index)) gateway.tree->HandleMembership(host_index, membership);
-              });
-            },
-            std::bind_front(&TreeSimulation::DialHost, this, &host),
-            [host_index](uint16_t) { return NeighborAddress{host_index}; }},
-        ChunkCache::Disk{"/chunks",
-                         [this, &host](const auto& task) {
-                           host.disk_time = std::max(host.disk_time, events.now()) + 100us;
-                           host.PostAt(host.disk_time, [&host, task] {
-                             if (const std::function<void()> complete = task(host.disk)) complete();
-                           });
-                         },
-                         [] { return uint64_t{1} << 40; }});
+    host.relay.emplace(host, host_index,
+                       ChunkRelay::Callbacks{
+                           [this, &host](uint16_t index, const SharedChunkRequest& request) {
+                             RequestFromGateway(host, index, request.id, [&host](const SharedChunk& chunk) {
+                               host.relay->HandleGatewayChunk(chunk);
+                             });
+                           },
+                           [this, &host, host_index](uint16_t index, const TreeMembership& membership) {
+                             Gateway& gateway = *gateways_[index];
+                             host.Transmit(gateway, 0, [&host, &gateway, index, host_index, membership] {
+                               if (host.gateways.contains(index))
+                                 gateway.tree->HandleMembership(host_index, membership);
+                             });
+                           },
+                           std::bind_front(&TreeSimulation::DialHost, this, &host),
+                           [host_index](uint16_t) { return NeighborAddress{host_index}; }},
+                       ChunkCache::Disk{"/chunks",
+                                        [this, &host](const auto& task) {
+                                          host.disk_time = std::max(host.disk_time, events.now()) + 100us;
+                                          host.PostAt(host.disk_time, [&host, task] {
+                                            if (const std::function<void()> complete = task(host.disk))
+                                              complete();
+                                          });
+                                        },
+                                        [] { return uint64_t{1} << 40; }});
     for (size_t index = 0; index < worker_count; ++index) AddWorker(host, host_index);
     for (uint16_t index = 0; index < kTreeGatewayCount; ++index) Connect(host, index);
     return host;
@@ -165,7 +168,9 @@ class TreeSimulation {
   // Returns the time until every worker of a live host has the file.
   Duration RunUntilFinished() {
     const TimePoint start_time = events.now();
-    const auto is_finished = [](const Host& host) { return !host.is_alive() || host.finished_count == host.workers.size(); };
+    const auto is_finished = [](const Host& host) {
+      return !host.is_alive() || host.finished_count == host.workers.size();
+    };
     while (!std::ranges::all_of(hosts, is_finished) && events.now() < start_time + 10min) events.RunFor(10ms);
     EXPECT_TRUE(std::ranges::all_of(hosts, is_finished));
     return events.now() - start_time;
@@ -218,9 +223,11 @@ class TreeSimulation {
     });
   }
 
-  std::unique_ptr<Connection> DialHost(Host* host, const NeighborAddress& address, Connection::Handlers handlers) {
+  std::unique_ptr<Connection> DialHost(Host* host, const NeighborAddress& address,
+                                       Connection::Handlers handlers) {
     Host& peer = hosts[address.agent_id];
-    const auto local = std::make_shared<MachineConnection::End>(MachineConnection::End{host, std::move(handlers)});
+    const auto local =
+        std::make_shared<MachineConnection::End>(MachineConnection::End{host, std::move(handlers)});
     const auto remote = std::make_shared<MachineConnection::End>(MachineConnection::End{&peer});
     if (peer.accepts_hosts || host == &peer) {
       host->Transmit(peer, 0, [host, &peer, local, remote] {
@@ -234,21 +241,29 @@ class TreeSimulation {
 
   void AddWorker(Host& host, Rank host_index) {
     const size_t worker_index = host.workers.size();
-    const auto request_chunks = [this, &host, worker_index, next_index = std::make_shared<uint64_t>()](uint64_t end_index) {
+    const auto request_chunks = [this, &host, worker_index,
+                                 next_index = std::make_shared<uint64_t>()](uint64_t end_index) {
       for (; *next_index < std::min(end_index, chunk_count_); ++*next_index)
         host.workers[worker_index].RequestChunk({digest_, *next_index});
     };
-    const auto deliver = [this, &host, request_chunks, received = std::make_shared<RangeSet>()](const SharedChunk& chunk) {
+    const auto deliver = [this, &host, request_chunks,
+                          received = std::make_shared<RangeSet>()](const SharedChunk& chunk) {
       ASSERT_FALSE(received->Contains(chunk.id.index));
       ASSERT_EQ(AsText(chunk.tail), AsText(MakeChunk(chunk.id).tail));
       received->Insert(chunk.id.index);
       host.finished_count += received->size() == chunk_count_;
-      if (received->front() == 0) request_chunks(received->ranges().begin()->second + kReaderWindowChunkCount);
+      if (received->front() == 0)
+        request_chunks(received->ranges().begin()->second + kReaderWindowChunkCount);
     };
     const auto send = [this, &host, worker_index](uint16_t index, const SharedChunkRequest& request) {
-      RequestFromGateway(host, index, request.id, [&host, worker_index](const SharedChunk& chunk) { host.workers[worker_index].HandleChunk(chunk); });
+      RequestFromGateway(host, index, request.id, [&host, worker_index](const SharedChunk& chunk) {
+        host.workers[worker_index].HandleChunk(chunk);
+      });
     };
-    host.workers.emplace_back(host, worker_index, ChunkSource::Callbacks{send, std::bind_front(&TreeSimulation::DialHost, this, &host), deliver})
+    host.workers
+        .emplace_back(
+            host, worker_index,
+            ChunkSource::Callbacks{send, std::bind_front(&TreeSimulation::DialHost, this, &host), deliver})
         .SetPeer(NeighborAddress{host_index});
     host.Post(1ms, [request_chunks] { request_chunks(kReaderWindowChunkCount); });
   }
@@ -273,7 +288,8 @@ TEST(TreeSimulationTest, EachGatewaySendsOneCopyAndEachHostTwo) {
 
 TEST(TreeSimulationTest, LateHostReadsTheDiskOfItsParent) {
   for (const bool does_disk_hang : {false, true}) {
-    TreeSimulation simulation(0, kFileDigest, 2 * ChunkCache::kMemorySize / kSharedChunkSize, kSharedChunkSize);
+    TreeSimulation simulation(0, kFileDigest, 2 * ChunkCache::kMemorySize / kSharedChunkSize,
+                              kSharedChunkSize);
     // The hosts with even indices form the tree of gateway 0.
     for (const size_t worker_count : {1, 0, 1, 0}) simulation.AddHost(worker_count);
     simulation.RunUntilFinished();

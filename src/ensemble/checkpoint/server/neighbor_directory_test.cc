@@ -97,7 +97,8 @@ TEST(NeighborDirectoryTest, RemovedCheckpointIsNeverOfferedAndOthersAreFound) {
       while (!hosts[index].inbox.empty() || !hosts[index].outbox.empty()) deliver_messages(index);
     }
     for (uint64_t unit_id = 0; unit_id < kUnitCount; ++unit_id) {
-      const auto count = std::ranges::count_if(hosts, [&](const Host& host) { return host.headers.contains(unit_id); });
+      const auto count =
+          std::ranges::count_if(hosts, [&](const Host& host) { return host.headers.contains(unit_id); });
       ASSERT_EQ(std::ssize(directory.FindCheckpoints({unit_id})), count) << "seed " << seed;
     }
   }
