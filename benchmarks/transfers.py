@@ -24,7 +24,8 @@ BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
 HOME_ADDRESS, REMOTE_ADDRESS = "198.18.0.1", "198.18.0.2"
 SSH_SCRIPT = """#!/bin/sh
 for word; do host=$command; command=$word; done
-mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" && exec nsenter "--net=/run/netns/$host" sh -c "$command"
+mkdir -p "$(dirname "$0")/$host" && cd "$(dirname "$0")/$host" &&
+  exec nsenter "--net=/run/netns/$host" sh -c "$command"
 """
 
 
@@ -35,7 +36,8 @@ def run_shell(command: str) -> str:
 def create_hosts(count: int, megabits: int) -> list[str]:
     """Joins hosts by a switch. Each sends at most `megabits` per second."""
     run_shell(
-        f"ip link add switch type bridge && ip address add {HOME_ADDRESS}/16 dev switch && ip link set switch up"
+        f"ip link add switch type bridge && ip address add {HOME_ADDRESS}/16 dev switch && "
+        "ip link set switch up"
     )
     hosts = [f"198.18.1.{index + 1}" for index in range(count)]
     for index, host in enumerate(hosts):
@@ -53,7 +55,8 @@ def create_hosts(count: int, megabits: int) -> list[str]:
 def create_link(megabits: int) -> None:
     """Joins the namespace `remote` to this one, with 80 ms each way and TCP buffers for that."""
     run_shell(
-        f"cc -O2 {BENCHMARK_DIRECTORY}/wan/wan_link.c -o wan_link && ip netns attach home $$ && ip netns add remote"
+        f"cc -O2 {BENCHMARK_DIRECTORY}/wan/wan_link.c -o wan_link && "
+        "ip netns attach home $$ && ip netns add remote"
     )
     for name, address, peer in [
         ("home", HOME_ADDRESS, REMOTE_ADDRESS),
@@ -120,7 +123,8 @@ def configure_link(worker_count: int) -> None:
 def run_table(row_count: int, options: str, script: str) -> list[dict[str, str]]:
     run_shell(f"(echo row; seq {row_count}) > rows.csv")
     run_shell(
-        f"metacomm run --quiet --config sites.toml --output output --table rows.csv {options} -- sh -c {shlex.quote(script)} {{row}} 2> run.log"
+        f"metacomm run --quiet --config sites.toml --output output --table rows.csv {options} "
+        f"-- sh -c {shlex.quote(script)} {{row}} 2> run.log"
     )
     return list(
         csv.DictReader(
@@ -157,7 +161,8 @@ def report_hosts(file_count: int, file_size: int, workers_per_host: int) -> str:
     size = file_count * file_size
     copy_counts = [read_interface_size(f"port{index}", False) / size for index in range(len(hosts))]
     return (
-        f"half of the members start after {statistics.median(starts):.1f} s, and the last after {starts[-1]:.1f} s; "
+        f"half of the members start after {statistics.median(starts):.1f} s, "
+        f"and the last after {starts[-1]:.1f} s; "
         f"one copy takes {size / 25e6:.1f} s; the busiest host sends {max(copy_counts):.1f} copies"
     )
 
@@ -168,7 +173,8 @@ def report_small_files(file_count: int) -> str:
     configure_link(2)
     write_model(file_count, 2000)
     start = measure_member_starts(1)[0]
-    return f"the member starts after {start:.1f} s; the link's bytes take {read_interface_size('wan', True) / 2.5e6:.1f} s"
+    link_seconds = read_interface_size("wan", True) / 2.5e6
+    return f"the member starts after {start:.1f} s; the link's bytes take {link_seconds:.1f} s"
 
 
 def report_link(is_input: bool) -> str:
@@ -198,7 +204,7 @@ def report_link(is_input: bool) -> str:
 
 
 def report_checkpoints(host_count: int, worker_count: int, size: int, has_store: bool) -> str:
-    """Members of 60 s with an interval of 10 s, on interfaces of 10 Gb/s. All workers are killed after 35 s."""
+    """Members of 60 s with an interval of 10 s, on 10 Gb/s. All workers are killed after 35 s."""
     hosts = create_hosts(host_count, 10_000)
     site: dict[str, object] = {"workers": worker_count} | (
         {"store_directory": str(Path("store").resolve())} if has_store else {}
@@ -206,7 +212,8 @@ def report_checkpoints(host_count: int, worker_count: int, size: int, has_store:
     # As at a large site, the gateways have room for only a few of the checkpoints.
     configure_hosts(hosts, site, checkpoint_interval="10s", spool_size=f"{max(size * 26, 1 << 30)}B")
     run_shell(f"mpicc.metacomm -O2 {BENCHMARK_DIRECTORY}/checkpoints/stepped_model.c -o model")
-    command = f"metacomm run --quiet --config sites.toml --output output -- {Path.cwd()}/model {worker_count} 60 60 {size} {Path.cwd()}/trace"
+    program = f"{Path.cwd()}/model {worker_count} 60 60 {size} {Path.cwd()}/trace"
+    command = f"metacomm run --quiet --config sites.toml --output output -- {program}"
     job = subprocess.Popen(command.split(), stderr=subprocess.DEVNULL)
     while not Path("trace").exists() and job.poll() is None:
         time.sleep(0.1)

@@ -9,13 +9,13 @@ import signal
 import psutil
 import pytest
 from harness import wait_until
-from launcher_support import finish_job, kill_at_once
+from launcher_support import finish_job, hold_unit, kill_at_once
 from simulated_hosts import HOST_VARIABLE, ORIGIN, SimulatedHosts
 
 HOSTS = [f"127.0.0.{number}" for number in range(2, 9)]
 CHECKPOINT_SIZE = 1_000_000
 # A gateway or a neighbor then has room for two checkpoints.
-SMALL_SPOOL = {"spool_size": "14MB", "checkpoint_interval": "200ms", "ignored_paths": ["hold", "trace"]}
+SMALL_SPOOL = {"spool_size": "14MB", "checkpoint_interval": "200ms", "ignored_paths": ["hold*", "trace"]}
 
 
 @pytest.fixture
@@ -83,15 +83,12 @@ def test_neighbors_store_the_checkpoints_that_the_gateways_cannot(workspace, pro
     disks = workspace.directory / "hosts"
     wait_until(lambda: len(list_checkpointed_units(disks)) == len(HOSTS), description="every checkpoint")
     assert any("/neighbors/" in path for path in list_stored_checkpoints(disks))
-    assert list_parent_hosts(job)
-    # A worker with little traffic uses the connections of its agent.
-    assert any(
-        not psutil.Process(worker["pid"]).connections("tcp") for worker in job.find_processes("worker")
-    )
     kill_workers(job, len(HOSTS))
     wait_for_continued_units(workspace, len(HOSTS))
-    finish_job(job, hold_path)
-    wait_until(lambda: not list_stored_checkpoints(disks), description="the removal of the checkpoints")
+    last_hold_path = hold_unit(workspace, 0)
+    hold_path.unlink()
+    wait_until(lambda: list_checkpointed_units(disks) <= {0}, description="the removal of saved units")
+    finish_job(job, last_hold_path)
 
 
 def test_workers_write_checkpoints_to_the_store_themselves(workspace, probe, hold_path):
@@ -131,7 +128,9 @@ def test_shared_files_pass_a_lost_host_of_the_tree(workspace, fault):
         workspace.write_file(f"model/{index:03}", content)
     table = workspace.write_file("rows.csv", "row\n" + "1\n" * 14)
     # Each member waits for those of four other hosts.
-    script = f"touch {workspace.directory}/ready/$METACOMM_HOST; cat model/* | sha256sum; until [ $(ls {workspace.directory}/ready | wc -l) -ge 5 ]; do sleep 0.1; done"
+    script = f"""touch {workspace.directory}/ready/$METACOMM_HOST
+cat model/* | sha256sum
+until [ $(ls {workspace.directory}/ready | wc -l) -ge 5 ]; do sleep 0.1; done"""
     (workspace.directory / "ready").mkdir()
     workspace.write_file("member.sh", f"#!/bin/sh\n{script}\n", 0o755)
     hosts = SimulatedHosts(

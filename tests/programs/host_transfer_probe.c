@@ -1,6 +1,6 @@
 /* Usage: host_transfer_probe UNIT_COUNT SHARED_SIZE CHECKPOINT_SIZE DIRECTORY. Each unit checks the shared
    input, appends its id, its host and the step that it has loaded to DIRECTORY/trace, and saves checkpoints
-   while DIRECTORY/hold exists. Its result is that step, or -1. */
+   while DIRECTORY/hold or DIRECTORY/hold-UNIT exists. Its result is that step, or -1. */
 #include <metacomm.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -45,7 +45,9 @@ static int ComputeResult(uint64_t unit_id, const void* input, void* result, void
   *(long*)result = step;
   state = (mc_array){malloc(checkpoint_size), checkpoint_size};
   FillBytes(&state, unit_id);
-  while (access(hold_path, F_OK) == 0) {
+  char own_hold_path[4200];
+  snprintf(own_hold_path, sizeof own_hold_path, "%s-%d", hold_path, (int)unit_id);
+  while (access(hold_path, F_OK) == 0 || access(own_hold_path, F_OK) == 0) {
     usleep(20000);
     ++step;
     memcpy(state.data, &step, sizeof step);
