@@ -7,7 +7,8 @@ namespace metacomm {
 namespace {
 
 Path GetLaunchRecordPath(const Path& directory, const std::string& agent_name) {
-  return directory / kRunDirectory / ("agent-" + agent_name + ".json");
+  return directory / kRunDirectory /
+         (agent_name == kJobFilesRecordName ? "job-files.json" : "agent-" + agent_name + ".json");
 }
 
 }  // namespace
