@@ -147,17 +147,18 @@ def test_status_after_cancel_has_the_count_of_the_log(workspace, compile_program
 
 @pytest.mark.parametrize("is_table_timeout", [False, True])
 def test_suspension_does_not_count_toward_a_timeout(workspace, is_table_timeout):
-    settings = {} if is_table_timeout else {"unit_timeout": "4s"}
+    settings = {} if is_table_timeout else {"unit_timeout": "15s"}
     configuration = workspace.write_configuration([{"name": "a", "workers": 1}], max_attempts=1, **settings)
     workspace.write_file("members.csv", "x\n1\n")
     script = (
         f"cd {workspace.directory}; echo >> started; until test -e resumed; do sleep 0.1; done; sleep 0.5"
     )
-    options = ["--table", "members.csv", *(["--timeout", "4s"] if is_table_timeout else [])]
+    options = ["--table", "members.csv", *(["--timeout", "15s"] if is_table_timeout else [])]
     job = workspace.start_job("sh", "-c", script, configuration=configuration, options=options)
     wait_until((workspace.directory / "started").exists)
+    # The time that this takes counts toward the timeout.
     processes = stop_processes(workspace.find_live_processes)
-    workspace.run_command("sleep", 4.5)
+    workspace.run_command("sleep", 15.5)
     workspace.write_file("resumed", "")
     send_signals(processes, signal.SIGCONT)
     job.wait_for_exit()
