@@ -16,6 +16,7 @@ import numpy
 
 from .generators import GENERATORS, Study
 from .list_schedule import compute_makespan
+from .simulation import simulate_job
 from .sites import SITES
 from .trace_figures import compute_trace_figures
 
@@ -99,6 +100,7 @@ def measure_study(name: str, seed: int, directory: Path, options: argparse.Names
     metacomm, program = options.prefix.resolve() / "bin/metacomm", directory / "study_member"
     subprocess.run(["cc", "-O2", Path(__file__).with_name("study_member.c"), "-o", program], check=True)
     study = Study(directory, program, seed, options.scale)
+    study.hides_durations = "predictors" in options.without
     GENERATORS[name](study)
     if "faults" in options.without:
         study.testbed.faults = []
@@ -109,8 +111,11 @@ def measure_study(name: str, seed: int, directory: Path, options: argparse.Names
     write_files(study)
     schedule_seconds = compute_makespan(study.members, study.testbed)
     load = os.getloadavg()[0]
-    figures = run_job(study, metacomm, 240 + 3 * schedule_seconds)
-    verify_results(study, metacomm)
+    if options.simulator:
+        figures = simulate_job(study, options.simulator.resolve())
+    else:
+        figures = run_job(study, metacomm, 240 + 3 * schedule_seconds)
+        verify_results(study, metacomm)
     return {
         "share_of_schedule": round(schedule_seconds / figures["run_seconds"], 3),
         "goal": GOAL_SHARE,
@@ -131,7 +136,12 @@ def main() -> int:
     parser.add_argument(
         "--store-share", type=float, default=1 / 3, help="of the output, in all stores together"
     )
-    parser.add_argument("--without", nargs="+", default=[], choices=["faults", "allocations", "store-limits"])
+    parser.add_argument(
+        "--without", nargs="+", default=[], choices=["faults", "allocations", "store-limits", "predictors"]
+    )
+    parser.add_argument(
+        "--simulator", type=Path, help="build/bin/simulate_study, to run on a simulated clock"
+    )
     parser.add_argument("--prefix", type=Path, default=Path(__file__).parents[2] / "build/stage")
     parser.add_argument("--directory", type=Path, help="keeps each run's files below this directory")
     options = parser.parse_args()

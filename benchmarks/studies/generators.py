@@ -34,6 +34,7 @@ class Study:
         # Returns the expected variables of each summary.
         self.summaries: dict[str, Callable[[], dict[str, numpy.ndarray]]] = {}
         self.testbed = Testbed()
+        self.hides_durations = False
 
     @property
     def output_bytes(self) -> int:
@@ -64,6 +65,10 @@ class Study:
         return list(map(sum_words, grids))
 
     def write_table(self, name: str, **columns: Any) -> None:
+        for column, cells in columns.items():
+            # With a unit, a duration is no number for the predictor.
+            if self.hides_durations and isinstance(cells[0], float):
+                columns[column] = [f"{seconds}s" for seconds in cells]
         rows = [list(columns), *zip(*columns.values(), strict=True)]
         (self.directory / name).write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
 

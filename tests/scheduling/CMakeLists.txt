@@ -1,4 +1,5 @@
-add_library(scheduling_model STATIC job_model.cc job_shape.cc makespan_bound.cc resource_mix.cc site_model.cc)
+add_library(scheduling_model STATIC job_model.cc job_shape.cc makespan_bound.cc resource_mix.cc site_model.cc
+                                    study_model.cc)
 target_link_libraries(scheduling_model PUBLIC metacomm_testing)
 
 add_executable(shape_sweep shape_sweep.cc)
@@ -10,6 +11,9 @@ target_link_libraries(skew_sweep PRIVATE scheduling_model)
 
 add_executable(resource_sweep resource_sweep.cc)
 target_link_libraries(resource_sweep PRIVATE scheduling_model)
+
+add_executable(simulate_study simulate_study.cc)
+target_link_libraries(simulate_study PRIVATE scheduling_model)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 find_package(GTest REQUIRED)

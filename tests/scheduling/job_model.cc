@@ -63,7 +63,7 @@ void JobModel::RestartMaster(Duration replay_time) {
     scheduler_->SetUnitClass(RangeSet::Of(unit_id), shape.classes[unit_id]);
   scheduler_->OpenUnits(shape.GetRoundSize());
   events.Schedule(replay_time, [this, end = open_unit_count_] {
-    for (uint64_t count = 2 * shape.GetRoundSize(); count <= end; count += shape.GetRoundSize())
+    for (uint64_t count = 2 * shape.GetRoundSize(); end > 0 && count <= end; count += shape.GetRoundSize())
       scheduler_->OpenUnits(count);
   });
   for (const auto& site : sites_) site->ResetSession();
@@ -78,6 +78,11 @@ bool JobModel::RunUntil(double time) {
   });
   while (outcome_count_ < shape.units.size() && !has_timed_out) events.RunNext();
   return outcome_count_ == shape.units.size();
+}
+
+void JobModel::AddUnit(const UnitShape& unit) {
+  shape.units.push_back(unit);
+  execution_counts.push_back(0);
 }
 
 void JobModel::ScheduleUnits() { alarm_.RequestAt(scheduler_->ScheduleUnits(events.now())); }
@@ -129,7 +134,7 @@ void JobModel::MakeInputs(InputRequest request) {
 }
 
 void JobModel::SaveResults(SiteIndex site, const RangeSet& units) {
-  const RangeSet new_units = units.Subtract(log.saved_units).Subtract(log.failed_units);
+  const RangeSet new_units = SelectWithoutOutcome(log, units);
   log.saved_units.Insert(new_units);
   CommitOutcomes(new_units, site);
 }
@@ -146,6 +151,7 @@ void JobModel::CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> si
   events.Schedule(FromSeconds(kCommitSeconds), [this, units, site] {
     scheduler_->HandleOutcomes(units, site);
     outcome_count_ += units.size();
+    if (options.handle_outcomes) options.handle_outcomes(units, site);
     if (outcome_count_ == open_unit_count_ && outcome_count_ < shape.units.size())
       scheduler_->OpenUnits(open_unit_count_ += shape.GetRoundSize());
     ScheduleUnits();

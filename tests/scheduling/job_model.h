@@ -20,6 +20,7 @@ struct Execution {
   uint32_t restart_count = 0;  // Of the worker.
   double time = 0;
   std::optional<double> end_time;
+  bool has_succeeded = false;
 };
 
 enum class Ending : uint8_t {
@@ -48,6 +49,8 @@ struct ModelOptions {
   std::function<bool(uint64_t unit_id, double time)> is_input_withheld;  // Optional.
   bool has_side_effects = false;
   std::optional<double> checkpoint_seconds;  // Between the checkpoints of an execution.
+  // Optional, for a job whose caller adds and opens the units. Without a site, they have failed.
+  std::function<void(const RangeSet& units, std::optional<SiteIndex> site)> handle_outcomes;
 };
 
 // Calls a function at the earliest time that has been requested since the previous call.
@@ -72,6 +75,10 @@ class JobModel : private LeaseScheduler::Environment {
   // Replaces the master, which keeps only its log. It opens the rounds after the first `replay_time` later.
   void RestartMaster(Duration replay_time = {});
 
+  void AddUnit(const UnitShape& unit);
+  // Call it after a change to the scheduler.
+  void ScheduleUnits();
+
   double GetTime() const { return ToSeconds(events.now() - start_time_); }
   TimePoint ToTimePoint(double time) const { return start_time_ + FromSeconds(time); }
   LeaseScheduler& scheduler() { return *scheduler_; }
@@ -85,7 +92,7 @@ class JobModel : private LeaseScheduler::Environment {
   // The seconds of all executions, as a multiple of those of one complete execution per unit.
   double ComputeWorkRatio() const;
 
-  const JobShape shape;
+  JobShape shape;
   const ModelOptions options;
   const SchedulerTimings timings;
   JobDescription job;
@@ -108,7 +115,6 @@ class JobModel : private LeaseScheduler::Environment {
   }
   void AppendFailure(const UnitFailure& failure) override;
   void CommitOutcomes(const RangeSet& units, std::optional<SiteIndex> site);
-  void ScheduleUnits();
 
   const TimePoint start_time_ = events.now();
   std::optional<LeaseScheduler> scheduler_;

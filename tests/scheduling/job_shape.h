@@ -21,6 +21,11 @@ struct SiteShape {
     uint32_t worker_index;
     double time;
   };
+  // Its workers end without a notice.
+  struct HostLoss {
+    uint32_t host_index = 0;
+    double start_time = 0, end_time = kNever;
+  };
 
   uint32_t worker_count = 4;
   double slowdown = 1;  // Of its workers, relative to UnitShape::seconds.
@@ -34,6 +39,11 @@ struct SiteShape {
   bool is_time_limit_known = true;
   // Each host has one worker for each core. Without cores, the workers know no resources.
   ResourceAmounts host_size;
+  // If it is not 0, that many hosts share an allocation, as in the testbed. The next one begins queue_seconds
+  // after all of their workers have ended and all of them are up.
+  uint32_t hosts_per_allocation = 0;
+  double queue_seconds = 0;
+  std::vector<HostLoss> host_losses;  // Only with hosts_per_allocation.
 };
 
 struct UnitShape {

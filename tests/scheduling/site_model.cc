@@ -6,6 +6,8 @@ namespace metacomm::scheduling {
 namespace {
 
 constexpr Duration kSiteDelay = 20us;
+// From the start of an allocation until its workers ask for units.
+constexpr double kAllocationStartSeconds = 0.4;
 // Packet and frame headers, and the acknowledgement.
 constexpr uint64_t kMessageOverheadSize = 100;
 // WorkerNode requests no more units than have results of this size. The model's own results are empty.
@@ -47,7 +49,9 @@ class SiteModel::Worker : private WorkerEnvironment {
     Deliver(GatewayState{.is_dispatcher = true, .term = site.term_});
     if (site.shape_.allocation_seconds == kNever) return;
     Duration limit = FromSeconds(site.shape_.allocation_seconds);
-    if (site.shape_.host_size.core_count > 0) {
+    if (site.shape_.hosts_per_allocation > 0) {
+      limit = site.allocations_[site.GetAllocationIndex(worker_index)].deadline - GetTime();
+    } else if (site.shape_.host_size.core_count > 0) {
       TimePoint& deadline = site.host_deadlines_[site.GetHostIndex(worker_index)];
       if (deadline <= GetTime()) deadline = GetTime() + limit;
       limit = (deadline_ = deadline) - GetTime();
@@ -101,7 +105,10 @@ class SiteModel::Worker : private WorkerEnvironment {
 
   HostDescription DescribeHost() const override {
     const ResourceAmounts& size = site_.shape_.host_size;
-    return {size.core_count > 0 ? 1 + site_.GetHostIndex(execution.worker_index) : 0, size};
+    const uint32_t index = execution.worker_index;
+    return {.id = size.core_count > 0 ? 1 + site_.GetHostIndex(index) : 0,
+            .size = size,
+            .allocation_id = site_.shape_.hosts_per_allocation > 0 ? 1 + site_.GetAllocationIndex(index) : 0};
   }
 
   // As a ResourceLedger does. Aborts if the host is then oversubscribed.
@@ -112,7 +119,7 @@ class SiteModel::Worker : private WorkerEnvironment {
     for (const Worker* other :
          std::span(site_.workers_)
              .subspan(site_.GetHostIndex(execution.worker_index) * size.core_count, size.core_count)) {
-      if (other->claim_) claims.push_back(*other->claim_);
+      if (other != nullptr && other->claim_) claims.push_back(*other->claim_);
     }
     const ResourceNeeds needs = node_.needs().value_or(ResourceNeeds());
     ResourceClaim claim{needs.GetAmounts(1), 0, needs.core_count > 0};
@@ -148,6 +155,8 @@ class SiteModel::Worker : private WorkerEnvironment {
       if (is_alive && !is_computing) StartUnit();
       if (is_alive) node_.Flush();
       if (!is_alive || !node_.IsDrained()) return;
+      if (node_.is_released() && site_.shape_.hosts_per_allocation > 0)
+        site_.allocations_[site_.GetAllocationIndex(execution.worker_index)].is_released = true;
       // A released host gets its next allocation at once.
       if (const auto deadline = site_.host_deadlines_.find(site_.GetHostIndex(execution.worker_index));
           node_.is_released() && deadline != site_.host_deadlines_.end() && deadline->second == deadline_)
@@ -220,6 +229,7 @@ class SiteModel::Worker : private WorkerEnvironment {
     is_computing = false;
     if (claim_ || site_.shape_.host_size.core_count == 0)
       model_.executions[execution_index].end_time = model_.GetTime();
+    model_.executions[execution_index].has_succeeded = ending == Ending::kSuccess;
     ReleaseResources();
     if (ending == Ending::kUnstarted || ending == Ending::kPreemption)
       return node_.FailUnit(
@@ -253,8 +263,21 @@ SiteModel::SiteModel(JobModel& model, SiteIndex index)
       alarm_(model.events, [this] { DispatchUnits(); }),
       workers_(shape_.worker_count) {
   ReplaceDispatcher({});
-  for (uint32_t worker_index = 0; worker_index < shape_.worker_count; ++worker_index)
-    StartWorker(worker_index, 0);
+  for (uint32_t worker_index = 0; worker_index < shape_.worker_count; ++worker_index) {
+    if (shape_.hosts_per_allocation == 0) {
+      StartWorker(worker_index, 0);
+      continue;
+    }
+    RenewAllocation(GetAllocationIndex(worker_index));
+    for (const SiteShape::HostLoss& loss : shape_.host_losses) {
+      if (loss.host_index != GetHostIndex(worker_index)) continue;
+      model.events.ScheduleAt(model.ToTimePoint(loss.start_time), [this, worker_index] {
+        if (workers_[worker_index] != nullptr) EndWorker(worker_index, std::nullopt);
+      });
+      model.events.ScheduleAt(model.ToTimePoint(std::min(loss.end_time, 1e8) + kRestartSeconds),
+                              [this, worker_index] { StartAllocatedWorker(worker_index); });
+    }
+  }
   for (const SiteShape::Kill& kill : shape_.kills) {
     model.events.ScheduleAt(model.ToTimePoint(kill.time),
                             [this, kill] { EndWorker(kill.worker_index, ExitNotice{.signal = SIGKILL}); });
@@ -314,6 +337,43 @@ void SiteModel::StartWorker(uint32_t worker_index, uint32_t restart_count) {
   workers_[worker_index] = processes_.emplace_back(std::move(worker)).get();
 }
 
+bool SiteModel::IsHostDown(uint32_t host_index) const {
+  return std::ranges::any_of(shape_.host_losses, [&](const SiteShape::HostLoss& loss) {
+    return loss.host_index == host_index && loss.start_time <= model_.GetTime() &&
+           model_.GetTime() < loss.end_time;
+  });
+}
+
+void SiteModel::RenewAllocation(uint32_t allocation_index) {
+  Allocation& allocation = allocations_[allocation_index];
+  std::vector<uint32_t> worker_indices;
+  for (uint32_t index = 0; index < shape_.worker_count; ++index) {
+    if (GetAllocationIndex(index) != allocation_index) continue;
+    if (allocation.is_pending || IsHostDown(GetHostIndex(index)) ||
+        (workers_[index] != nullptr && workers_[index]->is_alive))
+      return;
+    worker_indices.push_back(index);
+  }
+  allocation = {
+      model_.ToTimePoint(std::min(model_.GetTime() + shape_.queue_seconds + shape_.allocation_seconds, 1e8)),
+      true};
+  model_.events.Schedule(FromSeconds(shape_.queue_seconds + kAllocationStartSeconds), [=, this, &allocation] {
+    allocation.is_pending = false;
+    for (const uint32_t index : worker_indices) StartAllocatedWorker(index);
+  });
+}
+
+void SiteModel::StartAllocatedWorker(uint32_t worker_index) {
+  const Allocation& allocation = allocations_[GetAllocationIndex(worker_index)];
+  const Worker* previous = workers_[worker_index];
+  if (allocation.is_pending || IsHostDown(GetHostIndex(worker_index)) ||
+      (previous != nullptr && previous->is_alive))
+    return;
+  if (allocation.is_released || allocation.deadline <= model_.events.now())
+    return RenewAllocation(GetAllocationIndex(worker_index));
+  StartWorker(worker_index, previous != nullptr ? previous->execution.restart_count + 1 : 0);
+}
+
 void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notice) {
   Worker& worker = *workers_[worker_index];
   if (!std::exchange(worker.is_alive, false)) return;
@@ -328,6 +388,7 @@ void SiteModel::EndWorker(uint32_t worker_index, std::optional<ExitNotice> notic
   });
   if (!notice) return;
   model_.events.Schedule(FromSeconds(kRestartSeconds), [this, &worker] {
+    if (shape_.hosts_per_allocation > 0) return StartAllocatedWorker(worker.execution.worker_index);
     StartWorker(worker.execution.worker_index, worker.execution.restart_count + 1);
   });
 }

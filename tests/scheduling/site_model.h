@@ -55,6 +55,13 @@ class SiteModel : private DispatcherEnvironment {
   }
   SiteDispatcher& GetDispatcher(const Worker& worker);
   void StartWorker(uint32_t worker_index, uint32_t restart_count);
+  // These are for SiteShape::hosts_per_allocation.
+  uint32_t GetAllocationIndex(uint32_t worker_index) const {
+    return GetHostIndex(worker_index) / shape_.hosts_per_allocation;
+  }
+  bool IsHostDown(uint32_t host_index) const;
+  void RenewAllocation(uint32_t allocation_index);
+  void StartAllocatedWorker(uint32_t worker_index);
   void HandleWorkerMessage(Worker& worker, const Message& message);
   void RelayResults(Worker& worker, const Results& results);
   void UpdateBacklog(BacklogUpdate update);
@@ -73,6 +80,11 @@ class SiteModel : private DispatcherEnvironment {
   SiteState rival_state_;
   std::optional<SiteDispatcher> rival_;
   std::map<uint32_t, TimePoint> host_deadlines_;  // Only of hosts with resources.
+  struct Allocation {
+    TimePoint deadline;
+    bool is_pending = false, is_released = false;
+  };
+  std::map<uint32_t, Allocation> allocations_;
   uint64_t host_refusal_count_ = 0;
   Alarm alarm_;
   std::vector<std::unique_ptr<Worker>> processes_;  // By connection. Dead ones stay.

@@ -358,8 +358,9 @@ struct Lease {
   AttemptMap attempts;
   double window_scale = 1;  // The part of its slack that a path's window keeps, as the round's end nears.
   DurationClasses durations;
-  UnitClasses classes;  // Empty while no unit of the job has had a class.
-  METACOMM_FIELDS(kind, inputs, attempts, window_scale, durations, classes)
+  UnitClasses classes;           // Empty while no unit of the job has had a class.
+  DurationClasses path_lengths;  // As in SourceForecast. Without one, a unit's path is its duration.
+  METACOMM_FIELDS(kind, inputs, attempts, window_scale, durations, classes, path_lengths)
 
   // The size that counts toward the window of leases in transit.
   uint64_t GetSize() const;
@@ -371,10 +372,12 @@ struct DurationDirective {
   double site_factor = 1;    // From a duration class to the site's seconds.
   // Of a unit's duration to its prediction: one that is seldom exceeded, and the highest observed.
   double likely_ratio = 1, max_ratio = 1;
-  double due_seconds = INFINITY;  // A longer unit runs before its turn.
-  double max_seconds = INFINITY;  // A longer unit goes to another site.
-  double finish_seconds = 0;      // Until the sites have saved the units that have not started.
-  METACOMM_FIELDS(is_measured, site_factor, likely_ratio, max_ratio, due_seconds, max_seconds, finish_seconds)
+  double due_seconds = INFINITY;            // A longer unit runs before its turn.
+  double max_seconds = INFINITY;            // A longer unit goes to another site.
+  double finish_seconds = 0;                // Until the sites have saved the units that have not started.
+  std::map<int32_t, double> likely_ratios;  // By UnitClass::rank. They replace likely_ratio.
+  METACOMM_FIELDS(is_measured, site_factor, likely_ratio, max_ratio, due_seconds, max_seconds, finish_seconds,
+                  likely_ratios)
 };
 
 // From the master, on change and as its heartbeat.
@@ -396,9 +399,12 @@ struct SiteDirective {
   bool has_classes = false;      // Any unit of the job has had one.
   uint64_t startable_count = 0;  // By more workers of the site.
   bool is_draining = false;      // It starts no unit, as with is_paused.
+  DurationClasses changed_path_lengths;
+  StoreLimits store_limits;
   METACOMM_FIELDS(finished_units, recalled_units, unit_time, result_size, input_rate, is_paused,
                   confirms_failures, excluded_hosts, has_side_effects, durations, changed_durations,
-                  unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining)
+                  unsaved_units, launch_epoch, changed_classes, has_classes, startable_count, is_draining,
+                  changed_path_lengths, store_limits)
 };
 
 // The master does not know this session.

@@ -1,6 +1,8 @@
 // The parts of the ensemble protocol that concern the resources of hosts (docs/internals/resources.md).
 #pragma once
 
+#include <cmath>
+
 #include "ensemble/protocol/unit_class.h"
 
 namespace metacomm {
@@ -11,7 +13,8 @@ struct HostDescription {
   ResourceAmounts size;
   uint64_t group_id = 0;             // Equal for the hosts of a Slurm job, beyond which srun does not reach.
   ResourceAmounts requestable_size;  // The most that a host of the site's later allocations can have.
-  METACOMM_FIELDS(id, size, group_id, requestable_size)
+  uint64_t allocation_id = 0;        // Equal for the hosts of a batch job; 0 outside of one.
+  METACOMM_FIELDS(id, size, group_id, requestable_size, allocation_id)
 };
 
 // The number of hosts with each amount.
@@ -45,7 +48,13 @@ struct SiteResources {
   uint32_t reserved_host_count = 0;
   std::map<DurationGroup, DurationSum> durations;
   ResourceAmounts requestable_size;  // Of the host that has attached last.
-  METACOMM_FIELDS(hosts, free_hosts, used, reserved_host_count, durations, requestable_size)
+  // The longest unit that one of free_hosts would start before its time limit.
+  double admitted_seconds = INFINITY;
+  double running_core_seconds = 0;  // What the running units are predicted to need still.
+  bool awaits_results = false;      // It starts no unit until the master has more of its results.
+  bool lacks_store_room = false;    // A StoreLimit keeps a unit from free resources.
+  METACOMM_FIELDS(hosts, free_hosts, used, reserved_host_count, durations, requestable_size, admitted_seconds,
+                  running_core_seconds, awaits_results, lacks_store_room)
 };
 
 // From the first worker of a unit with several nodes, through the dispatcher, to the others.

@@ -71,6 +71,17 @@ struct UnitClass {
   bool IsAllowedAt(uint16_t site) const { return allowed_sites.empty() || allowed_sites.contains(site); }
 };
 
+// For the units of one rank at one site, whose results stay in its store.
+struct StoreLimit {
+  uint64_t result_size = 0;
+  // Such a unit starts only if the result sizes of the site's started units, of all ranks, then add up to at
+  // most this.
+  uint64_t max_reserved_size = 0;
+  bool operator==(const StoreLimit&) const = default;
+  METACOMM_FIELDS(result_size, max_reserved_size)
+};
+using StoreLimits = std::map<int32_t, StoreLimit>;  // By rank.
+
 // The sets are disjoint.
 using UnitClasses = std::map<UnitClass, RangeSet>;
 

@@ -10,6 +10,11 @@ namespace {
 constexpr Duration kIntervalPerStep = 250ns;
 constexpr size_t kMaxReservingEntryCount = 16;
 constexpr uint64_t kMaxDueUnitCount = 32;
+constexpr size_t kMaxGapRoundCount = 4;
+// A unit is due when this multiple of its duration remains of an allocation.
+constexpr double kTimeLimitDueFactor = 2.5;
+// In workers: the share of the site that a unit counts for while the store limits its class.
+constexpr double kStoreLimitedShare = 1.5;
 constexpr size_t kMaxFreeGroupCount = 32;
 // In multiples of the longest mean duration. After the first without a start, nothing is backfilled into a
 // class's reservation; after the second, the class precedes all others of its priority.
@@ -34,6 +39,7 @@ struct HostPacker::Entry {
   double due_seconds = 0;  // Nonzero for a long unit that runs before its turn.
   double dominant_share = 0;
   uint64_t first_unit = 0;
+  double likely_seconds = 0;
 };
 
 ResourceAmounts HostPacker::Host::GetFree() const {
@@ -108,31 +114,54 @@ double HostPacker::PredictSeconds(const UnitClass& unit_class, uint64_t unit_id)
       sum != durations_.end() ? sum->second.seconds / sum->second.count : 0);
 }
 
+// A unit that is late is expected to go on for a part of its age.
+double HostPacker::EstimateRemainingSeconds(const Worker& worker, TimePoint now) const {
+  const double age = ToSeconds(now - worker.start_time + worker.checkpoint_progress);
+  const double error_share =
+      worker.duration_group ? std::min(selector_.GetLikelyRatio(worker.duration_group->rank) - 1, 1.0) : 1;
+  return std::max(worker.predicted_seconds - age, error_share * age / 4);
+}
+
+HostPacker::Entry HostPacker::MakeEntry(const UnitClass& unit_class, UnitState source, RangeSet units,
+                                        uint64_t first_unit, TimePoint now) {
+  const auto previous = previous_wait_times_.find(unit_class);
+  const TimePoint wait_time =
+      wait_times_.try_emplace(unit_class, previous != previous_wait_times_.end() ? previous->second : now)
+          .first->second;
+  Entry entry{unit_class,
+              source,
+              std::move(units),
+              unit_class.needs.GetAmounts(cores_per_worker_),
+              PredictSeconds(unit_class, first_unit),
+              durations_.empty() ? 0 : ToSeconds(now - wait_time) / longest_mean_seconds_};
+  entry.likely_seconds = entry.seconds * selector_.GetLikelyRatio(unit_class.rank);
+  for (const auto member :
+       {&ResourceAmounts::core_count, &ResourceAmounts::memory_size, &ResourceAmounts::gpu_count}) {
+    entry.dominant_share = std::max(
+        entry.dominant_share, static_cast<double>(entry.amounts.*member) * unit_class.needs.GetHostCount() /
+                                  std::max(static_cast<double>(capacity_.*member), 1.0));
+  }
+  entry.first_unit = first_unit;
+  // If the store has room for few results, such units precede those that need only a worker.
+  if (const auto limit = directive_.store_limits.find(unit_class.rank);
+      limit != directive_.store_limits.end()) {
+    const uint64_t worker_count = pool_.workers().size();
+    if (limit->second.max_reserved_size / 2 < worker_count * limit->second.result_size)
+      entry.dominant_share =
+          std::max(entry.dominant_share, kStoreLimitedShare / static_cast<double>(worker_count));
+  }
+  return entry;
+}
+
 std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimePoint now) {
-  double longest_seconds = ToSeconds(timings_.jitter_allowance);
+  longest_mean_seconds_ = ToSeconds(timings_.jitter_allowance);
   for (const auto& [group, sum] : durations_)
-    longest_seconds = std::max(longest_seconds, sum.seconds / sum.count);
+    longest_mean_seconds_ = std::max(longest_mean_seconds_, sum.seconds / sum.count);
   std::vector<Entry> entries;
-  std::map<UnitClass, TimePoint> wait_times;
+  previous_wait_times_ = std::exchange(wait_times_, {});
   const auto add_entry = [&](const UnitClass& unit_class, UnitState source, RangeSet units,
                              uint64_t first_unit) {
-    const auto previous = wait_times_.find(unit_class);
-    const TimePoint wait_time = wait_times[unit_class] =
-        previous != wait_times_.end() ? previous->second : now;
-    Entry entry{unit_class,
-                source,
-                std::move(units),
-                unit_class.needs.GetAmounts(cores_per_worker_),
-                PredictSeconds(unit_class, first_unit),
-                durations_.empty() ? 0 : ToSeconds(now - wait_time) / longest_seconds};
-    for (const auto member :
-         {&ResourceAmounts::core_count, &ResourceAmounts::memory_size, &ResourceAmounts::gpu_count}) {
-      entry.dominant_share = std::max(
-          entry.dominant_share, static_cast<double>(entry.amounts.*member) * unit_class.needs.GetHostCount() /
-                                    std::max(static_cast<double>(capacity_.*member), 1.0));
-    }
-    entry.first_unit = first_unit;
-    entries.push_back(std::move(entry));
+    entries.push_back(MakeEntry(unit_class, source, std::move(units), first_unit, now));
   };
   const auto& leases = state_.leases();
   for (const UnitState source : {kRetry, kReissued, kCopy}) {
@@ -147,17 +176,38 @@ std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimeP
   }
   selector_.SelectDueUnits(kMaxDueUnitCount).ForEach([&](uint64_t unit_id) {
     add_entry(state_.classes().GetClass(unit_id), kQueued, RangeSet::Of(unit_id), unit_id);
-    entries.back().due_seconds = entries.back().seconds;
+    entries.back().due_seconds = selector_.PredictPathSeconds(unit_id);
   });
-  for (const auto& [unit_class, units] : state_.queued_classes().classes())
+  // Before a time limit the long units go first, which leaves the short ones for the last gaps.
+  double usable_seconds = 0;
+  for (const Host* host : open_hosts_)
+    usable_seconds = std::max(usable_seconds, selector_.GetUsableSeconds(*host->usable_worker, now));
+  if (std::isfinite(usable_seconds)) {
+    selector_.SelectLongestUnits(usable_seconds / kTimeLimitDueFactor, usable_seconds, kMaxDueUnitCount)
+        .ForEach([&](uint64_t unit_id) {
+          add_entry(state_.classes().GetClass(unit_id), kQueued, RangeSet::Of(unit_id), unit_id);
+          entries.back().due_seconds = entries.back().seconds;
+        });
+  }
+  for (const auto& [unit_class, units] : state_.queued_classes().classes()) {
     add_entry(unit_class, kQueued, {}, units.front());
-  wait_times_ = std::move(wait_times);
-  // The largest units start first, because smaller ones can fill what they leave.
-  std::ranges::sort(entries, {}, [](const Entry& entry) {
+    // Due units with equal paths keep the order of their ids.
+    if (const double seconds = selector_.PredictPathSeconds(units.front());
+        seconds >= directive_.durations.due_seconds)
+      entries.back().due_seconds = seconds;
+  }
+  double min_due_share = INFINITY;
+  for (const Entry& entry : entries) {
+    if (entry.due_seconds > 0) min_due_share = std::min(min_due_share, entry.dominant_share);
+  }
+  // The largest units start first, because smaller ones can fill what they leave. So due units overtake
+  // higher ranks, but no larger units.
+  std::ranges::sort(entries, {}, [&](const Entry& entry) {
+    const bool is_early = entry.due_seconds > 0 || entry.dominant_share > min_due_share;
     return std::tuple(entry.source == kCopy, -int64_t{entry.unit_class.priority},
                       entry.wait_ratio > kPromotionWaitFactor ? -entry.wait_ratio : 0, entry.source,
-                      -int64_t{entry.unit_class.rank}, -entry.dominant_share, -entry.due_seconds,
-                      entry.first_unit);
+                      is_early ? -entry.dominant_share : 0, -entry.due_seconds,
+                      -int64_t{entry.unit_class.rank}, -entry.dominant_share, entry.first_unit);
   });
   step_count_ += 16 * entries.size();
   return entries;
@@ -171,13 +221,26 @@ RangeSet HostPacker::SelectUnits(const Entry& entry, uint64_t count) const {
   return queue != queues.end() ? SelectFirstUnits(queue->second, count) : RangeSet();
 }
 
+uint64_t HostPacker::CountStorableUnits(const UnitClass& unit_class) const {
+  const auto entry = directive_.store_limits.find(unit_class.rank);
+  if (entry == directive_.store_limits.end()) return UINT64_MAX;
+  const StoreLimit& limit = entry->second;
+  return (limit.max_reserved_size - std::min(reserved_store_size_, limit.max_reserved_size)) /
+         std::max<uint64_t>(limit.result_size, 1);
+}
+
+void HostPacker::ReserveStore(const UnitClass& unit_class, uint64_t count) {
+  const auto entry = directive_.store_limits.find(unit_class.rank);
+  if (entry != directive_.store_limits.end()) reserved_store_size_ += count * entry->second.result_size;
+}
+
 bool HostPacker::IsAllowedOn(const Host& host, const Entry& entry, TimePoint now) const {
   if (host.idle_workers.empty() || !host.CanStart(entry.unit_class.needs, entry.amounts)) return false;
   // Each preemption shows that the prediction was too short.
   const uint32_t preemption_count =
       entry.source == kRetry ? state_.GetAttempts(entry.first_unit).preemption_count : 0;
-  if (std::ldexp(entry.seconds, static_cast<int>(preemption_count)) >
-      selector_.GetAdmittedSeconds(*host.usable_worker, now))
+  if (std::ldexp(entry.likely_seconds, static_cast<int>(preemption_count)) >
+      selector_.GetUsableSeconds(*host.usable_worker, now))
     return false;
   const std::optional<Reservation>& reservation = host.reservation;
   return !reservation || reservation->spare.Covers(entry.amounts) ||
@@ -218,6 +281,7 @@ uint64_t HostPacker::StartOnHosts(const Entry& entry, std::span<Host* const> hos
   const uint64_t count = environment_.StartUnits(worker, std::move(units), entry.source, now);
   if (count == 0) return 0;
   worker.duration_group = DurationGroup::Of(entry.unit_class);
+  ReserveStore(entry.unit_class, count);
   for (Host* host : hosts) {
     Worker* member = host == hosts.front() ? &worker : host->idle_workers.back();
     std::erase(host->idle_workers, member);
@@ -259,6 +323,9 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
   bool has_had_room = false;
   for (std::span<Host*> remaining_hosts = hosts; remaining_hosts.size() >= host_count;) {
     if (SelectUnits(entry, 1).empty() || (is_limited && startable_count == 0)) return false;
+    const uint64_t max_count = std::min(batch_count, CountStorableUnits(entry.unit_class));
+    lacks_store_room_ |= max_count == 0;
+    if (max_count == 0) return false;
     const std::span<Host*> group = remaining_hosts.first(host_count);
     const auto full_host =
         std::ranges::find_if(group, [&](const Host* host) { return !IsAllowedOn(*host, entry, now); });
@@ -276,13 +343,14 @@ bool HostPacker::PlaceEntry(const Entry& entry, uint64_t& startable_count, TimeP
         worker == workers.end()
             ? 0
             : StartOnHosts(entry, group, **worker,
-                           is_limited ? std::min(batch_count, startable_count) : batch_count, now);
+                           is_limited ? std::min(max_count, startable_count) : max_count, now);
     if (is_limited) startable_count -= count;
     if (count > 0) continue;
     has_had_room = true;
     remaining_hosts = remaining_hosts.subspan(1);
   }
-  return !has_had_room && !SelectUnits(entry, 1).empty() && (!is_limited || startable_count > 0);
+  return !has_had_room && CountStorableUnits(entry.unit_class) > 0 && !SelectUnits(entry, 1).empty() &&
+         (!is_limited || startable_count > 0);
 }
 
 // A worker with short units keeps its resources for the next ones.
@@ -292,12 +360,15 @@ void HostPacker::PrefetchUnits(const Entry& entry, uint64_t& startable_count, Ti
   for (Worker* worker : prefetching_workers_) {
     if (worker->requested_count == 0 || worker->needs != entry.unit_class.needs ||
         worker->duration_group != DurationGroup::Of(entry.unit_class) ||
-        entry.seconds > selector_.GetAdmittedSeconds(*worker, now))
+        entry.likely_seconds > selector_.GetUsableSeconds(*worker, now))
       continue;
-    const uint64_t count = std::min({state_.leases()[kQueued].size() / pool_.workers().size(),
-                                     uint64_t{worker->requested_count}, startable_count});
+    const uint64_t count =
+        std::min({state_.leases()[kQueued].size() / pool_.workers().size(), uint64_t{worker->requested_count},
+                  startable_count, CountStorableUnits(entry.unit_class)});
     if (RangeSet units = SelectUnits(entry, count); !units.empty()) {
-      startable_count -= environment_.StartUnits(*worker, std::move(units), kQueued, now);
+      const uint64_t started_count = environment_.StartUnits(*worker, std::move(units), kQueued, now);
+      startable_count -= started_count;
+      ReserveStore(entry.unit_class, started_count);
       wait_times_.erase(entry.unit_class);
     }
   }
@@ -315,11 +386,8 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
   for (Host& host : hosts_) {
     if (host.usable_worker == nullptr || host.reservation || !host.size.Covers(entry.amounts)) continue;
     ends.clear();
-    for (const Worker* worker : host.busy_workers) {
-      // A unit that is late is expected to go on for a part of its age.
-      const double age = ToSeconds(now - worker->start_time + worker->checkpoint_progress);
-      ends.emplace_back(std::max(worker->predicted_seconds - age, age / 4), GetAmounts(*worker));
-    }
+    for (const Worker* worker : host.busy_workers)
+      ends.emplace_back(EstimateRemainingSeconds(*worker, now), GetAmounts(*worker));
     step_count_ += ends.size() / 2;
     std::ranges::sort(ends);
     Reservation reservation{entry.unit_class.priority, 0, host.GetFree()};
@@ -336,7 +404,8 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
       reservation = {reservation.priority, end->first, host.size};
       reservation.spare.Subtract(used);
     }
-    if (reservation.start_seconds + entry.seconds > selector_.GetAdmittedSeconds(*host.usable_worker, now))
+    if (reservation.start_seconds + entry.likely_seconds >
+        selector_.GetUsableSeconds(*host.usable_worker, now))
       continue;
     reservation.spare.Subtract(entry.amounts);
     // Without backfill, what a reserved host lacks only shrinks, so the reservation stays there.
@@ -356,15 +425,51 @@ void HostPacker::ReserveHosts(const Entry& entry, bool precedes_others, TimePoin
   }
 }
 
-// An allocation ends early once none of its hosts has the time for a waiting unit.
+void HostPacker::FillGaps(uint64_t& startable_count, TimePoint now) {
+  std::set<double, std::greater<>> gaps;
+  for (const Host* host : open_hosts_) {
+    if (host->idle_workers.empty() || !host->CanStart({}, {1})) continue;
+    const double seconds = std::min(selector_.GetUsableSeconds(*host->usable_worker, now),
+                                    host->reservation ? host->reservation->start_seconds : INFINITY);
+    if (seconds > 0 && std::isfinite(seconds)) gaps.insert(seconds);
+  }
+  // Each round tries the units below those of the previous one.
+  double max_seconds = INFINITY;
+  for (size_t round = 0; round < kMaxGapRoundCount && !gaps.empty() && startable_count > 0; ++round) {
+    max_seconds = std::min(max_seconds, *gaps.begin());
+    std::vector<Entry> entries;
+    selector_.SelectLongestUnits(0, max_seconds, kMaxDueUnitCount).ForEach([&](uint64_t unit_id) {
+      entries.push_back(
+          MakeEntry(state_.classes().GetClass(unit_id), kQueued, RangeSet::Of(unit_id), unit_id, now));
+      max_seconds = std::min(max_seconds, entries.back().seconds * (1 - 1e-6));
+    });
+    if (entries.empty()) return;
+    step_count_ += 16 * entries.size();
+    std::ranges::sort(entries, std::greater(), [](const Entry& entry) {
+      return std::tuple(entry.unit_class.priority, entry.dominant_share, entry.seconds, ~entry.first_unit);
+    });
+    for (const Entry& entry : entries) PlaceEntry(entry, startable_count, now);
+    if (gaps.size() > 1) gaps.erase(gaps.begin());
+  }
+}
+
+// An allocation ends early once none of its hosts has a running unit, or the time for a waiting one.
 void HostPacker::ReleaseExpiringHosts(const std::vector<Entry>& entries, TimePoint now) {
+  std::set<uint64_t> busy_allocations;
+  for (const Host& host : hosts_) {
+    if (host.usable_worker != nullptr && host.usable_worker->deadline && !host.busy_workers.empty())
+      busy_allocations.insert(host.usable_worker->host_description.allocation_id);
+  }
+  busy_allocations.erase(0);
   for (Host* host : open_hosts_) {
-    if (!host->busy_workers.empty() || !host->usable_worker->deadline) continue;
-    const double admitted_seconds = selector_.GetAdmittedSeconds(*host->usable_worker, now);
-    bool is_too_late = admitted_seconds < 0;
+    if (!host->busy_workers.empty() || !host->usable_worker->deadline ||
+        busy_allocations.contains(host->usable_worker->host_description.allocation_id))
+      continue;
+    const double usable_seconds = selector_.GetUsableSeconds(*host->usable_worker, now);
+    bool is_too_late = usable_seconds < 0;
     for (const Entry& entry : entries) {
       if (!host->size.Covers(entry.amounts) || SelectUnits(entry, 1).empty()) continue;
-      is_too_late = entry.seconds > admitted_seconds;
+      is_too_late = entry.likely_seconds > usable_seconds;
       if (!is_too_late) break;
     }
     if (!is_too_late) continue;
@@ -376,6 +481,12 @@ Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, Ti
   SurveyHosts();
   if (hosts_.empty()) return {};
   const std::vector<Entry> entries = ListEntries(starts_copies, now);
+  reserved_store_size_ = 0;
+  lacks_store_room_ = false;
+  if (!directive_.store_limits.empty()) {
+    for (const auto& [unit_class, units] : state_.classes().SplitUnits(state_.leases()[kStarted]))
+      ReserveStore(unit_class, units.size());
+  }
   size_t reserving_count = 0;
   bool is_blocked = false;  // For want of resources that prefetching would keep from an entry.
   for (const Entry& entry : entries) {
@@ -387,6 +498,8 @@ Duration HostPacker::PlaceUnits(uint64_t startable_count, bool starts_copies, Ti
     if (entry.source == kCopy || open_hosts_.empty() || ++reserving_count > kMaxReservingEntryCount) continue;
     ReserveHosts(entry, entry.unit_class.priority > entries.back().unit_class.priority, now);
   }
+  FillGaps(startable_count, now);
+  awaits_results_ = startable_count == 0;
   ReleaseExpiringHosts(entries, now);
   return kIntervalPerStep * step_count_;
 }
@@ -405,8 +518,11 @@ bool HostPacker::PlaceHealthCheck(Worker& worker, uint64_t unit_id, TimePoint no
   return hosts.size() == unit_class.needs.GetHostCount() && StartOnHosts(entry, hosts, worker, 1, now) > 0;
 }
 
-SiteResources HostPacker::DescribeResources() const {
-  SiteResources resources{.durations = durations_};
+SiteResources HostPacker::DescribeResources(TimePoint now) const {
+  SiteResources resources{.durations = durations_,
+                          .admitted_seconds = 0,
+                          .awaits_results = awaits_results_,
+                          .lacks_store_room = lacks_store_room_};
   for (const Host& host : hosts_) {
     if (host.usable_worker == nullptr) continue;
     ++resources.hosts[host.size];
@@ -418,7 +534,14 @@ SiteResources HostPacker::DescribeResources() const {
       free = {std::min(free.core_count, spare.core_count), std::min(free.memory_size, spare.memory_size),
               std::min(free.gpu_count, spare.gpu_count)};
     }
-    if (!host.idle_workers.empty() && free.core_count > 0) ++resources.free_hosts[free];
+    for (const Worker* worker : host.busy_workers) {
+      resources.running_core_seconds +=
+          EstimateRemainingSeconds(*worker, now) * static_cast<double>(GetAmounts(*worker).core_count);
+    }
+    if (host.idle_workers.empty() || free.core_count == 0) continue;
+    ++resources.free_hosts[free];
+    resources.admitted_seconds =
+        std::max(resources.admitted_seconds, selector_.GetUsableSeconds(*host.usable_worker, now));
   }
   while (resources.free_hosts.size() > kMaxFreeGroupCount)
     resources.free_hosts.erase(resources.free_hosts.begin());

@@ -20,10 +20,11 @@ class HostPacker {
   };
 
   // The references must outlive the packer.
-  HostPacker(uint32_t cores_per_worker, const SchedulerTimings& timings, const SiteState& state,
-             WorkerPool& pool, UnitSelector& selector, Environment& environment)
+  HostPacker(uint32_t cores_per_worker, const SchedulerTimings& timings, const SiteDirective& directive,
+             const SiteState& state, WorkerPool& pool, UnitSelector& selector, Environment& environment)
       : cores_per_worker_(cores_per_worker),
         timings_(timings),
+        directive_(directive),
         state_(state),
         pool_(pool),
         selector_(selector),
@@ -39,7 +40,7 @@ class HostPacker {
   void RecordSuccesses(const Worker& worker, uint32_t count, Duration total_time);
 
   // As of the latest survey or pass.
-  SiteResources DescribeResources() const;
+  SiteResources DescribeResources(TimePoint now) const;
   // Likewise: the workers that could start a unit without a class.
   uint32_t CountIdleWorkers() const;
 
@@ -61,12 +62,20 @@ class HostPacker {
   };
   struct Entry;
 
+  Entry MakeEntry(const UnitClass& unit_class, UnitState source, RangeSet units, uint64_t first_unit,
+                  TimePoint now);
   std::vector<Entry> ListEntries(bool starts_copies, TimePoint now);
+  // Starts units out of turn on the hosts for which the next ones are too long.
+  void FillGaps(uint64_t& startable_count, TimePoint now);
+  double EstimateRemainingSeconds(const Worker& worker, TimePoint now) const;
   double PredictSeconds(const UnitClass& unit_class, uint64_t unit_id) const;
   RangeSet SelectUnits(const Entry& entry, uint64_t count) const;
   // Keeps those of the first group that has enough for the entry's nodes, unless no group ever has.
   template <typename Element, typename Projection>
   void KeepOneGroup(std::vector<Element>& elements, const Entry& entry, Projection get_host) const;
+  // Returns how many further units of the class the store has room for.
+  uint64_t CountStorableUnits(const UnitClass& unit_class) const;
+  void ReserveStore(const UnitClass& unit_class, uint64_t count);
   bool IsAllowedOn(const Host& host, const Entry& entry, TimePoint now) const;
   // Returns whether the entry has units left for which no host has the resources.
   bool PlaceEntry(const Entry& entry, uint64_t& startable_count, TimePoint now);
@@ -82,6 +91,7 @@ class HostPacker {
 
   const uint32_t cores_per_worker_;
   const SchedulerTimings& timings_;
+  const SiteDirective& directive_;
   const SiteState& state_;
   WorkerPool& pool_;
   UnitSelector& selector_;
@@ -94,8 +104,12 @@ class HostPacker {
   std::vector<Worker*> prefetching_workers_;
   ResourceAmounts capacity_;
   uint64_t step_count_ = 0;  // Of this pass.
+  double longest_mean_seconds_ = 0;
+  uint64_t reserved_store_size_ = 0;  // For the results of the started units.
+  bool awaits_results_ = false, lacks_store_room_ = false;
   std::map<DurationGroup, DurationSum> durations_;
-  std::map<UnitClass, TimePoint> wait_times_;  // Since then, the class has had waiting units and no start.
+  std::map<UnitClass, TimePoint> previous_wait_times_,
+      wait_times_;  // Since then, the class has had waiting units and no start.
 };
 
 }  // namespace metacomm

@@ -406,7 +406,7 @@ void SiteDispatcher::HandleLease(const Lease& lease) {
   state_.AddInputs(lease.inputs);
   if (!lease.classes.empty()) state_.SetClasses(lease.classes);
   if (lease.kind == LeaseKind::kCanary && !units.empty()) return state_.SetCanary(units.front());
-  selector_.SetDurations(lease.durations);
+  selector_.SetDurations(lease.durations, lease.path_lengths);
   const RangeSet new_units = units.Subtract(state_.leases().units());
   state_.ClearAttempts(new_units);
   if (!new_units.empty()) selector_.RestartHealthChecks();
@@ -450,7 +450,8 @@ void SiteDispatcher::HandleDirective(SiteDirective directive, TimePoint now) {
     state_.SetState(directive.recalled_units.Intersect(state_.GetWaitingUnits()), kReturning);
   const bool starts_no_unit = directive.is_paused || directive.is_draining;
   resume_time_ = starts_no_unit ? TimePoint::max() : now;
-  selector_.SetDurations(std::exchange(directive.changed_durations, {}));
+  selector_.SetDurations(std::exchange(directive.changed_durations, {}),
+                         std::exchange(directive.changed_path_lengths, {}));
   directive.has_side_effects = directive.has_side_effects || directive_.has_side_effects;
   if (directive.has_side_effects) state_.SetCanary(std::nullopt);
   directive_ = std::move(directive);
@@ -760,7 +761,7 @@ TimePoint SiteDispatcher::DispatchUnits(TimePoint now) {
   load_.free_spool_size = state_.GetFreeSpoolSize();
   pool_.CountWorkers(load_);
   if (state_.has_classes()) {
-    load_.resources = packer_.DescribeResources();
+    load_.resources = packer_.DescribeResources(now);
     load_.idle_count = packer_.CountIdleWorkers();
   } else if (std::exchange(have_hosts_changed_, false) || load_.usable_count != previous_usable_count) {
     load_.resources.hosts = pool_.CountHosts();

@@ -106,8 +106,13 @@ class SiteDispatcher : private FailureTracker::Environment, private HostPacker::
   ResultWindow window_{directive_, timings_};
   UnitSelector selector_{timings_, directive_, load_, state_, pool_};
   FailureTracker failures_{context_.job, timings_, directive_, load_, state_, pool_, session_, *this};
-  HostPacker packer_{
-      context_.job.sites[context_.site].cores_per_worker, timings_, state_, pool_, selector_, *this};
+  HostPacker packer_{context_.job.sites[context_.site].cores_per_worker,
+                     timings_,
+                     directive_,
+                     state_,
+                     pool_,
+                     selector_,
+                     *this};
   // With classes: whether anything may start that could not at the latest pass, and when the next may begin.
   bool is_pass_due_ = true;
   TimePoint next_pass_time_;

@@ -22,6 +22,27 @@ RangeSet SelectFirstUnits(const RangeSet& units, uint64_t count) {
 
 using enum UnitState;
 
+void UnitSelector::SetDurations(const DurationClasses& durations, const DurationClasses& path_lengths) {
+  durations_.SetClasses(durations);
+  path_lengths_.SetClasses(path_lengths);
+}
+
+void UnitSelector::PruneDurations() {
+  durations_.Prune(state_.leases().units());
+  path_lengths_.Prune(state_.leases().units());
+}
+
+double UnitSelector::GetLikelyRatio(int32_t rank) const {
+  const auto ratio = directive_.durations.likely_ratios.find(rank);
+  return ratio != directive_.durations.likely_ratios.end() ? ratio->second
+                                                           : directive_.durations.likely_ratio;
+}
+
+double UnitSelector::PredictPathSeconds(uint64_t unit_id) const {
+  return (path_lengths_.empty() ? durations_ : path_lengths_).FindSeconds(unit_id).value_or(0) *
+         directive_.durations.site_factor;
+}
+
 std::optional<double> UnitSelector::FindPrediction(uint64_t unit_id) const {
   const std::optional<double> seconds = durations_.FindSeconds(unit_id);
   return seconds ? std::optional(*seconds * directive_.durations.site_factor) : std::nullopt;
@@ -32,12 +53,12 @@ double UnitSelector::PredictSeconds(uint64_t unit_id) const {
   return ToSeconds(directive_.durations.is_measured ? directive_.unit_time : latest_unit_time_);
 }
 
-double UnitSelector::GetAdmittedSeconds(const Worker& worker, TimePoint now) const {
+double UnitSelector::GetUsableSeconds(const Worker& worker, TimePoint now) const {
   if (!worker.deadline) return INFINITY;
   const Duration remaining_time = *worker.deadline - now;
   if (remaining_time >= kNewHostShare * load_.time_limit) return INFINITY;
   if (has_checkpoints_) return remaining_time >= kMinCheckpointedTime ? INFINITY : -1;
-  return ToSeconds(remaining_time) / directive_.durations.likely_ratio;
+  return ToSeconds(remaining_time);
 }
 
 RangeSet UnitSelector::SelectUnits(const Worker& worker, UnitState state, uint64_t count, TimePoint now) {
@@ -90,8 +111,15 @@ std::optional<RangeSet> UnitSelector::SelectHealthCheck(const CircuitBreaker& br
 RangeSet UnitSelector::SelectDueUnits(uint64_t count) {
   const DurationDirective& durations = directive_.durations;
   if (!std::isfinite(durations.due_seconds)) return {};
-  return durations_.SelectLongest(state_.leases()[kQueued], durations.due_seconds / durations.site_factor,
-                                  INFINITY, count);
+  return (path_lengths_.empty() ? durations_ : path_lengths_)
+      .SelectLongest(state_.leases()[kQueued], durations.due_seconds / durations.site_factor, INFINITY,
+                     count);
+}
+
+RangeSet UnitSelector::SelectLongestUnits(double min_seconds, double max_seconds, uint64_t count) {
+  const double factor = directive_.durations.site_factor;
+  return durations_.SelectLongest(state_.leases()[kQueued], min_seconds / factor, max_seconds / factor,
+                                  count);
 }
 
 RangeSet UnitSelector::SelectLongUnits() {

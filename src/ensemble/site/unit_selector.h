@@ -19,9 +19,9 @@ class UnitSelector {
                const SiteState& state, const WorkerPool& pool)
       : timings_(timings), directive_(directive), load_(load), state_(state), pool_(pool) {}
 
-  void SetDurations(const DurationClasses& classes) { durations_.SetClasses(classes); }
+  void SetDurations(const DurationClasses& durations, const DurationClasses& path_lengths = {});
   // Forgets the durations of the units that are no longer leased.
-  void PruneDurations() { durations_.Prune(state_.leases().units()); }
+  void PruneDurations();
   void SetLatestUnitTime(Duration time) { latest_unit_time_ = time; }
   // From now on, a host near its time limit may start any unit.
   void RecordCheckpoints() { has_checkpoints_ = true; }
@@ -34,7 +34,15 @@ class UnitSelector {
   std::optional<double> FindPrediction(uint64_t unit_id) const;
   double PredictSeconds(uint64_t unit_id) const;
   // Returns the longest predicted duration that the worker's host will probably not interrupt.
-  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const;
+  double GetAdmittedSeconds(const Worker& worker, TimePoint now) const {
+    return GetUsableSeconds(worker, now) / directive_.durations.likely_ratio;
+  }
+  // Returns how long a unit may take there. It is infinite if the host starts any unit, and negative if none.
+  double GetUsableSeconds(const Worker& worker, TimePoint now) const;
+  // Of a likely duration to the predicted one, for the units of a UnitClass::rank.
+  double GetLikelyRatio(int32_t rank) const;
+  // Returns the unit's duration with that of the units that wait for it, or 0.
+  double PredictPathSeconds(uint64_t unit_id) const;
   // Whether all units are predicted alike, and the worker's host would interrupt them.
   bool IsTooLateForAnyUnit(const Worker& worker, TimePoint now) const {
     return durations_.empty() && PredictSeconds(0) > GetAdmittedSeconds(worker, now);
@@ -50,6 +58,8 @@ class UnitSelector {
                                             TimePoint now);
   // Returns the `count` longest queued units that must start before their turn.
   RangeSet SelectDueUnits(uint64_t count);
+  // Returns the `count` longest queued units that are predicted to take between the two durations.
+  RangeSet SelectLongestUnits(double min_seconds, double max_seconds, uint64_t count);
   // Returns the queued units that another site would end in time, and this one would not.
   RangeSet SelectLongUnits();
 
@@ -60,7 +70,7 @@ class UnitSelector {
   const SiteState& state_;
   const WorkerPool& pool_;
 
-  DurationIndex durations_;
+  DurationIndex durations_, path_lengths_;
   Duration latest_unit_time_{};
   bool has_checkpoints_ = false;
   uint64_t check_unit_id_ = 0;  // The latest waiting unit that was selected as a health check.

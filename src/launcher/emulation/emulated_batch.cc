@@ -20,6 +20,7 @@ namespace {
 constexpr const char* kAllocationFile = "allocation";  // Has the job name.
 // "INDEX COUNT DEADLINE", the last in seconds of the monotonic clock, or 0.
 constexpr const char* kTaskVariable = "METACOMM_EMULATED_TASK";
+constexpr const char* kJobIdVariable = "METACOMM_EMULATED_JOB_ID";
 constexpr Duration kSchedulingInterval = 100ms;
 // From SIGTERM at the time limit to SIGKILL: Slurm's default KillWait, or this share of a shorter limit.
 constexpr Duration kMaxKillWait = 30s;
@@ -114,6 +115,7 @@ class EmulatedAllocation {
     const bool is_announced = deadline && request_.batch.announces_limit;
     variables.push_back(fmt::format("{}={} {} {}", kTaskVariable, index, tasks_.size(),
                                     is_announced ? ToSeconds(deadline->time_since_epoch()) : 0));
+    variables.push_back(fmt::format("{}={}", kJobIdVariable, getpid()));
     // As srun does, it passes on the process context, which SpawnProcess would remove.
     for (char** entry = environ; *entry != nullptr; ++entry) {
       const std::string_view assignment = *entry;

@@ -18,8 +18,10 @@ void PackWithholdingReason(std::string_view reason, Bytes& output) {
 
 PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext& context)
     : study_(study),
-      planner_(graph_,
-               {.get_priority = [this](MemberId member) { return ComputeDeclaredClass(member).priority; }}),
+      planner_(graph_, {.get_class = [this](MemberId member) { return ComputeDeclaredClass(member); },
+                        .cores_per_worker = context.job.sites[context.job.master_site].cores_per_worker,
+                        .site_autonomy = context.job.site_autonomy,
+                        .are_sites_limited = true}),
       log_reader_(LogDirectory(GetPosixFileSystem(), context.data_directory), planner_,
                   PlannerIndex::kDefaultBlockSize),
       check_references_(planner_, log_reader_),
@@ -31,19 +33,6 @@ PlannerDriver::PlannerDriver(const StudyDefinition& study, const ProcessContext&
       return option.second.find('.', placeholder_offset) != std::string::npos;
     }));
   }
-}
-
-void PlannerDriver::UpdateSites(PlannerStepInput& input) {
-  std::erase_if(lost_sites_, [&](SiteIndex site) { return !input.overdue_sites.contains(site); });
-  const auto set_sites = [&] {
-    for (const SiteIndex site : lost_sites_) input.sites[site].contact = PlannerSite::Contact::kLost;
-    planner_.SetSites(input.sites, input.stranded_units);
-  };
-  set_sites();
-  if (lost_sites_ == input.overdue_sites || planner_.CountRunnableUnits(input.slot_count) == input.slot_count)
-    return;
-  lost_sites_ = input.overdue_sites;
-  set_sites();
 }
 
 PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
@@ -62,29 +51,21 @@ PlannerStepOutput PlannerDriver::RunStep(PlannerStepInput input) {
     priorities_ = std::move(*input.priorities);
     planner_.ResetPriorities();
   }
-  UpdateSites(input);
-  planner_.DeferUnits(input.unstarted_units);
-  check_references_.Update(input.expects_checks,
-                           std::ranges::min(input.sites, {}, &PlannerSite::store_capacity).store_capacity);
+  const uint64_t min_capacity =
+      std::ranges::min(input.survey.sites, {}, &PlannerSite::store_capacity).store_capacity;
+  planner_.ApplySurvey(std::move(input.survey));
+  check_references_.Update(input.expects_checks, min_capacity);
 
   PlannerStepOutput output{planner_.PlanUnits(input.now)};
-  RangeSet opened_units(output.plan.first_unit_id, planner_.unit_count());
   if (input.stored_state) {
     output.plan.withdrawn_units.Insert(log_reader_.discarded_units());
     output.releases = log_reader_.TakeLoggedReleases();
     output.units_without_blobs = ListUnitsWithoutBlobs();
   }
-  if (input.stored_state || input.priorities) {
-    opened_units.Insert(planner_.summaries().open_units());
-    for (uint32_t index = 0; index < graph_.stage_count(); ++index)
-      opened_units.Insert(planner_.GetOpenUnits(index));
-  }
-  ClassifyUnits(opened_units, output.classes);
+  output.placements = planner_.TakePlacements();
   for (; named_unit_count_ < planner_.unit_count(); ++named_unit_count_)
     output.new_members.push_back(planner_.FindMember(named_unit_count_));
   log_reader_.AddBlobReleases(output.plan.record.releases, output.releases);
-  for (uint32_t index = 0; index < graph_.stage_count(); ++index)
-    output.full_sites.push_back(planner_.ListFullSites(index));
   output.checked_stages = check_references_.stages();
   output.pinned_units = check_references_.ListPinnedUnits();
   output.is_finished = planner_.IsFinished();
@@ -121,6 +102,9 @@ UnitClass PlannerDriver::ResolveClass(MemberId member) {
   std::vector<std::string_view> cells;
   std::vector<std::string> texts;
   if (have_field_resources_[member.stage_index]) {
+    const MemberState state = planner_.members().GetMember(member).state;
+    if (state == MemberState::kWaiting || state == MemberState::kSkipped || state == MemberState::kBlocked)
+      return {};
     const auto read_upstream = [&](uint32_t stage_index, uint64_t index) -> std::optional<UpstreamResult> {
       const MemberTracker::Member& source =
           planner_.members().GetMember({stage_index, static_cast<uint32_t>(index)});
@@ -151,19 +135,6 @@ UnitClass PlannerDriver::ComputeDeclaredClass(MemberId member) {
     }
   }
   return unit_class;
-}
-
-void PlannerDriver::ClassifyUnits(const RangeSet& units, UnitClasses& classes) {
-  units.ForEach([&](uint64_t unit_id) {
-    const std::optional<MemberId> member = planner_.FindMember(unit_id);
-    // A fold releases data, and is short.
-    UnitClass unit_class = member ? ComputeDeclaredClass(*member) : UnitClass{.priority = INT32_MAX};
-    unit_class.rank = member ? graph_.GetNode(member->stage_index).rank : graph_.GetFoldRank();
-    unit_class.is_transfer =
-        !member && planner_.summaries().folds().at(unit_id).plan.kind == FoldPlan::Kind::kTransfer;
-    unit_class.preferred_site = planner_.FindPreferredSite(unit_id);
-    classes[unit_class].Insert(unit_id);
-  });
 }
 
 UpstreamResult PlannerDriver::ReadResult(const StudyLogReader::ResultLocation& location) {

@@ -19,11 +19,7 @@ struct PlannerStepInput {
   std::shared_ptr<const LogState> stored_state;  // Only in the first step: the state at the master's start.
   uint64_t commit_position = 0;
   TimePoint now;
-  std::vector<PlannerSite> sites;
-  std::set<SiteIndex> overdue_sites;  // Silent for reissue_timeout.
-  uint64_t slot_count = 0;            // The units that the reachable sites run, and their idle workers.
-  RangeSet stranded_units;            // See StudyPlanner::SetSites.
-  RangeSet unstarted_units;           // Only while a site is silent, and not in every step.
+  SiteSurvey survey;
   std::vector<BlobId> lost_blobs;
   std::optional<RowPriorities> priorities;  // If they have changed.
   std::set<uint32_t> side_effect_stages;
@@ -32,12 +28,11 @@ struct PlannerStepInput {
 
 struct PlannerStepOutput {
   StudyPlan plan;
-  UnitClasses classes;  // Of the added units, and of all open ones if those are new or have changed.
+  PlacementUpdate placements;
   // The members of the units that earlier steps have not named, up to the last added one.
   std::vector<std::optional<MemberId>> new_members;
   BlobReleases releases;
   std::optional<RangeSet> units_without_blobs;  // Only in the first step.
-  std::vector<std::set<SiteIndex>> full_sites;  // By stage.
   std::vector<StageProgress> progress;          // Empty if it is not due.
   std::vector<CheckedStage> checked_stages;
   RangeSet pinned_units;  // The release of their fields must wait.
@@ -60,12 +55,10 @@ class PlannerDriver {
   const StudyGraph& graph() const { return graph_; }
 
  private:
-  void UpdateSites(PlannerStepInput& input);
   // Throws kInvalidArgument if an upstream field is no valid amount.
   UnitClass ResolveClass(MemberId member);
   // Such a member gets the default class, and fails.
   UnitClass ComputeDeclaredClass(MemberId member);
-  void ClassifyUnits(const RangeSet& units, UnitClasses& classes);
   RangeSet ListUnitsWithoutBlobs() const;
   UpstreamResult ReadResult(const StudyLogReader::ResultLocation& location);
   void MakeFoldInput(uint64_t unit_id, std::unique_lock<std::mutex>& lock, Bytes& output);
@@ -81,7 +74,6 @@ class PlannerDriver {
   StudyLogReader log_reader_;
   CheckReferences check_references_;
   RowPriorities priorities_;
-  std::set<SiteIndex> lost_sites_;
   uint64_t named_unit_count_ = 0;
   ProgressMeter progress_meter_;
   LocatedResultReader class_result_reader_{log_reader_.directory()};

@@ -43,7 +43,7 @@ int RunStudyMaster(const ProcessContext& context) {
   ensemble.make_input = std::bind_front(&PlannerDriver::MakeInput, &driver);
   ensemble.select_stage_units = std::bind_front(SelectStageUnits, context.data_directory);
   ensemble.get_withholding_reason = &PlannerDriver::GetWithholdingReason;
-  // The scheduler learns the durations of each stage by its rank.
+  // The planner predicts the durations.
   ensemble.list_features = [](uint64_t, std::vector<float>&) {};
   // The planner releases temporary fields.
   ensemble.accept_store = [](MasterStore&) {};

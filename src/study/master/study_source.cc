@@ -13,7 +13,7 @@ namespace {
 
 // A commit starts a step at once. This covers the sites' changes, and the folds' delays.
 constexpr Duration kStepInterval = 100ms;
-constexpr Duration kDeferralInterval = 1s;
+constexpr size_t kPruningUnitCount = 4096;
 // A fold that releases data may follow the last member by a second.
 constexpr Duration kStopDelay = 2s;
 constexpr MemberId kFoldMember{UINT32_MAX, 0};
@@ -30,7 +30,6 @@ StudySource::StudySource(UnitSourceMaster master, PlannerDriver& driver, StudyFi
       driver_(driver),
       stamp_(stamp),
       stored_state_(std::make_shared<LogState>(master_.log.state())),
-      contact_times_(master_.context.job.sites.size(), master_.loop.GetTime()),
       stage_units_(graph_.stage_count()) {
   master_.store.ReleaseUnits(stored_state_->withdrawn_units, std::nullopt);
   master_.store.SetLossHandler([this](const BlobReference& reference) {
@@ -68,45 +67,11 @@ std::optional<uint32_t> StudySource::FindUnitStage(uint64_t unit_id) const {
 }
 
 void StudySource::DescribeSites(PlannerStepInput& input) {
-  const JobDescription& job = master_.context.job;
-  const LogState& state = master_.log.state();
-  const std::vector<SiteRecord>& records = master_.node.scheduler().sites();
-  input.expects_checks = records.size() > 1 || state.contexts.contexts().size() > 1;
-  bool has_silent_site = false;
-  for (size_t index = 0; index < records.size(); ++index) {
-    const SiteRecord& record = records[index];
-    const bool is_connected = record.contact == SiteContact::kConnected;
-    const bool is_lost = record.is_retired || state.steering.IsSiteAbandoned(index);
-    const uint64_t worker_count = std::max<uint64_t>(record.max_worker_count, job.sites[index].worker_count);
-    input.sites.push_back({is_lost        ? PlannerSite::Contact::kLost
-                           : is_connected ? PlannerSite::Contact::kReachable
-                                          : PlannerSite::Contact::kSilent,
-                           state.steering.IsSiteDraining(index) ? 0 : worker_count,
-                           master_.store.GetUsage(index).capacity,
-                           !master_.store.GetUsage(index).refused_field.empty()});
-    input.sites.back().unit_count = record.leases.units().size();
-    if (is_connected) {
-      contact_times_[index] = input.now;
-      input.slot_count += record.load.running_count + record.load.idle_count;
-    } else {
-      if (!is_lost && input.now - contact_times_[index] >= job.reissue_timeout)
-        input.overdue_sites.insert(index);
-      input.stranded_units.Insert(record.leases.units());
-      has_silent_site |= !is_lost;
-    }
-  }
-  if (has_silent_site && input.now >= next_deferral_time_) {
-    next_deferral_time_ = input.now + kDeferralInterval;
-    // A site that this master has not heard from may be running any unit that no other site has.
-    if (std::ranges::count(records, SiteContact::kWaiting, &SiteRecord::contact) == 0)
-      input.unstarted_units = {0, open_unit_count_};
-    for (const SiteRecord& record : records) input.unstarted_units.Insert(record.leases.units());
-    input.unstarted_units.Erase(input.stranded_units);
-  }
-  for (const SiteRecord& record : records) {
-    if (record.contact != SiteContact::kConnected) continue;
-    if (!input.stranded_units.empty()) input.stranded_units.Erase(record.leases.units());
-    if (!input.unstarted_units.empty()) input.unstarted_units.Erase(record.leases[LeaseState::kStarted]);
+  input.survey = adapter_.SurveySites(open_unit_count_, input.now);
+  input.expects_checks = input.survey.sites.size() > 1 || master_.log.state().contexts.contexts().size() > 1;
+  for (size_t index = 0; index < input.survey.sites.size(); ++index) {
+    input.survey.sites[index].store_capacity = master_.store.GetUsage(index).capacity;
+    input.survey.sites[index].has_refused_write = !master_.store.GetUsage(index).refused_field.empty();
   }
 }
 
@@ -173,53 +138,20 @@ void StudySource::ApplyPlan(PlannerStepOutput& output) {
   }
 }
 
-UnitClass StudySource::RestrictClass(UnitClass unit_class) const {
-  if (unit_class.rank == graph_.GetFoldRank()) {
-    if (unit_class.preferred_site && has_workers_[*unit_class.preferred_site])
-      unit_class.allowed_sites = {*unit_class.preferred_site};
-    return unit_class;
-  }
-  uint32_t stage_index = 0;
-  while (graph_.GetNode(stage_index).rank != unit_class.rank) ++stage_index;
-  if (full_sites_[stage_index].empty()) return unit_class;
-  const LeaseScheduler& scheduler = master_.node.scheduler();
-  std::set<uint16_t> sites;
-  for (size_t site = 0; site < has_workers_.size(); ++site) {
-    if (has_workers_[site] && scheduler.sites()[site].contact == SiteContact::kConnected &&
-        !full_sites_[stage_index].contains(site) && scheduler.classes().FitsSite(unit_class, site))
-      sites.insert(site);
-  }
-  // Without such a site, the budget of all stores decides.
-  unit_class.allowed_sites = std::move(sites);
-  if (unit_class.preferred_site && !unit_class.IsAllowedAt(*unit_class.preferred_site))
-    unit_class.preferred_site.reset();
-  return unit_class;
-}
-
-void StudySource::UpdateClasses(const PlannerStepOutput& output) {
+void StudySource::PruneStageUnits() {
+  if (members_.size() < pruned_unit_count_ + kPruningUnitCount) return;
+  pruned_unit_count_ = members_.size();
   const LogState& state = master_.log.state();
-  LeaseScheduler& scheduler = master_.node.scheduler();
-  std::vector<bool> has_workers;
-  for (const SiteRecord& site : scheduler.sites())
-    has_workers.push_back(site.contact == SiteContact::kConnected && site.load.usable_count > 0);
-  bool have_sites_changed = std::exchange(has_workers_, has_workers) != has_workers;
-  have_sites_changed |= std::exchange(full_sites_, output.full_sites) != output.full_sites;
-  if (have_sites_changed || classes_.range_count() > 2 * pruned_range_count_ + 1024) {
-    for (const RangeSet* units : {&state.saved_units, &state.failed_units, &state.withdrawn_units}) {
-      classes_.Erase(classes_.units().Intersect(*units));
-      for (RangeSet& stage_units : stage_units_) stage_units.Erase(*units);
-    }
-    pruned_range_count_ = classes_.range_count();
+  for (const RangeSet* units : {&state.saved_units, &state.failed_units, &state.withdrawn_units}) {
+    for (RangeSet& stage_units : stage_units_) stage_units.Erase(*units);
   }
-  classes_.SetClasses(output.classes);
-  for (const auto& [unit_class, units] : have_sites_changed ? classes_.classes() : output.classes)
-    scheduler.SetUnitClass(units, RestrictClass(unit_class));
 }
 
 void StudySource::FinishStep(PlannerStepOutput output) {
   is_step_running_ = false;
   ApplyPlan(output);
-  UpdateClasses(output);
+  adapter_.ApplyPlacements(std::move(output.placements));
+  PruneStageUnits();
   if (!output.progress.empty()) progress_ = std::move(output.progress);
   const LogState& state = master_.log.state();
   // Neither a discard nor a retry is on its way to the planner.
@@ -261,6 +193,8 @@ void StudySource::AmendStatus(JobStatus& status) const {
   if (progress_.empty()) return;
   std::vector<uint64_t> running_counts(stage_units_.size());
   for (const SiteRecord& site : master_.node.scheduler().sites()) {
+    // What an unreachable site runs now is unknown.
+    if (site.contact != SiteContact::kConnected) continue;
     for (size_t index = 0; index < stage_units_.size(); ++index)
       running_counts[index] += site.leases[LeaseState::kStarted].Intersect(stage_units_[index]).size();
   }

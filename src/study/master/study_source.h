@@ -5,6 +5,7 @@
 #include "base/system/task_thread.h"
 #include "ensemble/master/unit_source.h"
 #include "study/master/planner_driver.h"
+#include "study/planner/scheduler_adapter.h"
 
 namespace metacomm {
 
@@ -39,9 +40,7 @@ class StudySource final : public UnitSource {
   // Also those that have waited for units that are no longer pinned.
   void ReleaseBlobs(BlobReleases releases, const RangeSet& pinned_units);
   void ApplyPlan(PlannerStepOutput& output);
-  // Returns the class without the sites whose stores are full. A fold stays at its site.
-  UnitClass RestrictClass(UnitClass unit_class) const;
-  void UpdateClasses(const PlannerStepOutput& output);
+  void PruneStageUnits();
 
   const UnitSourceMaster master_;
   PlannerDriver& driver_;
@@ -55,18 +54,15 @@ class StudySource final : public UnitSource {
   std::vector<BlobId> lost_blobs_;
   size_t command_count_ = 0;
   RowPriorities priorities_;
-  TimePoint next_deferral_time_;
-  std::vector<TimePoint> contact_times_;  // By site: when it was last seen connected.
   std::deque<PendingOpening> pending_openings_;
   uint64_t open_unit_count_ = 0;
 
-  UnitClassIndex classes_;  // Before RestrictClass. It may have units that have ended.
-  size_t pruned_range_count_ = 0;
-  std::vector<std::set<SiteIndex>> full_sites_;  // By stage.
-  std::vector<bool> has_workers_;                // By site.
+  SchedulerAdapter adapter_{graph_, master_.context.job, master_.log.state(), master_.node.scheduler(),
+                            master_.loop.GetTime()};
 
   std::deque<MemberId> members_;       // By unit id.
-  std::vector<RangeSet> stage_units_;  // By stage, likewise pruned.
+  std::vector<RangeSet> stage_units_;  // By stage. They may have units that have ended.
+  size_t pruned_unit_count_ = 0;       // Of members_, when those were last removed.
   std::vector<StageProgress> progress_;
   std::vector<CheckedStage> checked_stages_;
   BlobReleases deferred_releases_;

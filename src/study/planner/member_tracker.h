@@ -23,6 +23,7 @@ struct ResultFacts {
   std::vector<Field> fields;             // One for each of StageDefinition::fields.
   std::vector<bool> condition_outcomes;  // One for each of StageNode::tested_conditions.
   std::vector<long double> ranked_keys;  // One for each of StageNode::ranked_operands. NaN is missing.
+  double seconds = 0;                    // Of its execution.
 };
 
 class MemberTracker {

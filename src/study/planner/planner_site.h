@@ -17,6 +17,7 @@ struct PlannerSite {
   uint64_t store_capacity = UINT64_MAX;  // In bytes; the maximum while it is unknown.
   bool has_refused_write = false;        // And it would still find no room.
   uint64_t unit_count = UINT64_MAX;      // Those that it holds, whether queued, running or unsaved.
+  bool has_usable_workers = true;        // Otherwise they are yet to start, or between two allocations.
   bool operator==(const PlannerSite&) const = default;
 };
 

@@ -10,8 +10,13 @@ constexpr uint64_t kMaxSiteCapacity = uint64_t{1} << 56;
 
 StoreBudget::StoreBudget(const StudyGraph& graph, const StoredDataTracker& data,
                          const SummaryTracker& summaries, const std::vector<PlannerSite>& sites,
-                         std::vector<uint64_t> open_counts)
-    : graph_(graph), data_(data), summaries_(summaries), sites_(sites), open_counts_(std::move(open_counts)) {
+                         std::vector<uint64_t> open_counts, bool are_sites_limited)
+    : graph_(graph),
+      data_(data),
+      summaries_(summaries),
+      sites_(sites),
+      open_counts_(std::move(open_counts)),
+      are_sites_limited_(are_sites_limited) {
   for (size_t index = 0; index < sites.size(); ++index) {
     const PlannerSite& site = sites[index];
     if (site.contact != PlannerSite::Contact::kReachable) continue;
@@ -20,19 +25,19 @@ StoreBudget::StoreBudget(const StudyGraph& graph, const StoredDataTracker& data,
       unmeasured_worker_count_ += site.worker_count;
     } else if (site.worker_count > 0) {
       capacity_ += std::min(site.store_capacity, kMaxSiteCapacity);
-      committed_size_ += GetSiteUse(index);
+      used_size_ += GetSiteUse(index);
     }
   }
   is_idle_ = summaries.open_units().empty();
   for (uint32_t stage_index = 0; stage_index < graph.stage_count(); ++stage_index) {
-    committed_size_ += open_counts_[stage_index] * data.EstimateResultSize(stage_index).value_or(0);
+    reserved_size_ += GetReservedSize(stage_index);
     is_idle_ = is_idle_ && open_counts_[stage_index] == 0;
   }
 }
 
 uint64_t StoreBudget::GetLimit(uint32_t stage_index, Use use, uint64_t capacity) const {
   if (!graph_.GetNode(stage_index).has_temporary_field) return capacity;
-  uint64_t headroom = use == Use::kStartsChain ? capacity / 4 : capacity / 8, chain_size = 0;
+  uint64_t headroom = use == Use::kStartsChain ? capacity / 4 : capacity / 16, chain_size = 0;
   for (uint32_t later_index = stage_index + 1; later_index < graph_.stage_count(); ++later_index) {
     if (!graph_.GetNode(later_index).reads_temporary_data) continue;
     const std::optional<uint64_t> size = data_.EstimateResultSize(later_index);
@@ -44,32 +49,100 @@ uint64_t StoreBudget::GetLimit(uint32_t stage_index, Use use, uint64_t capacity)
   return capacity - std::min(capacity, std::max(headroom, chain_size));
 }
 
+bool StoreBudget::FitsWithinLimit(uint32_t stage_index, Use use, uint64_t size) const {
+  const uint64_t limit = GetLimit(stage_index, use, capacity_);
+  if (!are_sites_limited_) return used_size_ + reserved_size_ + size <= limit;
+  // The sites start no more than fits, so only the stage's own units compete for its limit. More may wait
+  // in the sites' queues, which then have a choice; but the rest of an open group must fit the headroom.
+  const uint64_t queued_size = IsGrouped(stage_index) ? (capacity_ - limit) / 2 : 2 * worker_count_ * size;
+  return used_size_ + size <= limit &&
+         used_size_ + GetReservedSize(stage_index) + size <= limit + queued_size;
+}
+
 bool StoreBudget::TryReserve(uint32_t stage_index, Use use) {
   const std::optional<uint64_t> size = data_.EstimateResultSize(stage_index);
   const uint64_t open_count = open_counts_[stage_index];
+  if (use == Use::kStartsChain && throttles_starts_ && size != 0U) {
+    uint64_t stage_size = GetReservedSize(stage_index) + size.value_or(capacity_);
+    for (const uint32_t field_index : graph_.GetNode(stage_index).stored_fields)
+      stage_size += data_.GetFieldSize({stage_index, field_index});
+    if (stage_size > capacity_ / 8) return false;
+  }
   if (!size) {
     if (open_count >= std::max<uint64_t>(worker_count_, 1)) return false;
   } else if (*size > 0 && open_count >= 2 * unmeasured_worker_count_) {
-    const uint64_t needed_size = committed_size_ + *size;
     // A group that needs more than the limit is finished with the headroom, half of the rest at a time.
-    const bool uses_headroom =
-        is_idle_ && needed_size + open_count * *size <= capacity_ && open_count < worker_count_;
-    if (needed_size > GetLimit(stage_index, use, capacity_) && !uses_headroom) return false;
+    const bool uses_headroom = is_idle_ &&
+                               used_size_ + reserved_size_ + (open_count + 1) * *size <= capacity_ &&
+                               open_count < worker_count_;
+    if (!FitsWithinLimit(stage_index, use, *size) && !uses_headroom) return false;
+    if (are_sites_limited_ && !FitsAnyStore(stage_index)) return false;
   }
-  committed_size_ += size.value_or(0);
+  reserved_size_ += size.value_or(0);
   ++open_counts_[stage_index];
   return true;
 }
 
+bool StoreBudget::FitsAnyStore(uint32_t stage_index) const {
+  const uint64_t size = data_.EstimateResultSize(stage_index).value_or(0);
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    const PlannerSite& site = sites_[index];
+    if (site.contact == PlannerSite::Contact::kReachable && site.worker_count > 0 &&
+        GetSiteUse(index) + size <= site.store_capacity)
+      return true;
+  }
+  return size == 0;
+}
+
+uint64_t StoreBudget::GetRoom(uint32_t stage_index, SiteIndex site) const {
+  const uint64_t limit =
+      GetLimit(stage_index, GetUse(stage_index), std::min(sites_[site].store_capacity, kMaxSiteCapacity));
+  return limit - std::min(limit, GetSiteUse(site));
+}
+
+uint64_t StoreBudget::GetMissingSize(uint32_t stage_index, SiteIndex site, uint64_t result_count) const {
+  const uint64_t size = result_count * data_.EstimateResultSize(stage_index).value_or(0);
+  return size - std::min(size, GetRoom(stage_index, site));
+}
+
 std::set<SiteIndex> StoreBudget::ListFullSites(uint32_t stage_index) const {
   const uint64_t size = data_.EstimateResultSize(stage_index).value_or(0);
-  const Use use = graph_.GetNode(stage_index).reads_temporary_data ? Use::kContinuesChain : Use::kStartsChain;
   std::set<SiteIndex> full_sites;
-  for (size_t index = 0; index < sites_.size() && size > 0; ++index) {
-    if (GetSiteUse(index) + size > GetLimit(stage_index, use, sites_[index].store_capacity))
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    if (size > 0 && (GetRoom(stage_index, index) < size || sites_[index].has_refused_write))
       full_sites.insert(index);
   }
   return full_sites;
+}
+
+StoreLimits StoreBudget::ListSiteLimits(SiteIndex site, bool is_stuck) const {
+  const uint64_t capacity = std::min(sites_[site].store_capacity, kMaxSiteCapacity);
+  const uint64_t free_size = capacity - std::min(capacity, GetSiteUse(site));
+  StoreLimits limits;
+  bool is_binding = false;
+  // What the running units of later stages will store does not count against the headroom for those stages.
+  uint64_t later_room = 0;
+  for (uint32_t stage_index = graph_.stage_count(); stage_index-- > 0;) {
+    const uint64_t size = data_.EstimateResultSize(stage_index).value_or(0);
+    if (size == 0) continue;
+    uint64_t room = GetRoom(stage_index, site);
+    // The budget of all stores has reserved room for these, and an unfinished group releases nothing.
+    if (IsGrouped(stage_index))
+      room = std::max(
+          room, free_size - std::min(free_size,
+                                     (capacity - GetLimit(stage_index, GetUse(stage_index), capacity)) / 2));
+    if (room >= size * sites_[site].worker_count * 2 && later_room > 0)
+      room = std::max(room, std::min(later_room + size * sites_[site].worker_count, free_size));
+    // A site learns that a result is saved a moment before it learns its new room.
+    room = std::min(room, free_size - std::min(free_size, capacity / 32));
+    later_room = std::max(later_room, room);
+    // A member with needs may fit no other site. Its refused write then names the store.
+    const bool may_try = free_size >= size || !graph_.GetStage(stage_index).job.resources.empty();
+    if (is_stuck) room = std::max({room, free_size / 2, may_try ? size : 0});
+    limits[graph_.GetNode(stage_index).rank] = {size, room};
+    is_binding = is_binding || room < 2 * (reserved_size_ + size * sites_[site].worker_count);
+  }
+  return is_binding ? limits : StoreLimits();
 }
 
 }  // namespace metacomm

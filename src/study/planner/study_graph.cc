@@ -120,6 +120,8 @@ void StudyGraph::PlanOrder() {
       if (!link.offsets.empty()) node.rank = std::max(node.rank, reader_node.rank);
       const bool reads_stored_data =
           std::ranges::count(reader_node.stored_inputs, stage_index, &FieldId::stage_index) > 0;
+      node.is_read_in_groups |=
+          reads_stored_data && (reader.group_column || reader.selection || reader_node.is_read_in_groups);
       if (!link.offsets.empty() || !reads_stored_data || !node.data_groups.empty()) continue;
       if (reader.group_column) {
         node.data_groups = ListGroupIndices(reader.groups, reader.row_count());

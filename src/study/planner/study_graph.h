@@ -37,6 +37,8 @@ struct StageNode {
   std::vector<FieldId> stored_inputs;   // The stored fields that it references.
   bool has_site_field = false, has_temporary_field = false;
   bool reads_temporary_data = false;
+  // A reader needs the stored fields of several of its members at once, or selects among them.
+  bool is_read_in_groups = false;
   RowGroups selection_groups;  // With a selection that has a group column.
   int rank = 0;                // At equal priority, the members of a higher rank start first.
   // Members with equal values release their temporary data together, so they should run at about the same

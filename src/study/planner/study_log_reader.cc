@@ -176,6 +176,7 @@ void StudyLogReader::ApplyOutcome() {
   ++results.result_count;
   results.total_seconds += ToSeconds(outcome_.duration);
   results.latest_units[outcome_.facts.site] = unit_id;
+  outcome_.facts.seconds = ToSeconds(outcome_.duration);
   planner_.HandleResult(unit_id, outcome_.facts);
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <numbers>
 #include <numeric>
 #include <ranges>
 
@@ -12,15 +11,27 @@ namespace {
 
 constexpr MemberId kNoMember{UINT32_MAX, 0};
 
+// With a longer queue, no member of a stage is due.
+constexpr uint64_t kSortedMembersPerWorker = 256, kMaxSortedMemberCount = 200'000;
+
+// A site gets data groups for this share of the remaining time, and for at least this many units per worker.
+constexpr double kBoundWorkShare = 0.5;
+constexpr uint64_t kMinBoundUnitsPerWorker = 2;
+// A member whose result is this much larger than its inputs runs with its data group.
+constexpr double kMinResultToInputRatio = 8;
+
 using SiteContactState = PlannerSite::Contact;
 using BlobState = StoredDataTracker::Blob::State;
 
 }  // namespace
 
 StudyPlanner::StudyPlanner(const StudyGraph& graph, PlannerOptions options)
-    : graph_(graph), options_(std::move(options)), stages_(graph.stage_count()) {
-  for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index)
-    stages_[stage_index].is_queued.resize(graph.GetStage(stage_index).unit_count());
+    : graph_(graph), options_(std::move(options)) {
+  stages_.reserve(graph.stage_count());
+  for (uint32_t index = 0; index < graph.stage_count(); ++index) {
+    stages_.push_back({MemberQueue(forecaster_, index, graph.GetStage(index).unit_count(),
+                                   !graph.GetNode(index).data_groups.empty())});
+  }
 }
 
 std::optional<MemberId> StudyPlanner::FindMember(uint64_t unit_id) const {
@@ -62,6 +73,7 @@ void StudyPlanner::AddLoggedUnits(uint64_t first_unit_id, const StudyRecord& rec
       withdrawn_units_.Insert(unit_id);
     }
   }
+  for (const auto& [site, units] : record.preferred_sites) replayed_site_units_[site].Insert(units);
   for (const auto& [field, units] : record.releases) {
     units.ForEach([&, field_index = field.field_index](uint64_t unit_id) {
       if (const auto member = FindMember(unit_id); member && members_.GetMember(*member).unit_id == unit_id)
@@ -94,13 +106,24 @@ void StudyPlanner::FinishReplay(uint64_t unit_count) {
   UpdateStates();
   // The log may lack the withdrawal of a unit whose input was released or replaced just before.
   for (const Stage& stage : stages_) WithdrawStarvedUnits(stage.open_units, Availability::kMissing);
+  unclassified_units_ = {0, unit_count};
+  for (const auto& [site, units] : std::exchange(replayed_site_units_, {})) {
+    for (const Stage& stage : stages_)
+      stage.open_units.Intersect(units).ForEach(
+          [&, site = site](uint64_t unit_id) { BindUnit(unit_id, site); });
+  }
+}
+
+void StudyPlanner::EraseOpenUnit(MemberId member, uint32_t unit_id) {
+  stages_[member.stage_index].open_units.Erase(unit_id);
+  placer_.RemoveUnit(unit_id, member);
 }
 
 std::optional<MemberId> StudyPlanner::CloseUnit(uint64_t unit_id) {
   const std::optional<MemberId> member = FindMember(unit_id);
   if (!member || !IsOpen(unit_id)) return std::nullopt;
   if (replayed_open_units_) (*replayed_open_units_)[unit_id] = false;
-  stages_[member->stage_index].open_units.Erase(unit_id);
+  EraseOpenUnit(*member, unit_id);
   if (members_.GetMember(*member).unit_id == unit_id) return member;
   repetitions_.at(*member).has_ended = true;
   ended_repetitions_.push_back(*member);
@@ -110,6 +133,7 @@ std::optional<MemberId> StudyPlanner::CloseUnit(uint64_t unit_id) {
 void StudyPlanner::HandleResult(uint64_t unit_id, const ResultFacts& facts) {
   const std::optional<MemberId> member = CloseUnit(unit_id);
   if (!member) return;
+  forecaster_.AddSample(*member, facts.site, facts.seconds);
   if (members_.GetMember(*member).unit_id != unit_id) {
     repetitions_.at(*member).facts = facts;
     return;
@@ -129,7 +153,7 @@ void StudyPlanner::HandleFailure(uint64_t unit_id, const std::string& message) {
 }
 
 void StudyPlanner::WithdrawUnit(MemberId member, uint32_t unit_id) {
-  stages_[member.stage_index].open_units.Erase(unit_id);
+  EraseOpenUnit(member, unit_id);
   withdrawn_units_.Insert(unit_id);
 }
 
@@ -291,6 +315,32 @@ void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_un
     if (contact == SiteContactState::kLost) WithdrawStarvedUnits({0, unit_count()}, Availability::kMissing);
     if (contact == SiteContactState::kLost || previous_contact == SiteContactState::kLost)
       summaries_.UpdateSite(index);
+    if (contact == SiteContactState::kLost) MoveUnitsFrom(index);
+  }
+}
+
+void StudyPlanner::ApplySurvey(SiteSurvey survey) {
+  std::erase_if(given_up_sites_, [&](SiteIndex site) { return !survey.overdue_sites.contains(site); });
+  const auto set_sites = [&] {
+    for (const SiteIndex site : given_up_sites_) survey.sites[site].contact = SiteContactState::kLost;
+    SetSites(survey.sites, survey.stranded_units);
+  };
+  set_sites();
+  // What the site holds may take as long as the longest chain of members.
+  if (given_up_sites_ != survey.overdue_sites && survey.slot_count > 0 &&
+      (!survey.has_started_units || forecaster_.GetLongestPath() >= forecaster_.GetDueSeconds() ||
+       CountRunnableUnits(survey.slot_count) < survey.slot_count)) {
+    given_up_sites_ = survey.overdue_sites;
+    set_sites();
+  }
+  DeferUnits(survey.unstarted_units);
+  is_stuck_ = !survey.has_started_units &&
+              std::ranges::count(sites_, SiteContactState::kSilent, &PlannerSite::contact) == 0;
+  // GetStopReason applies once no unit is open.
+  for (uint32_t index = 0; index < stages_.size() && is_stuck_ && options_.are_sites_limited; ++index) {
+    if (!stages_[index].open_units.empty() && summaries_.open_units().empty() &&
+        !MakeBudget().FitsAnyStore(index))
+      RemoveUnits(stages_[index].open_units.Subtract(stranded_units_));
   }
 }
 
@@ -375,17 +425,14 @@ bool StudyPlanner::NeedsUnit(MemberId member) const {
 }
 
 void StudyPlanner::EnqueueMember(MemberId member) {
-  Stage& stage = stages_[member.stage_index];
-  if (stage.is_queued[member.index]) return;
-  stage.is_queued[member.index] = true;
-  stage.new_members.push_back(member.index);
+  stages_[member.stage_index].new_members.push_back(member.index);
 }
 
 void StudyPlanner::ResetPriorities() {
   for (Stage& stage : stages_) {
-    for (; !stage.queue.empty(); stage.queue.pop())
-      stage.new_members.push_back(stage.queue.top().member_index);
+    for (const uint32_t index : stage.queue.TakeMembers()) stage.new_members.push_back(index);
   }
+  unclassified_units_ = {0, unit_count()};
 }
 
 void StudyPlanner::UnparkMembers(MemberId source) {
@@ -411,44 +458,159 @@ StoreBudget StudyPlanner::MakeBudget() const {
   open_counts.reserve(stages_.size());
   for (const Stage& stage : stages_)
     open_counts.push_back(stage.open_units.size() - stranded_units_.Intersect(stage.open_units).size());
-  return {graph_, data_, summaries_, sites_, std::move(open_counts)};
+  return {graph_, data_, summaries_, sites_, std::move(open_counts), options_.are_sites_limited};
 }
 
-std::vector<MemberId> StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudget& budget,
-                                                 uint64_t max_count, bool may_start_chains) {
+double StudyPlanner::CountSlots(MemberId member) const {
+  const ResourceNeeds needs = options_.get_class(member).needs;
+  return static_cast<double>(needs.GetAmounts(options_.cores_per_worker).core_count * needs.GetHostCount()) /
+         options_.cores_per_worker;
+}
+
+uint64_t StudyPlanner::CountWorkers() const {
+  uint64_t count = 0;
+  for (const PlannerSite& site : sites_) count += site.worker_count;
+  return count;
+}
+
+void StudyPlanner::UpdateForecasts(TimePoint now) {
+  if (forecaster_.UpdateModels()) {
+    placer_.ResetWork([&](uint64_t unit_id) { return unit_members_[unit_id]; });
+    for (Stage& stage : stages_) stage.queue.ResetPaths();
+    unpredicted_units_ = {0, unit_count()};
+  }
+  double slot_rate = 0;
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    if (sites_[site].contact == SiteContactState::kReachable)
+      slot_rate += static_cast<double>(sites_[site].worker_count) / forecaster_.GetSiteFactor(site);
+  }
+  forecaster_.UpdateRemainingTime(slot_rate, now);
+}
+
+std::map<SiteIndex, double> StudyPlanner::MeasureInputs(MemberId member) const {
+  const bool has_groups = !graph_.GetNode(member.stage_index).data_groups.empty();
+  const auto& joins = graph_.GetStage(member.stage_index).joined_units;
+  std::map<SiteIndex, double> sizes;
+  ForEachStoredInput(member, [&](MemberId source, uint32_t field_index) {
+    if (has_groups && joins.contains(source.stage_index)) return;
+    // A blob crosses to a site once, however many rows read it there.
+    const StoredDataTracker::Blob& blob = data_.GetBlob(source, field_index);
+    sizes[blob.site] += static_cast<double>(blob.size) / std::max<uint32_t>(blob.holder_count, 1);
+  });
+  return sizes;
+}
+
+std::optional<SiteIndex> StudyPlanner::SelectSite(MemberId member, const StoreBudget& budget) const {
+  const bool has_groups = !graph_.GetNode(member.stage_index).data_groups.empty();
+  const std::map<SiteIndex, double> sizes = MeasureInputs(member);
+  const auto largest = std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; });
+  // Results that far outweigh the inputs decide where a group runs.
+  if (!sizes.empty() &&
+      (!has_groups || kMinResultToInputRatio * largest->second >=
+                          static_cast<double>(data_.EstimateResultSize(member.stage_index).value_or(0))))
+    return largest->first;
+  if (!has_groups) return std::nullopt;
+  const std::optional<SiteIndex> site = placer_.FindGroupSite(member);
+  return site ? site : placer_.FindLeastLoadedSite(member.stage_index, budget);
+}
+
+// The rest of the groups go to the sites that turn out to be faster.
+bool StudyPlanner::HasEnoughWork(SiteIndex site, uint32_t stage_index) const {
+  // The members that still wait for their inputs must not queue behind many later groups.
+  const bool has_late_members = members_.CountMembers(stage_index, MemberState::kWaiting) > 0;
+  const double remaining_seconds = has_late_members ? 0 : forecaster_.remaining_seconds();
+  const double max_seconds =
+      std::min(ToSeconds(options_.site_autonomy),
+               std::isfinite(remaining_seconds) ? kBoundWorkShare * remaining_seconds : 0);
+  return placer_.CountUnits(site) >= kMinBoundUnitsPerWorker * sites_[site].worker_count &&
+         placer_.GetBacklogSeconds(site) >= max_seconds;
+}
+
+void StudyPlanner::BindUnit(uint64_t unit_id, SiteIndex site) {
+  placer_.SetGroupSite(unit_members_[unit_id], site);
+  placer_.AddWork(unit_members_[unit_id], site);
+  placer_.SetUnitSite(unit_id, site);
+}
+
+void StudyPlanner::MoveUnitsFrom(SiteIndex site) {
+  const StoreBudget budget = MakeBudget();
+  placer_.ClearSite(site).ForEach([&](uint64_t unit_id) {
+    unclassified_units_.Insert(unit_id);
+    const MemberId member = unit_members_[unit_id];
+    const std::optional<SiteIndex> new_site = SelectSite(member, budget);
+    if (new_site) BindUnit(unit_id, *new_site);
+  });
+}
+
+void StudyPlanner::FillQueue(uint32_t stage_index) {
+  const std::vector<uint32_t>& groups = graph_.GetNode(stage_index).data_groups;
+  Stage& stage = stages_[stage_index];
+  std::vector<uint32_t> indices = std::exchange(stage.new_members, {});
+  std::ranges::sort(indices);
+  indices.erase(std::ranges::unique(indices).begin(), indices.end());
+  std::vector<MemberQueue::Entry> entries;
+  for (const uint32_t index : indices) {
+    const MemberId member{stage_index, index};
+    if (!NeedsUnit(member)) continue;
+    const uint32_t order = groups.empty() ? 1 : groups[index] + 1;
+    entries.push_back({options_.get_class(member).priority, HasRepetition(member) ? 0 : order, index});
+  }
+  stage.queue.AddEntries(std::move(entries));
+}
+
+StudyPlanner::MembersBySite StudyPlanner::AdmitMembers(uint32_t stage_index, StoreBudget& budget,
+                                                       uint64_t max_count) {
   const StageNode& node = graph_.GetNode(stage_index);
   Stage& stage = stages_[stage_index];
-  for (const uint32_t index : std::exchange(stage.new_members, {})) {
-    const MemberId member{stage_index, index};
-    stage.is_queued[index] = NeedsUnit(member);
-    if (!stage.is_queued[index]) continue;
-    const uint32_t order = node.data_groups.empty() ? 1 : node.data_groups[index] + 1;
-    stage.queue.push({options_.get_priority ? options_.get_priority(member) : 0,
-                      HasRepetition(member) ? 0 : order, index});
-  }
-  std::vector<MemberId> members;
-  stage.lacks_space = false;
-  for (; !stage.queue.empty() && members.size() < max_count; stage.queue.pop()) {
-    const MemberId member{stage_index, stage.queue.top().member_index};
+  stage.lacks_space = stage.awaits_sites = false;
+  const uint64_t max_sorted_count = std::min(kSortedMembersPerWorker * CountWorkers(), kMaxSortedMemberCount);
+  MembersBySite members;
+  for (uint64_t count = 0; !stage.queue.empty() && count < max_count;) {
+    const MemberQueue::Entry entry = stage.queue.SelectEntry(max_sorted_count);
+    const MemberId member{stage_index, entry.member_index};
     if (NeedsUnit(member) && CheckInputs(member)) {
       const bool starts_chain = !node.reads_temporary_data && !HasRepetition(member);
-      stage.lacks_space = (starts_chain && !may_start_chains && !node.stored_fields.empty()) ||
-                          !budget.TryReserve(stage_index, starts_chain ? StoreBudget::Use::kStartsChain
-                                                                       : StoreBudget::Use::kContinuesChain);
+      const std::optional<SiteIndex> site = SelectSite(member, budget);
+      stage.awaits_sites = starts_chain && site && !node.data_groups.empty() &&
+                           entry.priority <= stage.lowest_priority && !placer_.FindGroupSite(member) &&
+                           HasEnoughWork(*site, stage_index);
+      if (stage.awaits_sites) break;
+      stage.lacks_space = !budget.TryReserve(
+          stage_index, starts_chain ? StoreBudget::Use::kStartsChain : StoreBudget::Use::kContinuesChain);
       if (stage.lacks_space) break;
-      members.push_back(member);
+      stage.lowest_priority = std::min(stage.lowest_priority.value_or(entry.priority), entry.priority);
+      ++stage.reader_count;
+      for (const auto& [input_site, size] : MeasureInputs(member))
+        stage.input_size += static_cast<uint64_t>(size);
+      if (site) {
+        placer_.SetGroupSite(member, *site);
+        placer_.AddWork(member, *site);
+      }
+      members[site].push_back(member);
+      ++count;
     }
-    stage.is_queued[member.index] = false;
+    stage.queue.RemoveEntry(entry);
+  }
+  if (graph_.GetStage(stage_index).job.resources.empty()) return members;
+  for (auto& [site, site_members] : members) {
+    std::map<UnitClass, std::vector<MemberId>> classes;
+    for (const MemberId member : std::exchange(site_members, {}))
+      classes[options_.get_class(member)].push_back(member);
+    std::ranges::copy(classes | std::views::values | std::views::join, std::back_inserter(site_members));
   }
   return members;
 }
 
-// The members are of one stage.
-void StudyPlanner::AddUnits(std::vector<MemberId> members, StudyPlan& plan) {
-  // Units of one class get consecutive ids.
-  std::map<std::optional<SiteIndex>, std::vector<MemberId>> members_by_site;
-  for (const MemberId member : std::exchange(members, {}))
-    members_by_site[FindMemberSite(member)].push_back(member);
+// The members are of one stage. Units of one class get consecutive ids.
+void StudyPlanner::AddUnits(const MembersBySite& members_by_site, StudyPlan& plan) {
+  uint64_t first_unit_id = unit_count();
+  for (const auto& [site, members] : members_by_site) {
+    const RangeSet units(first_unit_id, first_unit_id + members.size());
+    first_unit_id += members.size();
+    if (!site) continue;
+    plan.record.preferred_sites[*site].Insert(units);
+    units.ForEach([&, site = *site](uint64_t unit_id) { placer_.SetUnitSite(unit_id, site); });
+  }
   for (const MemberId member : members_by_site | std::views::values | std::views::join) {
     if (unit_count() + 1 >= kNoUnit)
       throw Error(ErrorCode::kInvalidArgument, fmt::format("a study may have at most {} units", kNoUnit - 1));
@@ -473,14 +635,12 @@ void StudyPlanner::AddMembers(StudyPlan& plan) {
   std::ranges::sort(stage_indices, std::greater(),
                     [&](uint32_t index) { return graph_.GetNode(index).rank; });
   StoreBudget budget = MakeBudget();
-  bool may_start_chains = true;
   for (const uint32_t stage_index : stage_indices) {
-    AddUnits(AdmitMembers(stage_index, budget, options_.max_added_count - plan.record.units.size(),
-                          may_start_chains),
-             plan);
+    FillQueue(stage_index);
+    AddUnits(AdmitMembers(stage_index, budget, options_.max_added_count - plan.record.units.size()), plan);
     if (stages_[stage_index].lacks_space && graph_.GetNode(stage_index).reads_temporary_data &&
         data_.EstimateResultSize(stage_index))
-      may_start_chains = false;
+      budget.ThrottleChainStarts();
   }
 }
 
@@ -510,9 +670,11 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
         ended_members[index + 1].stage_index != ended_members[index].stage_index)
       UpdateStates();
   }
+  UpdateForecasts(now);
   AddMembers(plan);
   AddFolds(now, plan);
   RemoveForfeitedResults();
+  unclassified_units_.Insert(plan.first_unit_id, unit_count());
   if (has_unneeded_repetitions_) DropUnneededRepetitions();
   for (const auto& [member, field_index] : data_.TakeReleases()) {
     plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
@@ -523,10 +685,58 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   plan.withdrawn_units = std::exchange(withdrawn_units_, {});
   plan.has_more_work =
       has_unneeded_repetitions_ || std::ranges::any_of(stages_, [&](const Stage& stage) {
-        return !stage.new_members.empty() || (!stage.queue.empty() && (!stage.lacks_space || !plan.empty()));
+        return !stage.new_members.empty() ||
+               (!stage.queue.empty() && (!(stage.lacks_space || stage.awaits_sites) || !plan.empty()));
       });
   is_settled_ = !plan.has_more_work;
   return plan;
+}
+
+PlacementUpdate StudyPlanner::TakePlacements() {
+  PlacementUpdate update{.lost_sites = given_up_sites_};
+  SourceForecast& forecast = update.forecast;
+  const StoreBudget budget = MakeBudget();
+  unpredicted_units_.Insert(unclassified_units_);
+  for (uint32_t index = 0; index < stages_.size(); ++index) {
+    const Stage& stage = stages_[index];
+    const StageNode& node = graph_.GetNode(index);
+    stage.open_units.Intersect(unclassified_units_).ForEach([&](uint64_t unit_id) {
+      UnitClass unit_class = options_.get_class(unit_members_[unit_id]);
+      unit_class.rank = node.rank;
+      unit_class.preferred_site = placer_.FindUnitSite(unit_id);
+      update.classes[unit_class].Insert(unit_id);
+    });
+    if (forecaster_.IsMeasured(index)) {
+      stage.open_units.Intersect(unpredicted_units_).ForEach([&](uint64_t unit_id) {
+        const MemberId member = unit_members_[unit_id];
+        forecast.durations[DurationIndex::Classify(forecaster_.PredictSeconds(member))].Insert(unit_id);
+        forecast.path_lengths[DurationIndex::Classify(forecaster_.PredictPath(member))].Insert(unit_id);
+      });
+    }
+    RankForecast& estimates = forecast.ranks[node.rank] = forecaster_.GetRatios(index);
+    // The rest of its data group would have to fetch its result.
+    estimates.move_size = stage.input_size / std::max<uint64_t>(stage.reader_count, 1) +
+                          (node.data_groups.empty() ? 0 : data_.EstimateResultSize(index).value_or(0));
+    update.full_sites.push_back(budget.ListFullSites(index));
+  }
+  // A fold releases data, and is short.
+  summaries_.open_units().Intersect(unclassified_units_).ForEach([&](uint64_t unit_id) {
+    const FoldPlan& fold = summaries_.folds().at(unit_id).plan;
+    update
+        .classes[{.priority = INT32_MAX,
+                  .rank = graph_.GetFoldRank(),
+                  .preferred_site = fold.site,
+                  .is_transfer = fold.kind == FoldPlan::Kind::kTransfer}]
+        .Insert(unit_id);
+  });
+  unclassified_units_ = unpredicted_units_ = {};
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    forecast.site_factors.push_back(forecaster_.GetSiteFactor(site));
+    forecast.store_limits.push_back(budget.ListSiteLimits(site, is_stuck_));
+  }
+  forecast.remaining_seconds = forecaster_.remaining_seconds();
+  forecast.due_seconds = forecaster_.GetDueSeconds();
+  return update;
 }
 
 // ---- Queries. ----
@@ -609,35 +819,8 @@ bool StudyPlanner::CanRunUnit(uint64_t unit_id) const {
          GetInputAvailability(*member) != Availability::kMissing;
 }
 
-std::optional<SiteIndex> StudyPlanner::FindMemberSite(MemberId member) const {
-  const StageNode& node = graph_.GetNode(member.stage_index);
-  const auto& joins = graph_.GetStage(member.stage_index).joined_units;
-  std::map<SiteIndex, double> sizes;
-  ForEachStoredInput(member, [&](MemberId source, uint32_t field_index) {
-    if (!node.data_groups.empty() && joins.contains(source.stage_index)) return;
-    // A blob crosses to a site once, however many rows read it there.
-    const StoredDataTracker::Blob& blob = data_.GetBlob(source, field_index);
-    sizes[blob.site] += static_cast<double>(blob.size) / std::max<uint32_t>(blob.holder_count, 1);
-  });
-  if (!sizes.empty())
-    return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;
-  if (node.data_groups.empty()) return std::nullopt;
-  // Multiples of the golden ratio spread any run of groups over the sites in proportion to their workers.
-  const auto get_weight = [](const PlannerSite& site) {
-    return site.contact == SiteContactState::kLost ? 0.0 : static_cast<double>(site.worker_count);
-  };
-  double total_weight = 0;
-  for (const PlannerSite& site : sites_) total_weight += get_weight(site);
-  double position = std::fmod(node.data_groups[member.index] * std::numbers::phi, 1.0) * total_weight;
-  for (size_t index = 0; index < sites_.size(); ++index) {
-    position -= get_weight(sites_[index]);
-    if (position < 0) return index;
-  }
-  return std::nullopt;
-}
-
 std::optional<SiteIndex> StudyPlanner::FindPreferredSite(uint64_t unit_id) const {
-  if (const std::optional<MemberId> member = FindMember(unit_id)) return FindMemberSite(*member);
+  if (FindMember(unit_id)) return placer_.FindUnitSite(unit_id);
   return summaries_.folds().at(unit_id).plan.site;
 }
 

@@ -2,8 +2,9 @@
 // state is the log: the units that it has added, their outcomes, and their withdrawals.
 #pragma once
 
-#include <queue>
-
+#include "study/planner/member_queue.h"
+#include "study/planner/site_placer.h"
+#include "study/planner/site_survey.h"
 #include "study/planner/store_budget.h"
 #include "study/planner/study_record.h"
 
@@ -22,8 +23,12 @@ struct StudyPlan {
 struct PlannerOptions {
   FoldLimits fold_limits;
   uint64_t max_added_count = 50'000;  // In one plan.
-  // Optional. Returns the user's priority of a member whose inputs are committed.
-  std::function<int32_t(MemberId)> get_priority;
+  // Returns the needs and the priority that the user has declared. For a member that waits for the fields
+  // which give those, it may return any.
+  std::function<UnitClass(MemberId)> get_class = [](MemberId) { return UnitClass(); };
+  uint32_t cores_per_worker = 1;
+  Duration site_autonomy = 12h;
+  bool are_sites_limited = false;  // They obey SourceForecast::store_limits.
 };
 
 class StudyPlanner {
@@ -47,6 +52,8 @@ class StudyPlanner {
   void HandleLostField(uint64_t unit_id, uint32_t field_index);
   // `stranded_units` are leased only to sites that are not reachable.
   void SetSites(std::vector<PlannerSite> sites, RangeSet stranded_units);
+  // Calls SetSites and DeferUnits. An overdue site becomes lost once its work cannot wait any longer.
+  void ApplySurvey(SiteSurvey survey);
   // Withdraws those of `units` that are open and read data at a silent site, so that they occupy no worker.
   void DeferUnits(const RangeSet& units);
   // No member of these stages runs while it has a result, whose execution must be the last writer of its
@@ -54,13 +61,16 @@ class StudyPlanner {
   void SetSideEffectStages(std::set<uint32_t> stage_indices) {
     side_effect_stages_ = std::move(stage_indices);
   }
-  // PlannerOptions::get_priority returns other values now.
+  // PlannerOptions::get_class returns other priorities now.
   void ResetPriorities();
 
   // Derives the members' states, which is all that a reader needs.
   void UpdateStates();
   // Also decides what to do. Call it after each group of events, and about once a second.
   StudyPlan PlanUnits(TimePoint now);
+
+  // Call it after PlanUnits. It has all open units after FinishReplay and ResetPriorities.
+  PlacementUpdate TakePlacements();
 
   // ---- As of the latest plan. ----
   // Whether nothing is left to do.
@@ -71,11 +81,6 @@ class StudyPlanner {
   // site.
   bool LacksSpace(uint32_t stage_index) const { return stages_[stage_index].lacks_space; }
   bool LacksData(uint32_t stage_index) const;
-  std::set<SiteIndex> ListFullSites(uint32_t stage_index) const {
-    return MakeBudget().ListFullSites(stage_index);
-  }
-  // Counts the open units that can run at reachable sites, up to `limit`.
-  uint64_t CountRunnableUnits(uint64_t limit) const;
   // For an open unit.
   std::optional<SiteIndex> FindPreferredSite(uint64_t unit_id) const;
   // Whether the unit is its member's, and its inputs exist.
@@ -102,27 +107,22 @@ class StudyPlanner {
     bool is_restoration = false, has_ended = false;
     std::optional<ResultFacts> facts;  // Unless it has failed.
   };
-  struct QueueEntry {
-    int32_t priority = 0;
-    uint32_t order = 0;  // 0 for a repetition.
-    uint32_t member_index = 0;
-    bool operator<(const QueueEntry& other) const {
-      return std::tie(priority, other.order, other.member_index) <
-             std::tie(other.priority, order, member_index);
-    }
-  };
+  using MembersBySite = std::map<std::optional<SiteIndex>, std::vector<MemberId>>;
   struct Stage {
-    std::priority_queue<QueueEntry> queue;  // The members that may need a unit.
-    std::vector<bool> is_queued;
+    MemberQueue queue;                  // The members that may need a unit.
     std::vector<uint32_t> new_members;  // They enter the queue with the next plan.
     RangeSet open_units;
     bool lacks_space = false;
+    bool awaits_sites = false;                  // Each site has enough of its data groups.
+    std::optional<int32_t> lowest_priority;     // Of the members that have got units.
+    uint64_t input_size = 0, reader_count = 0;  // The stored bytes that those read, and their number.
   };
 
   void AddLoggedUnit(uint32_t unit_id, const PlannedUnit& unit);
   // Returns the member, if the unit is open. It is no longer.
   std::optional<MemberId> CloseUnit(uint64_t unit_id);
   void WithdrawUnit(MemberId member, uint32_t unit_id);
+  void EraseOpenUnit(MemberId member, uint32_t unit_id);
   void RemoveUnit(uint64_t unit_id);
   void HandleMemberChange(MemberId member);
   void UpdateHold(StageRowId row);
@@ -151,12 +151,23 @@ class StudyPlanner {
   // Parks the member unless its inputs are available, and requests the missing ones.
   bool CheckInputs(MemberId member);
   StoreBudget MakeBudget() const;
-  std::vector<MemberId> AdmitMembers(uint32_t stage_index, StoreBudget& budget, uint64_t max_count,
-                                     bool may_start_chains);
-  void AddUnits(std::vector<MemberId> members, StudyPlan& plan);
+  void FillQueue(uint32_t stage_index);
+  MembersBySite AdmitMembers(uint32_t stage_index, StoreBudget& budget, uint64_t max_count);
+  void AddUnits(const MembersBySite& members_by_site, StudyPlan& plan);
   void AddMembers(StudyPlan& plan);
   void AddFolds(TimePoint now, StudyPlan& plan);
-  std::optional<SiteIndex> FindMemberSite(MemberId member) const;
+  // Returns the bytes that the member reads at each site, divided by the number of their readers.
+  std::map<SiteIndex, double> MeasureInputs(MemberId member) const;
+  std::optional<SiteIndex> SelectSite(MemberId member, const StoreBudget& budget) const;
+  // Whether a further data group would only wait at the site.
+  bool HasEnoughWork(SiteIndex site, uint32_t stage_index) const;
+  void BindUnit(uint64_t unit_id, SiteIndex site);
+  void MoveUnitsFrom(SiteIndex site);
+  void UpdateForecasts(TimePoint now);
+  double CountSlots(MemberId member) const;
+  uint64_t CountWorkers() const;
+  // Counts the open units that can run at reachable sites, up to `limit`.
+  uint64_t CountRunnableUnits(uint64_t limit) const;
   bool HasOpenMember() const;
 
   const StudyGraph& graph_;
@@ -166,8 +177,14 @@ class StudyPlanner {
   MemberTracker members_{graph_};
   StoredDataTracker data_{graph_};
   SummaryTracker summaries_{graph_, members_, data_, sites_, options_.fold_limits};
+  MemberForecaster forecaster_{graph_, members_, [this](MemberId member) { return CountSlots(member); }};
+  SitePlacer placer_{graph_, forecaster_, sites_};
   std::vector<Stage> stages_;
-  std::vector<MemberId> unit_members_;  // By unit id.
+  std::map<SiteIndex, RangeSet> replayed_site_units_;  // Until FinishReplay: the logged preferences.
+  std::set<SiteIndex> given_up_sites_;
+  bool is_stuck_ = false;                            // No unit runs, and no silent site is awaited.
+  RangeSet unclassified_units_, unpredicted_units_;  // Since the latest TakePlacements.
+  std::vector<MemberId> unit_members_;               // By unit id.
   // By unit id. Until FinishReplay, it stands for Stage::open_units, whose updates would take longer.
   std::optional<std::vector<bool>> replayed_open_units_{std::in_place};
   std::map<MemberId, Repetition> repetitions_;

@@ -14,6 +14,7 @@ void StudyRecord::Write(ByteWriter& writer) const {
   WriteValue(writer, fold_plans);
   WriteValue(writer, stage_checksums);
   WriteValue(writer, releases);
+  WriteValue(writer, preferred_sites);
 }
 
 StudyRecord StudyRecord::Read(ByteReader& reader) {
@@ -31,6 +32,7 @@ StudyRecord StudyRecord::Read(ByteReader& reader) {
   ReadValue(reader, {}, record.fold_plans);
   ReadValue(reader, {}, record.stage_checksums);
   ReadValue(reader, {}, record.releases);
+  ReadValue(reader, {}, record.preferred_sites);
   return record;
 }
 

@@ -29,6 +29,7 @@ struct StudyRecord {
   // StageDefinition::checksum, by stage. A result of another definition is never decoded.
   std::vector<uint64_t> stage_checksums;
   FieldReleases releases;
+  std::map<SiteIndex, RangeSet> preferred_sites;  // The added members' units that have one.
 
   void Write(ByteWriter& writer) const;
   static StudyRecord Read(ByteReader& reader);

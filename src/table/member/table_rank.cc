@@ -118,11 +118,7 @@ int RunTableMaster(const ProcessContext& context) {
     std::vector<std::string_view> cells;
     SplitPackedRow(job->members.GetPackedRow(unit_id), cells);
     for (size_t index = 0; index < cells.size() && features.size() < kMaxFeatureCount; ++index) {
-      if (job->members.IsTextColumn(index)) continue;
-      const std::string cell(cells[index]);
-      char* end = nullptr;
-      const float value = std::strtof(cell.c_str(), &end);
-      features.push_back(end != cell.c_str() && *end == 0 ? value : NAN);
+      if (!job->members.IsTextColumn(index)) features.push_back(ParseFeature(cells[index]));
     }
   };
   return RunEnsemble(ensemble) == 0 ? 0 : 1;

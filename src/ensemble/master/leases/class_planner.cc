@@ -13,6 +13,19 @@ constexpr size_t kPromptGroupCount = 64;
 // A plan considers this many classes and one for each worker. The others follow as those end.
 constexpr size_t kMinPlannedGroupCount = 1024;
 
+// Due units share a group if their paths are in the same run of this many duration classes.
+constexpr uint8_t kPathClassesPerGroup = 4;
+constexpr uint64_t kMaxDueCount = 2048;
+constexpr uint64_t kPredictedUnitsPerGroup = 16;
+// Without a source's forecast, a unit is due when this multiple of its duration remains.
+constexpr double kClassDueFactor = 5;
+// A host starts a unit only with about this multiple of its duration left.
+constexpr double kAdmissionMargin = 1.1;
+// A transfer keeps a worker and a link busy, so it must gain this multiple of its time.
+constexpr double kMoveCostFactor = 4;
+// For a link whose capacity has not been measured.
+constexpr double kAssumedLinkBytesPerSecond = 2.5e6;
+
 uint64_t GetExcess(uint64_t count, uint64_t limit) { return count - std::min(count, limit); }
 
 // Takes up to `max_count` units' resources from `free_hosts`, and returns how many units they suffice for.
@@ -53,6 +66,8 @@ struct ClassPlanner::SiteBacklog {
   HostCounts hosts, free_hosts;
   // For how long those shares occupy all of the site's cores, memory and GPUs, and its path.
   double core_seconds = 0, memory_seconds = 0, gpu_seconds = 0, link_seconds = 0;
+  // Likewise, for the cores and GPUs of all unstarted units that prefer this site or fit no other.
+  double own_core_seconds = 0, own_gpu_seconds = 0;
   bool has_own_units = false;               // They could use its free resources, and prefer no other site.
   std::optional<int32_t> lacking_priority;  // The highest of which it has not got its share.
   SitePlan plan;
@@ -63,6 +78,8 @@ struct ClassPlanner::Group {
   const UnitClass* unit_class = nullptr;
   RangeSet units, unleased_units;
   std::set<size_t> excluded_sites;
+  double path_seconds = 0;                  // Nonzero if the units are due.
+  std::optional<double> predicted_seconds;  // Their mean.
 };
 
 // When the units of a group could start at one site.
@@ -84,15 +101,85 @@ struct ClassPlanner::Offer {
   }
 };
 
-double ClassPlanner::EstimateSeconds(const UnitClass& unit_class, const SiteEstimate& estimate) const {
-  const auto sum = durations_.find(DurationGroup::Of(unit_class));
+void ClassPlanner::PredictGroup(Group& group) const {
+  if (predictor_.index().empty()) return;
+  double sum = 0, count = 0;
+  uint64_t offset = 0;
+  for (const auto& [begin, end] : group.units.ranges()) {
+    for (; offset < end - begin; offset += 1 + group.units.size() / kPredictedUnitsPerGroup) {
+      const std::optional<double> seconds = predictor_.index().FindSeconds(begin + offset);
+      if (!seconds) return;
+      sum += *seconds;
+      ++count;
+    }
+    offset -= end - begin;
+  }
+  group.predicted_seconds = sum / count;
+}
+
+void ClassPlanner::SplitDueUnits(std::vector<Group>& groups, const RangeSet& unstarted_units) {
+  DurationIndex& paths = predictor_.path_index();
+  const std::optional<SourceForecast>& forecast = predictor_.source_forecast();
+  const double due_seconds = forecast ? forecast->due_seconds : finish_seconds_ / kClassDueFactor;
+  if (paths.empty() || job_.keeps_id_order || !std::isfinite(due_seconds)) return;
+  uint64_t worker_count = 0;
+  for (const SiteRecord& site : sites_) worker_count += site.load.usable_count;
+  const RangeSet due_units =
+      paths.SelectLongest(unstarted_units, due_seconds, INFINITY, std::min(2 * worker_count, kMaxDueCount));
+  for (size_t index = groups.size(); index-- > 0 && !due_units.empty();) {
+    if (groups[index].unit_class->IsDefault()) continue;
+    const RangeSet units = groups[index].units.Intersect(due_units);
+    groups[index].units.Erase(units);
+    DurationClasses parts;
+    units.ForEach(
+        [&](uint64_t unit_id) { parts[paths.GetClass(unit_id) / kPathClassesPerGroup].Insert(unit_id); });
+    for (auto& [part_class, part_units] : parts) {
+      const double seconds = paths.FindSeconds(part_units.front()).value();
+      groups.push_back(
+          {groups[index].unit_class, std::move(part_units), {}, groups[index].excluded_sites, seconds});
+    }
+  }
+}
+
+std::optional<double> ClassPlanner::EstimateMoveSeconds(const Group& group, size_t site) const {
+  const std::optional<SourceForecast>& forecast = predictor_.source_forecast();
+  if (!forecast || !forecast->ranks.contains(group.unit_class->rank)) return std::nullopt;
+  const std::vector<LinkReport>& links = sites_[site].links;
+  const auto link = std::ranges::find(links, *group.unit_class->preferred_site, &LinkReport::peer);
+  const double rate = link != links.end() && link->inbound_bandwidth > 0
+                          ? static_cast<double>(link->inbound_bandwidth)
+                          : kAssumedLinkBytesPerSecond;
+  return static_cast<double>(forecast->ranks.at(group.unit_class->rank).move_size) / rate;
+}
+
+void ClassPlanner::SumOwnWork(const std::vector<Group>& groups, std::vector<SiteBacklog>& backlogs) const {
+  for (const Group& group : groups) {
+    const UnitClass& unit_class = *group.unit_class;
+    const auto fits = [&](const SiteRecord& site) { return !site.unfit_units.Contains(group.units.front()); };
+    size_t index = unit_class.preferred_site.value_or(sites_.size());
+    if (std::ranges::count_if(sites_, fits) == 1) index = std::ranges::find_if(sites_, fits) - sites_.begin();
+    if (index >= sites_.size() || !fits(sites_[index])) continue;
+    SiteBacklog& backlog = backlogs[index];
+    const ResourceAmounts amounts = unit_class.needs.GetAmounts(job_.sites[index].cores_per_worker);
+    const double seconds = static_cast<double>(group.units.size() * unit_class.needs.GetHostCount()) *
+                           EstimateSeconds(group, backlog.estimate);
+    backlog.own_core_seconds += seconds * static_cast<double>(amounts.core_count) /
+                                std::max(static_cast<double>(backlog.capacity.core_count), 1.0);
+    backlog.own_gpu_seconds += seconds * static_cast<double>(amounts.gpu_count) /
+                               std::max(static_cast<double>(backlog.capacity.gpu_count), 1.0);
+  }
+}
+
+double ClassPlanner::EstimateSeconds(const Group& group, const SiteEstimate& estimate) const {
+  if (group.predicted_seconds) return *group.predicted_seconds * estimate.site_factor;
+  const auto sum = durations_.find(DurationGroup::Of(*group.unit_class));
   return std::max(1e-6, sum != durations_.end() && sum->second.count > 0
                             ? estimate.site_factor * sum->second.seconds / sum->second.count
                             : estimate.unit_seconds);
 }
 
 std::vector<ClassPlanner::Group> ClassPlanner::ListGroups(const RangeSet& unleased_units,
-                                                          const std::vector<SiteBacklog>& backlogs) const {
+                                                          const std::vector<SiteBacklog>& backlogs) {
   static const UnitClass default_class;
   RangeSet unstarted_units = unleased_units;
   size_t max_count = kMinPlannedGroupCount;
@@ -138,14 +225,18 @@ std::vector<ClassPlanner::Group> ClassPlanner::ListGroups(const RangeSet& unleas
       groups.push_back(std::move(part));
     }
   }
+  SplitDueUnits(groups, unstarted_units);
   std::erase_if(groups, [](const Group& group) { return group.units.empty(); });
-  for (Group& group : groups) group.unleased_units = group.units.Intersect(unleased_units);
+  for (Group& group : groups) {
+    group.unleased_units = group.units.Intersect(unleased_units);
+    PredictGroup(group);
+  }
   // Units that have fewer sites to choose from come first, and then the oldest.
   std::ranges::sort(groups, {}, [&](const Group& group) {
     const UnitClass& unit_class = *group.unit_class;
     const auto site_count = std::ranges::count_if(
         sites_, [&](const SiteRecord& site) { return !site.unfit_units.Contains(group.units.front()); });
-    return std::tuple(-int64_t{unit_class.priority}, -int64_t{unit_class.rank},
+    return std::tuple(-int64_t{unit_class.priority}, -group.path_seconds, -int64_t{unit_class.rank},
                       unit_class.preferred_site ? 1 : site_count - std::ssize(group.excluded_sites),
                       group.units.front());
   });
@@ -172,10 +263,22 @@ std::vector<ClassPlanner::Offer> ClassPlanner::ListOffers(const Group& group,
       offer.slot_count += count * size.CountFitting(offer.amounts);
     offer.slot_count =
         std::max<uint64_t>(std::min<uint64_t>(offer.slot_count, load.usable_count) / host_count, 1);
+    bool lacks_store_room = false;
+    if (const auto& forecast = predictor_.source_forecast()) {
+      const StoreLimits& limits = forecast->store_limits[index];
+      if (const auto limit = limits.find(unit_class.rank); limit != limits.end()) {
+        const uint64_t storable_count = limit->second.max_reserved_size / limit->second.result_size;
+        offer.slot_count = std::clamp<uint64_t>(storable_count, 1, offer.slot_count);
+        lacks_store_room = load.resources.lacks_store_room && storable_count < load.usable_count;
+      }
+    }
     // The site has not started what it has queued, whatever seems free.
-    HostCounts free_hosts = offer.queued_units.empty() ? backlog.free_hosts : HostCounts();
+    HostCounts free_hosts =
+        offer.queued_units.empty() && !lacks_store_room ? backlog.free_hosts : HostCounts();
     offer.free_count = TakeFreeResources(free_hosts, offer.amounts, host_count, offer.slot_count);
-    offer.unit_seconds = EstimateSeconds(unit_class, backlog.estimate);
+    offer.unit_seconds = EstimateSeconds(group, backlog.estimate);
+    if (group.predicted_seconds && kAdmissionMargin * offer.unit_seconds > load.resources.admitted_seconds)
+      offer.free_count = 0;
     offer.response_seconds = ToSeconds(timings_.GetResponseTime(load.round_trip_time));
     // What an idle site would save later than another counts as a delay.
     offer.free_seconds = ToSeconds(load.round_trip_time);
@@ -188,6 +291,23 @@ std::vector<ClassPlanner::Offer> ClassPlanner::ListOffers(const Group& group,
                            static_cast<double>(2 * offer.slot_count);
     offer.period_seconds =
         std::max(offer.unit_seconds / static_cast<double>(offer.slot_count), backlog.estimate.link_seconds);
+    if (group.predicted_seconds) {
+      // The first of the running units ends long before the last.
+      const double running_seconds = load.resources.running_core_seconds /
+                                     std::max(static_cast<double>(backlog.capacity.core_count), 1.0);
+      const double share = 1 / static_cast<double>(offer.slot_count);
+      offer.delay_seconds +=
+          std::clamp(backlog.core_seconds, share * running_seconds, running_seconds) - offer.period_seconds;
+    }
+    // A unit that takes whole hosts also keeps their GPUs from the units that run nowhere else.
+    double penalty_seconds = 0;
+    if (offer.amounts.gpu_count == 0 && backlog.capacity.gpu_count > 0 &&
+        offer.slot_count * host_count <= backlog.capacity.gpu_count)
+      penalty_seconds = backlog.own_gpu_seconds;
+    // At a slow site, a due unit may outlast the job.
+    penalty_seconds += std::max(group.path_seconds * backlog.estimate.site_factor - finish_seconds_, 0.0);
+    offer.free_seconds += penalty_seconds;
+    offer.delay_seconds += penalty_seconds;
   }
   if (!unit_class.preferred_site || *unit_class.preferred_site >= offers.size()) return offers;
   const size_t preferred_index = *unit_class.preferred_site;
@@ -198,6 +318,15 @@ std::vector<ClassPlanner::Offer> ClassPlanner::ListOffers(const Group& group,
   if (preferred.slot_count == 0 && (!is_awaited || preferred_site.is_retired)) return offers;
   for (Offer& offer : offers) {
     if (&offer == &preferred) continue;
+    if (const std::optional<double> seconds = EstimateMoveSeconds(group, &offer - offers.data());
+        seconds && !is_awaited) {
+      const double own_seconds = std::max(offer.backlog->own_core_seconds - offer.backlog->core_seconds, 0.0);
+      const double move_seconds = kMoveCostFactor * *seconds + offer.response_seconds;
+      offer.free_seconds += own_seconds + move_seconds;
+      offer.delay_seconds += own_seconds + move_seconds;
+      offer.period_seconds = std::max(offer.period_seconds, *seconds);
+      continue;
+    }
     offer.period_seconds = INFINITY;
     offer.free_seconds = preferred.unit_seconds + ToSeconds(timings_.restart_time);
     if (is_awaited || offer.backlog->has_own_units) offer.free_count = 0;
@@ -306,16 +435,27 @@ void ClassPlanner::PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, d
     idle_count -= urgent_count;
     const uint64_t late_count =
         lacking_count > 0 && !is_default ? GetExcess(offer.held_count, timely_count) : 0;
-    offer.backlog->plan.recalled_units.Insert(
-        offer.queued_units.TakeLast(is_unfit ? UINT64_MAX : std::max(urgent_count, late_count)));
+    RangeSet units = offer.queued_units.TakeLast(is_unfit ? UINT64_MAX : std::max(urgent_count, late_count));
+    // Free resources that a site cannot use would draw a unit back and forth.
+    if (!is_unfit && !is_default) units = units.Subtract(moved_units_).Subtract(earlier_moved_units_);
+    moved_units_.Insert(units);
+    offer.backlog->plan.recalled_units.Insert(units);
   }
 }
 
 std::vector<ClassPlanner::SitePlan> ClassPlanner::PlanLeases(const RangeSet& unleased_units,
                                                              const std::vector<SiteEstimate>& estimates,
-                                                             Duration autonomy) {
-  remaining_seconds_ = 0;
+                                                             Duration autonomy, TimePoint now) {
+  const double previous_seconds = std::exchange(remaining_seconds_, 0);
+  finish_seconds_ = predictor_.source_forecast() ? predictor_.source_forecast()->remaining_seconds
+                    : previous_seconds > 0       ? previous_seconds
+                                                 : INFINITY;
   if (registry_.open_classes().empty()) return std::vector<SitePlan>(sites_.size());
+  predictor_.TrackPaths();
+  if (now >= move_time_ + timings_.heartbeat_interval) {
+    move_time_ = now;
+    earlier_moved_units_ = std::exchange(moved_units_, {});
+  }
   durations_.clear();
   std::vector<SiteBacklog> backlogs;
   for (const SiteRecord& site : sites_) {
@@ -337,6 +477,7 @@ std::vector<ClassPlanner::SitePlan> ClassPlanner::PlanLeases(const RangeSet& unl
     for (const auto& [size, count] : backlog.hosts) backlog.capacity.Add(size, count);
   }
   std::vector<Group> groups = ListGroups(unleased_units, backlogs);
+  SumOwnWork(groups, backlogs);
   for (size_t index = 0; index < sites_.size(); ++index) {
     const SiteRecord& site = sites_[index];
     const bool may_respond = site.contact == SiteContact::kConnected ||

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ensemble/master/leases/class_registry.h"
+#include "ensemble/master/prediction/duration_predictor.h"
 
 namespace metacomm {
 
@@ -24,13 +25,14 @@ class ClassPlanner {
 
   // The references must outlive the planner.
   ClassPlanner(const JobDescription& job, const SchedulerTimings& timings,
-               const std::vector<SiteRecord>& sites, const ClassRegistry& registry)
-      : job_(job), timings_(timings), sites_(sites), registry_(registry) {}
+               const std::vector<SiteRecord>& sites, const ClassRegistry& registry,
+               DurationPredictor& predictor)
+      : job_(job), timings_(timings), sites_(sites), registry_(registry), predictor_(predictor) {}
 
   // Of `unleased_units`, it leases only those with a class. A site gets units for up to `autonomy` in
   // advance.
   std::vector<SitePlan> PlanLeases(const RangeSet& unleased_units, const std::vector<SiteEstimate>& estimates,
-                                   Duration autonomy);
+                                   Duration autonomy, TimePoint now);
   // As of the latest plan: until the units with a class that had not started would end.
   double remaining_seconds() const { return remaining_seconds_; }
 
@@ -39,9 +41,14 @@ class ClassPlanner {
   struct Group;
   struct Offer;
 
-  std::vector<Group> ListGroups(const RangeSet& unleased_units,
-                                const std::vector<SiteBacklog>& backlogs) const;
-  double EstimateSeconds(const UnitClass& unit_class, const SiteEstimate& estimate) const;
+  std::vector<Group> ListGroups(const RangeSet& unleased_units, const std::vector<SiteBacklog>& backlogs);
+  // Moves the units that must start before their turn into groups of their own.
+  void SplitDueUnits(std::vector<Group>& groups, const RangeSet& unstarted_units);
+  void PredictGroup(Group& group) const;
+  double EstimateSeconds(const Group& group, const SiteEstimate& estimate) const;
+  // Returns by how much a unit of the group is delayed if it runs at `site` instead of its preferred site.
+  std::optional<double> EstimateMoveSeconds(const Group& group, size_t site) const;
+  void SumOwnWork(const std::vector<Group>& groups, std::vector<SiteBacklog>& backlogs) const;
   std::vector<Offer> ListOffers(const Group& group, std::vector<SiteBacklog>& backlogs) const;
   // `is_oldest` is whether the group gets one unit for each slot, whatever else a site holds.
   void PlanGroup(Group& group, std::vector<SiteBacklog>& backlogs, double autonomy_seconds, bool is_oldest);
@@ -50,8 +57,13 @@ class ClassPlanner {
   const SchedulerTimings& timings_;
   const std::vector<SiteRecord>& sites_;
   const ClassRegistry& registry_;
+  DurationPredictor& predictor_;
   std::map<DurationGroup, DurationSum> durations_;  // Of all sites, at a site with the factor 1.
+  // Recalled since move_time_, and in the interval before. They are not recalled again.
+  RangeSet moved_units_, earlier_moved_units_;
+  TimePoint move_time_;
   double remaining_seconds_ = 0;
+  double finish_seconds_ = INFINITY;  // Until the whole job has ended, as known before this plan.
 };
 
 }  // namespace metacomm

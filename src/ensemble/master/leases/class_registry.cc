@@ -23,6 +23,25 @@ bool HasHostsFor(const HostCounts& hosts, const ResourceAmounts& amounts, const 
   return CountCoveringHosts(hosts, amounts) >= needs.GetHostCount();
 }
 
+// For units that fit the site's hosts.
+const char* DescribeWait(const SiteRecord& site, const UnitClass& unit_class, const ResourceAmounts& amounts,
+                         const RangeSet& units) {
+  const SiteResources& resources = site.load.resources;
+  const auto is_free = [&](const ResourceAmounts& part) {
+    return HasHostsFor(resources.free_hosts, part, unit_class.needs);
+  };
+  if (!is_free({amounts.core_count})) return "for free cores";
+  if (!is_free({amounts.core_count, amounts.memory_size})) return "for free memory";
+  if (!is_free(amounts)) return "for a free GPU";
+  if (site.leases[LeaseState::kQueued].Intersect(units).empty())
+    return "for their inputs, or for another site";
+  if (resources.awaits_results) return "for the site's results to reach the master";
+  if (resources.lacks_store_room && site.directive.store_limits.contains(unit_class.rank))
+    return "for room in the site's store";
+  if (std::isfinite(resources.admitted_seconds)) return "for an allocation with enough time left";
+  return "for their inputs, or for another site";
+}
+
 }  // namespace
 
 uint64_t CountCoveringHosts(const HostCounts& hosts, const ResourceAmounts& amounts) {
@@ -214,18 +233,15 @@ std::vector<WaitingUnits> ClassRegistry::ListWaitingUnits(SiteIndex index, const
       group->unit_count += class_units.size();
       continue;
     }
-    const auto is_free = [&](const ResourceAmounts& part) {
-      return HasHostsFor(resources.free_hosts, part, unit_class.needs);
-    };
     const bool fits = FitsSite(unit_class, index);
     if (fits) highest_priority = highest_priority.value_or(unit_class.priority);
     const char* const reason = resources.hosts.empty() ? "for a worker"
-                               : !fits                 ? "for a larger host, or for more hosts"
-                               : unit_class.priority < highest_priority ? "behind a higher priority"
-                               : is_free(amounts)               ? "for their inputs, or for another site"
-                               : !is_free({amounts.core_count}) ? "for free cores"
-                               : is_free({amounts.core_count, amounts.memory_size}) ? "for a free GPU"
-                                                                                    : "for free memory";
+                               : !fits ? (CountCoveringHosts(resources.hosts, {0, 0, amounts.gpu_count}) == 0
+                                              ? "for a host with enough GPUs"
+                                              : "for a larger host, or for more hosts")
+                               : unit_class.priority < highest_priority
+                                   ? "behind a higher priority"
+                                   : DescribeWait(site, unit_class, amounts, class_units);
     if (groups.size() < 4 * kMaxWaitingGroupCount)
       groups.push_back(
           {amounts, host_count, class_units.size(), class_units.front(), reason,

@@ -297,13 +297,26 @@ DurationDirective LeasePlanner::DescribeDurations(SiteIndex site) const {
   const double likely_ratio =
       std::exp(std::max(kLikelyErrorCount * error - offset, 0.0)) * kDurationTolerance;
   const bool reorders = predictor_.IsUsable() && !keeps_id_order_;
-  return {.is_measured = unit_seconds_.count > 0,
-          .site_factor = regression.GetSiteFactor(site),
-          .likely_ratio = likely_ratio,
-          .max_ratio = std::exp(std::max(regression.GetMaxResidual() - offset, 0.0)) * kDurationTolerance,
-          .due_seconds = reorders ? work_seconds_ / (kDueFactor * likely_ratio * likely_ratio) : INFINITY,
-          .max_seconds = max_unit_seconds_[site],
-          .finish_seconds = finish_seconds_};
+  DurationDirective durations{
+      .is_measured = unit_seconds_.count > 0,
+      .site_factor = regression.GetSiteFactor(site),
+      .likely_ratio = likely_ratio,
+      .max_ratio = std::exp(std::max(regression.GetMaxResidual() - offset, 0.0)) * kDurationTolerance,
+      .due_seconds = reorders ? work_seconds_ / (kDueFactor * likely_ratio * likely_ratio) : INFINITY,
+      .max_seconds = max_unit_seconds_[site],
+      .finish_seconds = finish_seconds_};
+  const std::optional<SourceForecast>& forecast = predictor_.source_forecast();
+  if (!forecast) return durations;
+  if (site < forecast->site_factors.size()) durations.site_factor = forecast->site_factors[site];
+  if (!keeps_id_order_) durations.due_seconds = forecast->due_seconds;
+  double max_ratio = 0;
+  for (const auto& [rank, estimates] : forecast->ranks) {
+    if (estimates.likely_ratio > 0)
+      durations.likely_ratios[rank] = estimates.likely_ratio * kDurationTolerance;
+    max_ratio = std::max(max_ratio, estimates.max_ratio * kDurationTolerance);
+  }
+  if (max_ratio > 0) durations.max_ratio = max_ratio;
+  return durations;
 }
 
 std::optional<double> LeasePlanner::EstimateRemainingSeconds(double work_factor) const {

@@ -76,6 +76,11 @@ void LeaseScheduler::SetUnitClass(const RangeSet& units, const UnitClass& unit_c
   has_changed_ = true;
 }
 
+void LeaseScheduler::SetSourceForecast(SourceForecast forecast) {
+  const RangeSet changed_units = predictor_.SetSourceForecast(std::move(forecast));
+  for (SiteRecord& site : sites_) site.repredicted_units.Insert(changed_units.Intersect(site.leases.units()));
+}
+
 void LeaseScheduler::HandleGeneration(const RangeSet& units) {
   SetCurrentGeneration(ensemble_, log_.generations);
   outages_.RecordProgress(round_.start_time = plan_time_);
@@ -160,6 +165,7 @@ void LeaseScheduler::HandleReport(SiteIndex index, const SiteReport& report, Tim
   if (outage > 0s && site.contact != SiteContact::kWaiting)
     site.catch_up_time = now + timings_.heartbeat_interval + site.load.round_trip_time;
   site.contact = SiteContact::kConnected;
+  site.is_given_up = false;
   const uint64_t previous_size = std::exchange(site.load, report.load).received_size;
   if (site.is_draining) site.load.usable_count = site.load.idle_count = 0;
   ConfirmTransfers(site, site.load.received_size - previous_size, now);
@@ -286,7 +292,7 @@ void LeaseScheduler::RequeueUnits(const RangeSet& candidates) {
   units.Erase(attempts_.deferred_units());
   for (const SiteRecord& site : sites_) units.Erase(site.leases.units());
   round_.unleased_units.Insert(units);
-  predictor_.index().SetClasses(predictor_.ListClasses(units.Intersect(predictor_.known_units())));
+  predictor_.RestoreUnits(units);
   for (const UnitFailure& failure : restrictions_.ListRefusals(units)) FailUnit(failure);
 }
 
@@ -364,6 +370,7 @@ void LeaseScheduler::HandleInputs(const InputRequest& request, std::vector<Input
   if (units.empty()) return;
   lease.attempts = attempts_.SelectRecords(units);
   lease.durations = predictor_.ListClasses(units);
+  lease.path_lengths = predictor_.ListPathClasses(units);
   if (classes_.is_used()) lease.classes = classes_.SplitUnits(units);
   site.reclassified_units.Erase(units);
   SendTransfer(site, std::move(lease), std::move(units), size);
@@ -390,8 +397,9 @@ void LeaseScheduler::SendTransfer(SiteRecord& site, const Message& message, Rang
 
 void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
   const Duration silence = now - site.contact_time - 2 * site.load.round_trip_time;
+  const bool is_given_up = site.is_abandoned || site.is_given_up;
   const Duration lease_time =
-      site.is_abandoned ? timings_.silence_timeout : std::max(job_.site_autonomy, timings_.restart_time);
+      is_given_up ? timings_.silence_timeout : std::max(job_.site_autonomy, timings_.restart_time);
   const bool have_leases_expired =
       silence > lease_time || (site.is_abandoned && site.contact == SiteContact::kWaiting);
   if (site.contact == SiteContact::kConnected && (silence > timings_.silence_timeout || have_leases_expired))
@@ -403,9 +411,8 @@ void LeaseScheduler::CheckSilence(SiteRecord& site, TimePoint now) {
     return other.IsActive() && other.load.idle_count > 0 && other.leases[kQueued].empty() &&
            other.leases[kInTransit].empty();
   };
-  if (!site.is_abandoned && !round_.unleased_units.empty() && std::ranges::none_of(sites_, lacks_work))
-    return;
-  uint64_t count = site.leases.units().size() / (site.is_abandoned ? 1 : kExpiryStepCount);
+  if (!is_given_up && !round_.unleased_units.empty() && std::ranges::none_of(sites_, lacks_work)) return;
+  uint64_t count = site.leases.units().size() / (is_given_up ? 1 : kExpiryStepCount);
   for (const SiteRecord& other : sites_) count += other.load.worker_count + 1;
   const RangeSet units = RangeSet(site.leases.units()).TakeLast(count);
   site.leases.Erase(units);
@@ -445,10 +452,13 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   RangeSet reclassified_units = site.reclassified_units.Subtract(site.leases[kInTransit]);
   site.reclassified_units.Erase(reclassified_units);
   reclassified_units = classes_.is_used() ? reclassified_units.Intersect(site.leases.units()) : RangeSet();
+  StoreLimits store_limits;
+  if (const auto& forecast = predictor_.source_forecast()) store_limits = forecast->store_limits.at(index);
   // The order must be right before the next units start.
   const bool is_urgent =
-      !reclassified_units.empty() || directive.has_classes != classes_.is_used() ||
-      !site.repredicted_units.empty() || durations.due_seconds > 2 * directive.durations.due_seconds ||
+      !reclassified_units.empty() || store_limits != directive.store_limits ||
+      directive.has_classes != classes_.is_used() || !site.repredicted_units.empty() ||
+      durations.due_seconds > 2 * directive.durations.due_seconds ||
       durations.due_seconds < 0.8 * directive.durations.due_seconds ||
       durations.max_seconds > 2 * directive.durations.max_seconds || !directive.recalled_units.empty() ||
       directive.is_paused != is_paused_ || directive.is_draining != site.is_draining ||
@@ -472,8 +482,10 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
                excluded_hosts_,
                has_side_effects_,
                durations,
-               predictor_.ListClasses(std::exchange(site.repredicted_units, {}))};
+               predictor_.ListClasses(site.repredicted_units)};
+  directive.changed_path_lengths = predictor_.ListPathClasses(std::exchange(site.repredicted_units, {}));
   directive.launch_epoch = log_.launch_epoch;
+  directive.store_limits = std::move(store_limits);
   directive.has_classes = classes_.is_used();
   directive.changed_classes = classes_.SplitUnits(reclassified_units);
   directive.startable_count = CountStartableUnits(index);
@@ -481,7 +493,7 @@ void LeaseScheduler::SendDirective(SiteIndex index, TimePoint now) {
   directive.unsaved_units = directive.finished_units.Subtract(log_.saved_units);
   environment_.SendToSite(site.gateway_index, *site.session, directive);
   directive.finished_units = directive.recalled_units = {};
-  directive.changed_durations = {};
+  directive.changed_durations = directive.changed_path_lengths = {};
   directive.changed_classes = {};
 }
 
@@ -613,8 +625,9 @@ void LeaseScheduler::AddClassPlans(std::vector<LeasePlanner::SitePlan>& plans, c
   std::vector<uint64_t> size_limits(sites_.size());
   for (size_t index = 0; index < sites_.size(); ++index)
     estimates[index] = planner_.EstimateSite(index, now, size_limits[index]);
-  const std::vector<ClassPlanner::SitePlan> class_plans = class_planner_.PlanLeases(
-      leasable_units, estimates, is_starting_ ? Duration::zero() : job_.site_autonomy);
+  const Duration autonomy = is_starting_ ? Duration::zero() : job_.site_autonomy;
+  const std::vector<ClassPlanner::SitePlan> class_plans =
+      class_planner_.PlanLeases(leasable_units, estimates, autonomy, now);
   for (size_t index = 0; index < sites_.size(); ++index) {
     LeasePlanner::SitePlan& plan = plans[index];
     plan.recalled_units.Insert(class_plans[index].recalled_units);

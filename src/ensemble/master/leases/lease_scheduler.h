@@ -59,6 +59,12 @@ class LeaseScheduler {
   void SetUnitClass(const RangeSet& units, const UnitClass& unit_class);
   // Those of `metacomm prioritize`, which replace the classes' own.
   void SetPriorities(const std::map<int32_t, RangeSet>& priorities) { classes_.SetPriorities(priorities); }
+  // Call it before its units are opened. It is not stored either.
+  void SetSourceForecast(SourceForecast forecast);
+  // Ends the leases of an unreachable site before site_autonomy has passed.
+  void ExpireLeases(SiteIndex site) {
+    sites_[site].is_given_up = sites_[site].contact == SiteContact::kUnreachable;
+  }
   const ClassRegistry& classes() const { return classes_; }
   // The log has begun a generation that discards the outcomes and attempts of `units`.
   void HandleGeneration(const RangeSet& units);
@@ -144,7 +150,7 @@ class LeaseScheduler {
   LeasePlanner planner_;
   AttemptTracker attempts_;
   ClassRegistry classes_{job_, log_, timings_, sites_};
-  ClassPlanner class_planner_{job_, timings_, sites_, classes_};
+  ClassPlanner class_planner_{job_, timings_, sites_, classes_, predictor_};
   FenceArbiter fences_{log_, sites_};
   PreviewPlanner previews_{job_, timings_, round_, sites_, predictor_, planner_};
   UnitRestrictions restrictions_{job_, log_, sites_};

@@ -49,6 +49,7 @@ struct SiteRecord {
   bool is_retired = false;  // It was removed from the configuration, so it holds no lease.
   bool is_draining = false, is_abandoned = false;  // As in SteeringState.
   bool has_full_store = false;                     // It also sets is_draining.
+  bool is_given_up = false;  // Its leases end as if it were abandoned, until it reports again.
   TimePoint contact_time;
   TimePoint catch_up_time;  // After a silence, reports until then may have been sent before it.
   std::optional<SessionId> session;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace metacomm {
 namespace {
@@ -22,6 +23,15 @@ constexpr size_t kMaxStoredSize = size_t{32} << 20;
 // One update takes a few milliseconds.
 constexpr uint64_t kMaxUpdateCount = 16384;
 constexpr uint64_t kPredictionSampleCount = 512;
+
+DurationClasses ListIndexClasses(const DurationIndex& index, const RangeSet& units) {
+  DurationClasses classes;
+  if (index.empty()) return classes;
+  units.ForEach([&](uint64_t unit_id) {
+    if (const uint8_t duration_class = index.GetClass(unit_id)) classes[duration_class].Insert(unit_id);
+  });
+  return classes;
+}
 
 }  // namespace
 
@@ -79,6 +89,7 @@ bool DurationPredictor::PredictUnit(uint64_t unit_id) {
   // A change by one class is not worth a message.
   if (previous_class != 0 && std::abs(duration_class - previous_class) <= 1) return false;
   index_.SetClass(unit_id, duration_class);
+  if (tracks_paths_) path_index_.SetClass(unit_id, duration_class);
   return true;
 }
 
@@ -91,20 +102,46 @@ RangeSet DurationPredictor::UpdatePredictions() {
   return changed_units;
 }
 
+RangeSet DurationPredictor::SetSourceForecast(SourceForecast forecast) {
+  RangeSet changed_units;
+  for (const auto& [index, classes] :
+       {std::pair(&index_, &forecast.durations), {&path_index_, &forecast.path_lengths}}) {
+    for (const auto& [duration_class, units] : std::exchange(*classes, {})) {
+      units.ForEach([&, &index = *index, duration_class = duration_class](uint64_t unit_id) {
+        if (index.GetClass(unit_id) == duration_class) return;
+        index.SetClass(unit_id, duration_class);
+        changed_units.Insert(unit_id);
+      });
+    }
+  }
+  known_units_.Insert(changed_units);
+  source_forecast_ = std::move(forecast);
+  return changed_units;
+}
+
+void DurationPredictor::RestoreUnits(const RangeSet& units) {
+  for (DurationIndex* index : {&index_, &path_index_})
+    index->SetClasses(ListIndexClasses(*index, units.Intersect(known_units_)));
+}
+
+void DurationPredictor::TrackPaths() {
+  if (!std::exchange(tracks_paths_, true) && is_usable_) path_index_.SetClasses(ListClasses(known_units_));
+}
+
 void DurationPredictor::Prune(const RangeSet& live_units) {
   known_units_ = known_units_.Intersect(live_units);
   stale_units_ = stale_units_.Intersect(live_units);
   index_.Prune(known_units_);
+  path_index_.Prune(known_units_);
   features_.Prune(known_units_);
 }
 
 DurationClasses DurationPredictor::ListClasses(const RangeSet& units) const {
-  DurationClasses classes;
-  if (!is_usable_) return classes;
-  units.ForEach([&](uint64_t unit_id) {
-    if (const uint8_t duration_class = index_.GetClass(unit_id)) classes[duration_class].Insert(unit_id);
-  });
-  return classes;
+  return ListIndexClasses(index_, units);
+}
+
+DurationClasses DurationPredictor::ListPathClasses(const RangeSet& units) const {
+  return source_forecast_ ? ListIndexClasses(path_index_, units) : DurationClasses();
 }
 
 std::vector<double> DurationPredictor::SamplePredictions(const RangeSet& units) const {

@@ -2,7 +2,7 @@
 
 #include "ensemble/master/prediction/duration_regression.h"
 #include "ensemble/master/prediction/feature_table.h"
-#include "ensemble/protocol/duration_index.h"
+#include "ensemble/master/prediction/source_forecast.h"
 
 namespace metacomm {
 
@@ -18,10 +18,18 @@ class DurationPredictor {
   // Fits again if the samples have grown enough, and updates a bounded number of stale predictions. Returns
   // the units whose class has changed.
   RangeSet UpdatePredictions();
+  // Takes the place of its own predictions. Returns the units whose classes have changed.
+  RangeSet SetSourceForecast(SourceForecast forecast);
+  // Makes returned units visible to the searches of the indices again.
+  void RestoreUnits(const RangeSet& units);
+  // From now on, path_index has each unit with a prediction.
+  void TrackPaths();
   // Frees the features and predictions of other units.
   void Prune(const RangeSet& live_units);
   // Returns the classes of those of `units` that have one.
   DurationClasses ListClasses(const RangeSet& units) const;
+  // Likewise, of the paths that a source has predicted.
+  DurationClasses ListPathClasses(const RangeSet& units) const;
   // Returns the predictions of an even sample of `units`, ascending. Units without one are left out.
   std::vector<double> SamplePredictions(const RangeSet& units) const;
 
@@ -37,6 +45,10 @@ class DurationPredictor {
   const DurationRegression& site_regression() const { return site_regression_; }
   DurationIndex& index() { return index_; }
   const DurationIndex& index() const { return index_; }
+  // Without a source's forecast, a unit's path is its duration.
+  DurationIndex& path_index() { return path_index_; }
+  // Without its classes of units.
+  const std::optional<SourceForecast>& source_forecast() const { return source_forecast_; }
 
  private:
   Features GetFeatures(uint64_t unit_id) const;
@@ -52,7 +64,9 @@ class DurationPredictor {
   uint64_t sample_count_ = 0, next_fit_count_ = 1;
   DurationRegression site_regression_, regression_;
   bool is_usable_ = false;
-  DurationIndex index_;
+  DurationIndex index_, path_index_;
+  bool tracks_paths_ = false;
+  std::optional<SourceForecast> source_forecast_;
 };
 
 }  // namespace metacomm

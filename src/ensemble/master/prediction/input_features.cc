@@ -29,6 +29,13 @@ float ComputeMean(const Type& element, ByteView packed, uint64_t count) {
 
 }  // namespace
 
+float ParseFeature(std::string_view cell) {
+  const std::string text(cell);
+  char* end = nullptr;
+  const float value = std::strtof(text.c_str(), &end);
+  return end != text.c_str() && *end == 0 ? value : NAN;
+}
+
 void AppendFeatures(const Type& type, ByteView packed, Features& features) {
   const auto append_part = [&](const Type& part) {
     if (features.size() >= kMaxFeatureCount) return;

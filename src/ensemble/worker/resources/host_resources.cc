@@ -118,7 +118,8 @@ HostDescription HostResources::Describe(const std::string& host_name) const {
   return {ComputeChecksum(Serialize(std::pair(host_name, allocation_id))) | 1,
           {core_count, memory_size, gpu_names.size()},
           allocation_id.starts_with("SLURM") ? ComputeChecksum(AsBytes(allocation_id)) : 0,
-          {core_count, requestable_memory_size, requestable_gpu_count}};
+          {core_count, requestable_memory_size, requestable_gpu_count},
+          allocation_id.empty() ? 0 : ComputeChecksum(AsBytes(allocation_id))};
 }
 
 HostResources DetectHostResources(const Variables& variables, const fs::path& root) {
@@ -128,7 +129,8 @@ HostResources DetectHostResources(const Variables& variables, const fs::path& ro
                      .metacomm_path = ReadProcessLink(getpid(), "exe")};
   DetectMemory(variables, root, host);
   host.requestable_gpu_count = GetNumberVariable(variables, "METACOMM_REQUESTABLE_GPUS");
-  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID", "_CONDOR_SCRATCH_DIR"}) {
+  for (const char* name : {"SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID", "_CONDOR_SCRATCH_DIR",
+                           "METACOMM_EMULATED_JOB_ID"}) {
     if (host.allocation_id.empty() && variables.contains(name))
       host.allocation_id = name + ("=" + variables.at(name));
   }

@@ -1,0 +1,94 @@
+#include "study/planner/scheduler_adapter.h"
+
+namespace metacomm {
+namespace {
+
+constexpr Duration kDeferralInterval = 1s;
+
+}  // namespace
+
+SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now) {
+  const std::vector<SiteRecord>& records = scheduler_.sites();
+  SiteSurvey survey{.has_started_units = false};
+  bool has_silent_site = false;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const SiteRecord& record = records[index];
+    const bool is_connected = record.contact == SiteContact::kConnected;
+    const bool is_lost = record.is_retired || log_.steering.IsSiteAbandoned(index);
+    const uint64_t worker_count = std::max<uint64_t>(record.max_worker_count, job_.sites[index].worker_count);
+    survey.sites.push_back({.contact = is_lost        ? PlannerSite::Contact::kLost
+                                       : is_connected ? PlannerSite::Contact::kReachable
+                                                      : PlannerSite::Contact::kSilent,
+                            .worker_count = log_.steering.IsSiteDraining(index) ? 0 : worker_count,
+                            .unit_count = record.leases.units().size(),
+                            .has_usable_workers = record.load.usable_count > 0});
+    if (is_connected) {
+      contact_times_[index] = now;
+      survey.has_started_units |= !record.leases[LeaseState::kStarted].empty();
+      survey.slot_count += record.load.running_count + record.load.idle_count;
+    } else {
+      if (!is_lost && now - contact_times_[index] >= job_.reissue_timeout) survey.overdue_sites.insert(index);
+      survey.stranded_units.Insert(record.leases.units());
+      has_silent_site |= !is_lost;
+    }
+  }
+  if (has_silent_site && now >= next_deferral_time_) {
+    next_deferral_time_ = now + kDeferralInterval;
+    // A site that this master has not heard from may be running any unit that no other site has.
+    if (std::ranges::count(records, SiteContact::kWaiting, &SiteRecord::contact) == 0)
+      survey.unstarted_units = {0, open_unit_count};
+    for (const SiteRecord& record : records) survey.unstarted_units.Insert(record.leases.units());
+    survey.unstarted_units.Erase(survey.stranded_units);
+  }
+  for (const SiteRecord& record : records) {
+    if (record.contact != SiteContact::kConnected) continue;
+    if (!survey.stranded_units.empty()) survey.stranded_units.Erase(record.leases.units());
+    if (!survey.unstarted_units.empty()) survey.unstarted_units.Erase(record.leases[LeaseState::kStarted]);
+  }
+  return survey;
+}
+
+UnitClass SchedulerAdapter::RestrictClass(UnitClass unit_class) const {
+  if (unit_class.rank == graph_.GetFoldRank()) {
+    if (unit_class.preferred_site && has_workers_[*unit_class.preferred_site])
+      unit_class.allowed_sites = {*unit_class.preferred_site};
+    return unit_class;
+  }
+  uint32_t stage_index = 0;
+  while (graph_.GetNode(stage_index).rank != unit_class.rank) ++stage_index;
+  if (full_sites_[stage_index].empty()) return unit_class;
+  std::set<uint16_t> sites;
+  for (size_t site = 0; site < has_workers_.size(); ++site) {
+    if (has_workers_[site] && !full_sites_[stage_index].contains(site) &&
+        scheduler_.classes().FitsSite(unit_class, site))
+      sites.insert(site);
+  }
+  // Without such a site, the budget of all stores decides.
+  unit_class.allowed_sites = std::move(sites);
+  if (unit_class.preferred_site && !unit_class.IsAllowedAt(*unit_class.preferred_site))
+    unit_class.preferred_site.reset();
+  return unit_class;
+}
+
+void SchedulerAdapter::ApplyPlacements(PlacementUpdate update) {
+  std::vector<bool> has_workers;
+  for (const SiteRecord& site : scheduler_.sites())
+    has_workers.push_back(site.contact == SiteContact::kConnected && site.load.usable_count > 0);
+  bool have_sites_changed = std::exchange(has_workers_, has_workers) != has_workers;
+  have_sites_changed |= std::exchange(full_sites_, update.full_sites) != update.full_sites;
+  if (have_sites_changed || classes_.range_count() > 2 * pruned_range_count_ + 1024) {
+    for (const RangeSet* units : {&log_.saved_units, &log_.failed_units, &log_.withdrawn_units})
+      classes_.Erase(classes_.units().Intersect(*units));
+    pruned_range_count_ = classes_.range_count();
+  }
+  classes_.SetClasses(update.classes);
+  for (const auto& [unit_class, units] : have_sites_changed ? classes_.classes() : update.classes)
+    scheduler_.SetUnitClass(units, RestrictClass(unit_class));
+  for (const SiteIndex site : update.lost_sites) {
+    // No fence could keep a second execution from the files of unobserved workers.
+    if (!scheduler_.sites()[site].load.has_unobserved_workers) scheduler_.ExpireLeases(site);
+  }
+  scheduler_.SetSourceForecast(std::move(update.forecast));
+}
+
+}  // namespace metacomm

@@ -1,0 +1,132 @@
+// The order and placement of a study's members (docs/internals/planner.md).
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "study_model.h"
+
+namespace metacomm::scheduling {
+namespace {
+
+constexpr uint64_t kStudyGridSize = 256 << 10;
+constexpr uint32_t kStudyGroupSize = 10;
+
+struct TwoStageStudy {
+  StudyDefinition definition;
+  StudyShape shape;
+
+  // The time in which all sites together could do the work.
+  double ComputeWorkSeconds() const {
+    double seconds = 0, rate = 0;
+    for (const auto& [id, member] : shape.members) seconds += member.seconds;
+    for (const SiteShape& site : shape.sites) rate += site.worker_count / site.slowdown;
+    return seconds / rate;
+  }
+};
+
+// The second stage reads a temporary grid of the first: of one row, or with `is_grouped` of ten. Each has its
+// seconds in a column. The members of a grouped stage take 0.5 s.
+TwoStageStudy MakeTwoStageStudy(const std::vector<std::pair<double, double>>& seconds, bool is_grouped,
+                                std::vector<SiteShape> sites) {
+  TwoStageStudy study{.shape = {.sites = std::move(sites)}};
+  MemberTable rows({"first", "second", "group"}), groups({"group"});
+  for (uint32_t index = 0; index < seconds.size(); ++index) {
+    const std::array texts{fmt::to_string(seconds[index].first), fmt::to_string(seconds[index].second),
+                           fmt::to_string(index / kStudyGroupSize)};
+    rows.AppendRow(std::array<std::string_view, 3>{texts[0], texts[1], texts[2]});
+    if (index % kStudyGroupSize == 0) groups.AppendRow(std::array<std::string_view, 1>{texts[2]});
+    study.shape.members[{0, index}] = {seconds[index].first, 0, kStudyGridSize};
+    study.shape.members[{1, is_grouped ? index / kStudyGroupSize : index}] = {
+        is_grouped ? 0.5 : seconds[index].second};
+  }
+  for (const uint32_t index : {0, 1}) {
+    StageDefinition& stage = study.definition.stages.emplace_back();
+    stage.name = fmt::format("stage{}", index);
+    stage.job.members = stage.rows = rows;
+    stage.used_columns = {index};
+  }
+  study.definition.stages[0].fields = {{.name = "grid", .store = StageField::Store::kTemporary}};
+  StageDefinition& reader = study.definition.stages[1];
+  reader.references = {{.field = FieldId{0, 0}}};
+  if (is_grouped) {
+    reader.group_column = 2;
+    reader.job.members = groups;
+    reader.used_columns = {};
+  }
+  IndexStudy(study.definition);
+  return study;
+}
+
+std::vector<std::pair<double, double>> DrawStageSeconds(uint64_t seed, size_t count) {
+  std::vector<std::pair<double, double>> seconds;
+  const std::vector<Member> members = DrawMembers(seed, 2 * count, 0.8, 0);
+  const auto get_seconds = [&](size_t index) { return std::min(2 * members[index].seconds, 16.0); };
+  for (size_t index = 0; index < count; ++index)
+    seconds.emplace_back(get_seconds(index), get_seconds(count + index));
+  return seconds;
+}
+
+std::vector<SiteShape> MakeStudySites(std::initializer_list<double> slowdowns) {
+  std::vector<SiteShape> sites;
+  for (const double slowdown : slowdowns) {
+    SiteShape& site = sites.emplace_back(sites.empty() ? SiteShape{16} : MakeRemoteSite(16));
+    site.slowdown = slowdown;
+    site.host_size = {4};
+    site.hosts_per_allocation = 4;
+  }
+  return sites;
+}
+
+TEST(StudyPlacementTest, RowWithALongReaderStartsBeforeItsTurn) {
+  std::vector<std::pair<double, double>> seconds = DrawStageSeconds(1, 600);
+  seconds.back() = {0.5, 30};
+  const TwoStageStudy study = MakeTwoStageStudy(seconds, false, MakeStudySites({1, 1.5}));
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.03 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
+}
+
+TEST(StudyPlacementTest, SitesGetWholeGroupsByTheirSpeed) {
+  const TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(2, 1500), true, MakeStudySites({1, 4}));
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.05 * study.ComputeWorkSeconds() + 10)) << study.ComputeWorkSeconds();
+  EXPECT_LT(model.fetched_size(), 150 * kStudyGridSize);
+}
+
+TEST(StudyPlacementTest, ShortMembersFillTheEndOfEachAllocation) {
+  TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(3, 600), false, MakeStudySites({1}));
+  study.shape.sites[0].allocation_seconds = 40;
+  StudyModel model(study.definition, study.shape);
+  EXPECT_TRUE(model.RunUntil(1.1 * study.ComputeWorkSeconds() + 6)) << study.ComputeWorkSeconds();
+  EXPECT_LT(model.job().ComputeWorkRatio(), 1.03);
+}
+
+// The other sites must not fill their stores with groups whose readers then have no room.
+TEST(StudyPlacementTest, SmallStoresSufficeAfterASiteIsDestroyed) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    TwoStageStudy study =
+        MakeTwoStageStudy(DrawStageSeconds(seed, 800), true, MakeStudySites({1, 1.5, 1.25}));
+    study.definition.stages[1].fields = study.definition.stages[0].fields;
+    for (auto& [id, member] : study.shape.members) member.field_size = kStudyGridSize;
+    study.shape.store_size = 60 * kStudyGridSize;
+    study.shape.sites[1].cut_start = 15;
+    study.shape.sites[1].cut_end = 27;
+    study.shape.sites[2].cut_start = 20;
+    for (uint32_t index = 0; index < 4; ++index) study.shape.sites[2].host_losses.push_back({index, 20});
+    StudyModel model(study.definition, study.shape);
+    EXPECT_TRUE(model.RunUntil(3 * study.ComputeWorkSeconds())) << seed;
+    EXPECT_LE(model.peak_store_size(), study.shape.store_size) << seed;
+  }
+}
+
+TEST(StudyPlacementTest, StopsWhenKeptDataHasFilledTheStores) {
+  TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(4, 400), false, MakeStudySites({1, 1.5}));
+  study.definition.stages[0].fields[0].store = StageField::Store::kSite;
+  study.shape.store_size = 100 * kStudyGridSize;
+  StudyModel model(study.definition, study.shape);
+  EXPECT_FALSE(model.RunUntil(120));
+  EXPECT_THAT(model.planner().GetStopReason(), testing::HasSubstr("larger store_size"));
+  EXPECT_EQ(model.peak_store_size(), study.shape.store_size);
+}
+
+}  // namespace
+}  // namespace metacomm::scheduling
