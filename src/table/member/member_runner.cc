@@ -345,8 +345,11 @@ void MemberRunner::CheckInputUse(const ScratchDirectory& scratch, const MemberSt
   }
   Observer::GetInstance().AppendFullDigests(report_.files, observed_count);
   for (const auto* files : {&definition_.shared_inputs, &command_files().staged}) {
-    for (const InputFile& file : *files)
-      report_file(file.target, DescribeStagedFile(file, files == &definition_.shared_inputs));
+    for (const InputFile& file : *files) {
+      // Most members read few of many files.
+      if (!is_observed || scratch.IsBehindLink(file.target) || use.WasRead(file.target))
+        report_file(file.target, DescribeStagedFile(file, files == &definition_.shared_inputs));
+    }
   }
   // A member may list its directory, or test for a file.
   if (const ObservedFile names = DescribeStagedListing(); names.digest != 0) report_.files.push_back(names);

@@ -28,6 +28,8 @@ class ElementBuffer {
   static ElementBuffer AdoptArena(size_t size);
   // Returns an empty buffer that can take `capacity` bytes.
   static ElementBuffer AllocateOutsideArena(size_t capacity);
+  // The same for a forked process's temporary data. It takes the end of the arena for good, if that is free.
+  static ElementBuffer AllocateInChild(size_t capacity);
   bool IsInArena() const;
   // A forked process would otherwise fault at its first write to each page of the arena.
   void PrefaultPages();

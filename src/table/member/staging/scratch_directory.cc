@@ -209,7 +209,10 @@ void ScratchDirectory::AddLinks(const InputLinks& links, const std::set<std::str
 }
 
 bool ScratchDirectory::ClaimTarget(const std::string& target) {
-  if (!files_.insert(target).second || IsBehindLink(target)) return false;
+  // The files of a directory come in the order of their targets.
+  const size_t file_count = files_.size();
+  files_.insert(files_.end(), target);
+  if (files_.size() == file_count || IsBehindLink(target)) return false;
   if (const size_t slash = target.rfind('/'); slash != std::string::npos)
     AddDirectory(target.substr(0, slash));
   return true;

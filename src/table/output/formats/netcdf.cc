@@ -156,7 +156,7 @@ class NetcdfReader {
   explicit NetcdfReader(std::string_view contents)
       : size_(contents.size()), is_classic_(contents.starts_with("CDF")) {
     if (is_classic_) {
-      padded_image_ = ElementBuffer::AllocateOutsideArena(size_ + kPaddingSize);
+      padded_image_ = ElementBuffer::AllocateInChild(size_ + kPaddingSize);
       padded_image_.Append(AsBytes(contents));
       padded_image_.Append(Bytes(kPaddingSize));
       contents = AsText(padded_image_);
