@@ -31,9 +31,9 @@ any update while copy-on-write or a checkpoint needs a stop take the usual path.
 | Rewrites a scratch file 5,000 times | 76, 78, 71 | 578, 559, 504 | 258, 299, 255 | 90, 91, 88 |
 | Reads 2,000 staged files, with [their staging](staging-reuse.md) | 20, 22, 23 | 448, 303, 283 | 105, 95, 123 | 77, 66, 63 |
 | Reads 2,000 files by their absolute paths | 25, 23, 23 | 198, 183, 181 | 185, 173, 172 | 189, 173, 175 |
-@XARRAY@
+| Imports the system's xarray; five runs | 787 (515-910) | 897 (817-1,143) | 848 (685-1,247) | 763 (575-923) |
 
-@CASES@
+In the first two rows, the library is within 1.2 and 3 times of `xargs`; half of the latter is staging. The third row gains little, and the fourth is lost in the noise.
 
 ## Why the library is not in the product
 
