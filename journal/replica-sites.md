@@ -46,7 +46,8 @@ each of the master's two links, which takes 115 s. Without the option, the maste
 Two of those 3.7 s were the origin's wait for another voter to confirm the stop, after the gateways had ended. It never came, so a cancelled
 job also lacked the marker `latest`. A committed end now needs no confirmation, and for another one the gateways stay for a second. A run of 12 units of
 1 s took 3.5 s without and 7.1 s with `replica_sites` before (once), and 3.9, 3.8 and 4.2 s against 5.6, 5.7 and 5.7 s afterwards, on a loaded machine. The rest is
-round trips: the promises and the first commit at the start, and the end's own epoch.
+round trips: the promises and the first commit at the start, and the end's own epoch. The 60 s case then took 63.9, 63.8 and 64.2 s
+without, and 67.3, 66.4 and 65.5 s with.
 
 ## Open
 

@@ -289,8 +289,8 @@ struct SimulationOptions {
 class StudySimulation {
  public:
   StudySimulation(StudySketch sketch, SeededChoices& random, SimulationOptions options)
-      : sketch_(std::move(sketch)), random_(random), options_(options) {
-    sites_.resize(kSiteCount, {Contact::kReachable, 2, options.store_capacity});
+      : sketch_(std::move(sketch)), random_(random), options_(std::move(options)) {
+    sites_.resize(kSiteCount, {Contact::kReachable, 2, options_.store_capacity});
     RestartMaster();
   }
 
