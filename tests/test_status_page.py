@@ -1,5 +1,6 @@
 """`metacomm status --serve`: the page in headless Chromium, the metrics, and the access rules."""
 
+import fcntl
 import http.client
 import json
 import os
@@ -390,6 +391,32 @@ def test_summary_of_a_stored_field_is_a_map(workspace, browser):
     assert point_at_plot(browser).endswith("column 1: 2 m")
     assert get_texts(browser, "#ensemble-legend > span")[-2:] == ["9 m", "no value"]
     assert browser.get_log("browser") == []
+
+
+def test_page_shows_the_use_of_stores_and_cores(workspace, browser):
+    workspace.write_file("rows.csv", "row\n0\n1\n")
+    with workspace.write_file("gate", "").open() as gate:
+        fcntl.flock(gate, fcntl.LOCK_EX)
+        job = workspace.start_job(
+            *["sh", "-c", f"echo 1 > grid; [ {{row}} = 0 ] || flock --shared {gate.name} true"],
+            configuration=workspace.write_configuration(
+                [{"name": "home", "workers": 2, "store_size": "5MB"}]
+            ),
+            options=[
+                "--table",
+                "rows.csv",
+                "--cores",
+                "1",
+                "--memory",
+                "100MB",
+                "--output-file",
+                "grid=grid,store=site",
+            ],
+        )
+        job.wait_for_status(lambda status: status["saved_count"] == 1)
+        open_page(browser, start_server(workspace, job.output_directory)[1])
+        wait_for_text(browser, "#site-use", "of 5.0 MB · 1 of 2 cores")
+    job.wait_for_exit()
 
 
 def test_bands_have_dates_and_are_readable_beside_an_outlier(workspace, browser):

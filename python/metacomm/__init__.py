@@ -8,6 +8,7 @@ from ._table import map
 from .errors import Error, RefusedError, ResultsWarning, StoppedError, UnitsFailedError
 from .pool import Pool
 from .results import Field, Results
+from .stored_value import StoredValue
 
 __all__ = [
     "Error",
@@ -17,6 +18,7 @@ __all__ = [
     "Results",
     "ResultsWarning",
     "StoppedError",
+    "StoredValue",
     "UnitsFailedError",
     "load_checkpoint",
     "map",

@@ -20,6 +20,7 @@ from ._resources import ResourceTexts
 from ._session import PackedCall, Session, make_failure_error
 from ._values import BYTES, Decoder, make_decoder, make_encoder, parse_schema
 from .errors import RefusedError, StoppedError, warn_of_results
+from .stored_value import insert_stored_values
 
 # PoolClient::OutcomeHeader.
 OUTCOME_HEADER = struct.Struct("=QQQQqQ")
@@ -91,6 +92,7 @@ class Dispatcher:
         self.ended_futures: list[tuple[int, int, SubmittedFuture]] = []
         self.cancelled_ids: list[int] = []
         self.decoders: list[Decoder] = []
+        self.stored_fields: list[dict[str, Any] | None] = []  # By type, like the decoders.
         self.next_call_id = 1
         self.lowest_priority = math.inf
         self.submitted_count = self.worker_count = self.start_count = 0
@@ -274,6 +276,7 @@ class Dispatcher:
 
     def handle_reply(self, reply: dict[str, Any], data: bytearray) -> None:
         self.decoders += map(make_result_decoder, reply["new_schemas"])
+        self.stored_fields += reply["new_stored_fields"]
         if reply["new_schemas"]:
             self.session.check_command_line()
         self.worker_count, self.may_match = reply["worker_count"], reply["may_match"]
@@ -317,6 +320,8 @@ class Dispatcher:
         error: BaseException | None = None
         try:
             value = str(data, "utf-8", "replace") if type_index < 0 else self.decoders[type_index](data, 0)[0]
+            if type_index >= 0 and (stored_fields := self.stored_fields[type_index]):
+                value = insert_stored_values(value, stored_fields, directory, unit_id)
         except Exception as decoding_error:
             error = decoding_error
         if isinstance(future, SubmittedFuture):

@@ -81,6 +81,7 @@ class Pool(concurrent.futures.Executor):
             one dimension of variable length. Default: each result has its own type.
         units: The physical units of result fields, for exports.
         precision: The step to which each of these result fields is rounded.
+        store: Fields that stay at their site, such as `{"depth": "site"}`. Each gives a StoredValue.
         cores: The cores of each call. Default: the site's `cores_per_worker`.
         memory: Its memory, in bytes or as a size such as "14GiB". A call that needs more is repeated.
         gpus: The number of its own GPUs, which `CUDA_VISIBLE_DEVICES` names.
@@ -95,8 +96,8 @@ class Pool(concurrent.futures.Executor):
     """
 
     def __init__(self, **options: Unpack[Options]) -> None:
-        if options.get("store"):
-            raise TypeError("a Pool returns each value to the script, so only metacomm.map takes store")
+        if options.get("store") and options.get("output") is None and "METACOMM_RANK" not in os.environ:
+            raise ValueError("a Pool with store needs output, since only that directory knows its stores")
         self._session = Session(options)
         self._resources = parse_constants(self._session.client, options)
         self._dispatcher = Dispatcher(self._session)

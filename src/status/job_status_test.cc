@@ -4,6 +4,7 @@
 #include "status/metrics.h"
 #include "status/rate_window.h"
 #include "status/status_derivation.h"
+#include "status/status_text.h"
 
 namespace metacomm {
 namespace {
@@ -183,6 +184,18 @@ TEST_F(JobStatusTest, WarnsOfALinkThatLimitsItsSite) {
   site.rate = 13;
   site.backlog_count = 1000;
   EXPECT_THAT(DeriveAt(100).warnings, testing::IsEmpty());
+}
+
+TEST(JobStatusTest, ProgressHasNoEtaWhileOnlySummariesAreLeft) {
+  JobStatus status;
+  status.state = JobState::kRunning;
+  status.saved_count = status.unit_count = 40;
+  status.eta_seconds = 0;
+  status.stages = {{.name = "flood", .summaries = {{"hazard", 40, 40, 30}}}};
+  EXPECT_EQ(FormatProgress(status),
+            "saved 40 of 40 (100%), 0.0/s, sending the summaries, of which 75% have arrived");
+  status.stages[0].summaries[0].at_master_count = 40;
+  EXPECT_EQ(FormatProgress(status), "saved 40 of 40 (100%), 0.0/s, writing the summaries");
 }
 
 }  // namespace

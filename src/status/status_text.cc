@@ -25,7 +25,25 @@ std::string FormatSavedCount(const JobStatus& status) {
   return text;
 }
 
+// Returns an empty string unless only the study's summaries are left.
+std::string FormatSummaryTransfer(const JobStatus& status) {
+  uint64_t committed_count = 0, at_master_count = 0;
+  for (const StageStatus& stage : status.stages) {
+    if (stage.waiting_count + stage.ready_count + stage.running_count > 0) return "";
+    for (const SummaryStatus& summary : stage.summaries) {
+      committed_count += summary.committed_count;
+      at_master_count += summary.at_master_count;
+    }
+  }
+  if (committed_count == 0) return "";
+  if (at_master_count == committed_count) return "writing the summaries";
+  return fmt::format("sending the summaries, of which {}% have arrived",
+                     at_master_count * 100 / committed_count);
+}
+
 std::string FormatRateAndEta(const JobStatus& status) {
+  if (const std::string transfer = FormatSummaryTransfer(status); !transfer.empty())
+    return fmt::format("{}, {}", FormatRate(status.rate), transfer);
   const double eta_seconds = status.eta_seconds.value_or(1e9);
   return fmt::format("{}, ETA {}", FormatRate(status.rate),
                      eta_seconds < 1e9 ? FormatSeconds(eta_seconds) : "unknown");

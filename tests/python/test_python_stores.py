@@ -49,9 +49,33 @@ def test_dataset_warns_of_the_stored_fields_that_it_lacks(run_script):
     assert completed.stdout == "[0.0, 2.0]\n" and "lacks the stored fields depth" in completed.stderr
 
 
+def test_pool_returns_values_that_fetch_the_stored_fields(workspace, run_script):
+    script = """
+        def simulate(rain):
+            return {"peak": 2.0 * rain, "depth": numpy.full((300, 400), rain + 0.5)}
+
+        with metacomm.Pool(output="output", workers=2, store={"depth": "site"}) as pool:
+            results = pool.map(simulate, range(6))
+            print(results[5]["peak"], results[4]["depth"].fetch()[2, 2])
+            submitted = pool.submit(simulate, 9).result()
+        print(numpy.asarray(submitted["depth"]).mean(), submitted["depth"])
+    """
+    for _ in range(2):
+        assert run_script(script).stdout == "10.0 4.5\n9.5 <StoredValue 'depth' of unit 6>\n"
+    assert sum(path.stat().st_size for path in (workspace.directory / "output/log").iterdir()) < 500_000
+
+
+def test_pool_stores_a_bare_array(run_script):
+    script = """
+        with metacomm.Pool(output="output", workers=1, store={"value": "site"}) as pool:
+            print([value.fetch().tolist() for value in pool.map(numpy.ones, [2, 3])])
+    """
+    assert run_script(script).stdout == "[[1.0, 1.0], [1.0, 1.0, 1.0]]\n"
+
+
 def test_invalid_store_is_refused(run_script):
     for call, message in [
-        ("metacomm.Pool(store={'depth': 'site'})", "only metacomm.map takes store"),
+        ("metacomm.Pool(store={'depth': 'site'})", "a Pool with store needs output"),
         ("metacomm.map(abs, {'x': [1]}, output='output', store={'depth': 'there'})", "expected 'master'"),
     ]:
         assert message in run_script(call, expected_status=1).stderr

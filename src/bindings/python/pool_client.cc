@@ -36,6 +36,7 @@ void PoolClient::AddOutcome(const CallMatcher::Outcome& outcome) {
           converters_.try_emplace(outcome.type_id, converters_.size(), AbiConverter(type, GetNativeAbi()))
               .first;
       reply_.document["new_schemas"].push_back(FormatSchema(*converter->second.second.type()));
+      reply_.document["new_stored_fields"].push_back(DescribeStoredFields(type));
     }
     type_index = converter->second.first;
     value = converter->second.second.Convert(value);
@@ -141,7 +142,10 @@ Reply PoolClient::Exchange(const Json& request) {
   const bool is_job_running = request.at("is_job_running");
   const Closing closing = request.at("closing");
   Duration timeout = FromSeconds(request.at("timeout"));
-  reply_ = {{{"refusals", Json::array()}, {"new_schemas", Json::array()}, {"warnings", Json::array()}}};
+  reply_ = {{{"refusals", Json::array()},
+             {"new_schemas", Json::array()},
+             {"new_stored_fields", Json::array()},
+             {"warnings", Json::array()}}};
   reply_units_ = {};
   Json& document = reply_.document;
   std::unique_lock lock(loop_.mutex());

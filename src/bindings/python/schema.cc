@@ -109,6 +109,17 @@ TypePtr ParseResultType(const Json& options) {
   return Type::MakeRecord(std::move(fields));
 }
 
+Json DescribeStoredFields(const TypePtr& type) {
+  if (!HasStoredFields(*type)) return nullptr;
+  Json names = Json::array();
+  for (size_t index = 0; index < type->fields().size(); ++index)
+    names.push_back(GetStorePolicy(type->fields()[index]) == StorePolicy::kMaster
+                        ? Json()
+                        : Json(type->GetFieldName(index)));
+  return {{"names", names},
+          {"is_bare", RestoreType(type)->fields()[0].attributes.contains(kBareValueAttribute)}};
+}
+
 Json FormatSchema(const Field& field) {
   const auto schema = field.attributes.find(kSchemaAttribute);
   return schema == field.attributes.end() ? FormatSchema(*field.type) : Json::parse(schema->second);

@@ -15,5 +15,8 @@ TypePtr ParseSchema(const nlohmann::json& schema);
 TypePtr ParseResultType(const nlohmann::json& options);
 nlohmann::json FormatSchema(const Type& type);
 nlohmann::json FormatSchema(const Field& field);
+// For a logged type: null without stored fields. Otherwise their `names`, with null for each other field, and
+// whether the result `is_bare`, which means that it is the value of its one field.
+nlohmann::json DescribeStoredFields(const TypePtr& type);
 
 }  // namespace metacomm::python

@@ -2,6 +2,8 @@
 import { createBadge, createHtml, createRow, createSwatch, getElement, setNotice, setText } from "./dom.js";
 import { UNKNOWN, formatDuration, formatNumber, formatSize, formatTime } from "./format.js";
 
+const MAX_LISTED_CLASS_COUNT = 4;
+
 function describeOutage(site) {
   return `Site ${site.name} has been unreachable since ${formatTime(site.last_contact_at)} ` +
     `(${formatDuration(site.last_contact_seconds)}). Unless its hosts are down too, it keeps computing the units ` +
@@ -11,6 +13,31 @@ function describeOutage(site) {
 function describeTransfer(site) {
   return `Site ${site.name} has received ${formatSize(site.received_shared_input_bytes)} of ` +
     `${formatSize(site.shared_input_bytes)} of shared inputs. It starts computing when it has them all.`;
+}
+
+function describeStore({ store_bytes: size, store_capacity_bytes: capacity, store_refused_field: refusedField }) {
+  if (capacity === null) return [];
+  return [`store ${formatSize(size)} of ${formatSize(capacity)}${refusedField && `, with no room for ${refusedField}`}`];
+}
+
+function describeResources({ resources: use, waiting_classes: waitingClasses }) {
+  if (!use?.host_count) return [];
+  return [
+    `${formatNumber(use.used_core_count)} of ${formatNumber(use.core_count)} cores`,
+    `${formatSize(use.used_memory_bytes)} of ${formatSize(use.memory_bytes)} of memory`,
+    ...use.gpu_count ? [`${formatNumber(use.used_gpu_count)} of ${formatNumber(use.gpu_count)} GPUs`] : [],
+    ...waitingClasses.slice(0, MAX_LISTED_CLASS_COUNT).map(({ unit_count: count, needs, reason }) =>
+      `${count === 1 ? "1 member" : `${formatNumber(count)} members`} with ${needs} ${count === 1 ? "waits" : "wait"} ${reason}`),
+  ];
+}
+
+function renderSiteUse(status) {
+  const lines = status.sites.flatMap((site) => {
+    const isLive = status.is_current && status.ended_at === null && site.state === "connected";
+    const parts = [...describeStore(site), ...isLive ? describeResources(site) : []];
+    return parts.length ? [`${site.name}: ${parts.join(" · ")}`] : [];
+  });
+  getElement("site-use").replaceChildren(...lines.map((text) => createHtml("p", { class: "detail" }, text)));
 }
 
 function createSiteRow(site, index, status) {
@@ -30,6 +57,7 @@ function createSiteRow(site, index, status) {
 
 export function renderSites(status) {
   getElement("sites").replaceChildren(...status.sites.map((site, index) => createSiteRow(site, index, status)));
+  renderSiteUse(status);
   const notices = [
     ...status.sites.filter((site) => site.state === "unreachable").map(describeOutage),
     ...status.sites.filter((site) => site.received_shared_input_bytes < site.shared_input_bytes).map(describeTransfer),

@@ -14,6 +14,11 @@ const MAX_DATA_AGE_SECONDS = 5;
 let latest = null;
 let connectionError = "";
 
+function hasOnlySummariesLeft({ stages }) {
+  return stages.some((stage) => stage.summaries.length > 0) &&
+    stages.every((stage) => stage.waiting_count + stage.ready_count + stage.running_count === 0);
+}
+
 function describeQuarantine({ quarantined_workers: workers, ended_at: endTime }) {
   if (workers.length === 0 || endTime !== null) return "";
   const [{ rank, host, reason }] = workers;
@@ -43,7 +48,8 @@ function renderProgress(status) {
     saved: formatNumber(status.saved_count),
     total: `of ${formatNumber(status.unit_count)} (${Math.floor(getPercentage(status.saved_count))}%, ${formatSize(status.saved_bytes)})`,
     rate: hasRate ? formatNumber(status.rate) : UNKNOWN,
-    eta: hasRate && status.state === "running" && status.eta_seconds !== null ? formatDuration(status.eta_seconds) : UNKNOWN,
+    eta: hasRate && status.state === "running" && status.eta_seconds !== null && !hasOnlySummariesLeft(status)
+      ? formatDuration(status.eta_seconds) : UNKNOWN,
     "end-time": hasEnded ? formatTime(status.ended_at) : "",
     duration: hasEnded && status.started_at !== null ? formatDuration(status.ended_at - status.started_at) : UNKNOWN,
     failed: formatNumber(status.failed_count),

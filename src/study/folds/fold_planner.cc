@@ -93,7 +93,7 @@ class FoldPlanner::SummaryPlanner {
     const bool is_complete =
         ledger.pending_count() == 0 && ledger.progress().at_master_count == ledger.progress().committed_count;
     for (auto& [site, queue] : sites_) {
-      if (is_complete || shared_.sites[site].had_blocked_fold) queue.floor.Discard();
+      if (is_complete || shared_.sites[site].had_blocked_fold || HasFastLink(site)) queue.floor.Discard();
       queue.floor.Verify();
       queue.has_finished = IsInFinalPhase(site) && (queue.has_finished || shared_.sites[site].is_idle);
       PlanTransfer(site, queue);
@@ -383,11 +383,14 @@ class FoldPlanner::SummaryPlanner {
         ToSeconds(duration) / static_cast<double>(partial->second.size + 1);
   }
 
+  bool HasFastLink(SiteIndex site) const {
+    return shared_.sites[site].transfer_seconds_per_byte > 0 &&
+           EstimateTransferSeconds(site) < ToSeconds(shared_.limits.min_floor_transfer_time);
+  }
+
   bool NeedsFloor(SiteIndex site, const SiteQueue& queue) const {
-    const SharedState::Site& state = shared_.sites[site];
-    return ledger.summary().uses_floors && !HasFinished(queue) && !state.had_blocked_fold && HasRoom(site) &&
-           (state.transfer_seconds_per_byte == 0 ||
-            EstimateTransferSeconds(site) >= ToSeconds(shared_.limits.min_floor_transfer_time));
+    return ledger.summary().uses_floors && !HasFinished(queue) && !shared_.sites[site].had_blocked_fold &&
+           HasRoom(site) && !HasFastLink(site);
   }
 
   void StartTransfer(SiteIndex site, SiteQueue& queue, uint64_t partial_id) {
