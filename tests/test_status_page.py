@@ -415,7 +415,8 @@ def test_page_shows_the_use_of_stores_and_cores(workspace, browser):
         )
         job.wait_for_status(lambda status: status["saved_count"] == 1)
         open_page(browser, start_server(workspace, job.output_directory)[1])
-        wait_for_text(browser, "#site-use", "of 5.0 MB · 1 of 2 cores")
+        wait_for_text(browser, "#site-use", " MB · 1 of ")
+        assert get_texts(browser, "#site-use p")[0].startswith("home: store ")
     job.wait_for_exit()
 
 

@@ -121,6 +121,10 @@ Json DescribeStoredFields(const TypePtr& type) {
 }
 
 Json FormatSchema(const Field& field) {
+  // A schema has no fixed array of bytes, which the reference of a stored field is.
+  if (GetStorePolicy(field) != StorePolicy::kMaster && field.type->kind() == Type::Kind::kArray &&
+      field.type->element()->c_type() == CType::kByte)
+    return Json::array({"array", "uint8_t", field.type->shape()});
   const auto schema = field.attributes.find(kSchemaAttribute);
   return schema == field.attributes.end() ? FormatSchema(*field.type) : Json::parse(schema->second);
 }
