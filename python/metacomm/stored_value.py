@@ -2,26 +2,31 @@
 
 from __future__ import annotations
 
+import itertools
 from pathlib import Path
 from typing import Any, NoReturn
 
-from .results import Results
+from ._library import PREFIX
+from ._reader import Reader
+from ._values import make_decoder, parse_schema
 
 
 class StoredValue:
     """A field with `store`. `fetch()` and `numpy.asarray` read it from its site, also after the job."""
 
-    def __init__(self, output_directory: Path, name: str, unit_id: int) -> None:
+    def __init__(self, output_directory: Path, name: str, unit_id: int, stored_index: int) -> None:
         self.output_directory, self.name, self.unit_id = output_directory, name, unit_id
+        self._stored_index = stored_index
 
     def fetch(self) -> Any:
-        """Returns `metacomm.open(output)[name][unit_id]`, or a dict of the parts of a nested field."""
-        results = Results(self.output_directory)
-        prefix = f"{self.name}."
-        parts = {name[len(prefix) :]: results[name] for name in results if name.startswith(prefix)}
-        if self.name in results or not parts:
-            return results[self.name][self.unit_id]
-        return {name: field[self.unit_id] for name, field in parts.items()}
+        """Returns the value as the function has returned it."""
+        schema, data = Reader(self.output_directory, b"").send_request(
+            "read_stored_value",
+            unit_id=self.unit_id,
+            stored_index=self._stored_index,
+            metacomm_path=str(PREFIX / "bin" / "metacomm"),
+        )
+        return make_decoder(parse_schema(schema))(data, 0)[0]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         import numpy
@@ -40,8 +45,9 @@ def insert_stored_values(
 ) -> Any:
     """`value` is a decoded result, and `description` that of DescribeStoredFields for its type."""
     items = value.values() if isinstance(value, dict) else value
+    stored_indices = itertools.count()
     fields = [
-        item if name is None else StoredValue(output_directory, name, unit_id)
+        item if name is None else StoredValue(output_directory, name, unit_id, next(stored_indices))
         for item, name in zip(items, description["names"], strict=True)
     ]
     if description["is_bare"]:

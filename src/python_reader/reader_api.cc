@@ -20,6 +20,9 @@ python::Reply AnswerRequest(RunReader& reader, const nlohmann::json& request, co
   if (operation == "describe_run") return {reader.DescribeRun()};
   if (operation == "describe_stored_fields")
     return {reader.DescribeStoredFields(request.at("metacomm_path"))};
+  if (operation == "read_stored_value")
+    return reader.ReadStoredValue(request.at("unit_id"), request.at("stored_index"),
+                                  request.at("metacomm_path"));
   if (operation == "describe_dataset") return {reader.DescribeDataset()};
   if (operation == "read_failures") return {reader.ReadFailures()};
   if (operation == "read_column") return reader.ReadColumn(request.at("column"));

@@ -78,6 +78,19 @@ RunReader::Json RunReader::DescribeStoredFields(const std::string& metacomm_path
   return fields;
 }
 
+RunReader::Reply RunReader::ReadStoredValue(uint64_t unit_id, size_t stored_index,
+                                            const std::string& metacomm_path) {
+  CheckOutcomes(RangeSet::Of(unit_id));
+  const StoredResult result = results_.logged_reader().ReadResult(unit_id);
+  const std::vector<StoredField> fields =
+      ListStoredFields(*ParseType(results_.state().types.at(result.type_id)), result.bytes);
+  RunBlobReader blobs(results_.output_directory(), metacomm_path);
+  const FieldValue value = ReadStoredField(fields.at(stored_index).reference, blobs);
+  AbiConverter converter(value.type, GetNativeAbi());
+  const ByteView converted = converter.Convert(value.bytes);
+  return {python::FormatSchema(value.type->fields().front()), Bytes(converted.begin(), converted.end())};
+}
+
 void RunReader::CheckOutcomes(const RangeSet& units) const {
   const RangeSet missing =
       units.Subtract(results_.state().saved_units).Subtract(results_.ListUnitsWithoutResult());

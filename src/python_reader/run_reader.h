@@ -19,6 +19,8 @@ class RunReader {
   Json DescribeRun();
   // The fields in the sites' stores, which the first read of a unit fetches with `metacomm_path`.
   Json DescribeStoredFields(const std::string& metacomm_path);
+  // The schema and the packed value of one stored field, in the type of that unit's own result.
+  Reply ReadStoredValue(uint64_t unit_id, size_t stored_index, const std::string& metacomm_path);
   // The NetCDF export's definitions (DatasetRecorder). A variable without `values` has an `index`.
   Json DescribeDataset();
   Json ReadFailures();
