@@ -36,11 +36,28 @@ The same grids, including the encoding of the partial:
 | A return period of 100 at 0.01 | 222-320 | 229-289 | 4.3 and 5.0 |
 | Quantiles at 0.01 | 142-155 | 46-69 | 13.8 and 33.1 |
 
-So the goal is not met yet. The fold makes about a dozen passes over a tile, two lanes wide; wider vectors and fused passes have not been tried.
+That missed the goal. The fold made about a dozen passes over a tile for each member, two lanes wide.
+
+## Blocks of members
+
+The kernels now keep a few cells in registers while they run through 64 members. A first pass finds the block's greatest and least magnitude and its significant bits. The digits that
+the sums need follow from those, so each term costs three additions a digit, without a scaling or a test. Old and new ran alternately on an idle AMD EPYC, nine runs each:
+
+| Definition | Before: dry, wet | Blocks, 16-byte vectors | Blocks, AVX2 | Bytes per cell: dry, wet |
+|---|---|---|---|---|
+| Six statistics, four thresholds | 397-446, 430-458 | 510-617, 627-732 | 651-721, 781-900 | 18.2, 14.9 |
+| The same, with weights of 53 bits | 154-171, 152-188 | 191-216, 223-259 | 259-294, 352-421 | 44.9, 32.0 |
+| Four thresholds | 1,418-1,539, 1,326-1,717 | 1,297-1,390, 1,412-1,845 | 1,490-1,631, 2,095-2,224 | 1.1, 0.0 |
+| `largest = [10]` | 321-346, 286-327 | 294-349, 233-325 | 327-366, 305-325 | 24.0, 22.4 |
+
+The goal is met without weights, and missed with them. Reading the members alone runs at 12 to 16 GB/s. The kernels need about 50 vector operations for four cells, or 130 with weights. At an
+assumed four a cycle and 3 GHz, that gives a roofline of 3.8 and 1.5 GB/s, of which the fold reaches a fifth to a quarter. By a profile, converting the floats takes a fifth of the time, the extremes and thresholds a quarter, the sums a fifth, and
+coding the partial a sixth. Tiles of 64 cells, whose block fits in the first-level cache, made the kernels only 10 to 25% faster, and the conversion and the coding slower. Not tried: extremes and thresholds
+on floats, AVX-512, and fused multiply-add for the errors of weighted products.
 
 The maps of three random ensembles had the same checksum on x86-64 and, under qemu, on aarch64 and on 32-bit big-endian PowerPC.
 
-Eight members of 200 million cells were folded in 113 MB of memory. Their partial had 2.2 GB, which is more than the result of one unit may have.
+Eight members of 200 million cells were folded in 113 MB of memory. Their partial had 2.2 GB, which is more than the result of one unit may have; [it is now stored in segments](last-partial.md#200-million-cells).
 
 ## What went wrong
 

@@ -39,5 +39,4 @@ the folds that merge partials, and that study completes. A store of 300 kB with 
 Five bugs were seeded into the ledger. The simulation found four: a checksum without the digest, one without the weight, a group that gains a member, and a
 transfer of which a dying master had logged only some chunks. The fifth only delays a discard that the checksum then causes.
 
-Not built: leaving out the values below the master's k-th largest. It made a partial six times smaller in an earlier trial, but makes partials depend on each other.
-For return levels, each partial drops the bins below its own level instead, which needs no such dependency.
+For return levels, each partial drops the bins below its own level. [The last one](last-partial.md#omitting-low-values) also omits what its site's earlier partials make irrelevant.

@@ -224,22 +224,17 @@ def test_running_summary_reaches_the_master_and_the_page(study, workspace):
 
 def test_retry_restores_the_values_that_the_last_partial_has_omitted(study, workspace):
     """A slow link's last partial lacks the values below those of the first rows."""
-    study.write_events(20, gate_row=12)
+    study.write_events(36, delay=0.5)
     study.write_study([EVENTS | {"statistics": [], "exceedance": [], "largest": [1, 3]}])
     links = [{"sites": ["home", "away"], "emulate": {"delay": "5ms", "bandwidth": "100kbit/s"}}]
-    workspace.write_configuration([{"name": "home", "workers": 0}, {"name": "away", "workers": 10}], links)
-    job = study.start_job()
-    job.wait_for_status(
-        lambda status: get_summary_status(status).get("at_master_count", 0) > 0, timeout=3 * DEFAULT_TIMEOUT
-    )
-    study.open_gate()
-    job.wait_for_exit(timeout=3 * DEFAULT_TIMEOUT)
-    study.check_job(job)
+    sites = [{"name": "home", "workers": 0}, {"name": "away", "workers": 2, "store_size": "1MB"}]
+    workspace.write_configuration(sites, links)
+    study.check_job(study.run_job())
     for row in range(12):
         numpy.savetxt(
             workspace.directory / f"grids/{row}.asc", numpy.zeros(SHAPE), header=HEADER, comments=""
         )
-    workspace.write_configuration([{"name": "home", "workers": 0}, {"name": "away", "workers": 4}])
+    workspace.write_configuration([sites[0], sites[1] | {"workers": 8}])
     workspace.run_metacomm("retry", "output", "--stage", "flood", "--units", "0-11")
     study.check_job(study.run_job("--accept-changes"))
 

@@ -115,6 +115,19 @@ def verify_maps(path: Path, grids: list[numpy.ndarray], scales: numpy.ndarray) -
         numpy.testing.assert_allclose(dataset["depth_exceedance"][...], counts / len(scales), rtol=1e-9)
 
 
+def verify_ranks(path: Path, grids: list[numpy.ndarray], scales: numpy.ndarray) -> None:
+    with netCDF4.Dataset(path) as dataset:
+        if "rank" not in dataset.variables:
+            return
+        ranks = dataset["rank"][...]
+        largest = numpy.zeros((max(ranks), *grids[0].shape), numpy.float32)
+        for row, scale in enumerate(scales):
+            depths = add_noise(grids[row % len(grids)] * scale, row)
+            for values in largest:
+                values[...], depths = numpy.maximum(values, depths), numpy.minimum(values, depths)
+        numpy.testing.assert_array_equal(dataset["depth_largest"][...], largest[ranks - 1])
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=["study", "table"])
@@ -135,6 +148,7 @@ def main() -> int:
         figures = compute_maps(directory, grids[0].shape, options)
         figures["seconds"] = round(time.monotonic() - start_time, 1)
         verify_maps(directory / "maps.nc", grids, scales)
+        verify_ranks(directory / "maps.nc", grids, scales)
     figures["computing_seconds"] = options.members * options.seconds / (options.workers * len(REMOTE_SITES))
     print(json.dumps({"mode": options.mode, "members": options.members} | figures))
     return 0
