@@ -36,7 +36,7 @@ Also not built: ending the remote sites' members one transfer earlier than those
 
 Raven and SFINCS had sent 220 MB of partials for 9 grids that take 39 MB in a table run. One option was to run such folds at the master's site. It must guess both compressed
 sizes before the first fold, and needs workers there. Chosen: each tile of a partial holds its members' own values while they are smaller, up to 32 members. The fold measures both,
-and later folds add listed members like any others. The same 9 grids, replayed with one summary of six statistics and four thresholds, now send 45 MB (FEWOLD before). A partial's bytes then
+and later folds add listed members like any others. The same 9 grids, replayed with one summary of six statistics and four thresholds, now send 45 MB (67 MB before). A partial's bytes then
 depend on the order of its folds, and only the maps do not.
 
 ## Omitting low values
@@ -48,8 +48,8 @@ depend on the order of its folds, and only the maps do not.
 | A partial depends on members, and not on partials | Two partials could each omit a tie because of the other, after a member has moved. |
 | Only the last partial omits values, below the merge of the site's own earlier partials | Chosen. Only its size delays the run, and a retry costs at most one further partial. |
 
-3,200 replayed grids with `largest = [2, 10]`, a mean and a maximum, on links of 4 Mb/s, with 100 s of work: 10.1 MB crossed after the last member before this work, and 4.6 MB now.
-The runs took 140 and 113 s. That includes the other changes, and the 4.6 MB include the sums, which no floor reduces.
+3,200 replayed grids with `largest = [2, 10]`, a mean and a maximum, on links of 4 Mb/s, with 100 s of work: 10.1 MB crossed after the last member before this work, and 4.6 and 5.7 MB in two runs now.
+The runs took 140 s, and 113 and 115 s. That includes the other changes, and the bytes include the sums, which no floor reduces.
 
 ## Against release 0.4.0
 
@@ -60,7 +60,7 @@ their capacity. Each figure is three runs, and the maps equal NumPy's.
 |---|---|---|---|---|---|---|
 | 140 | 4.4 s | 66.5-67.5 s | 22.9-24.1 s | 2.8 | 5.2 MB | 4.9 MB |
 | 1,400 | 44 s | 495-496 s | 64.8-65.3 s | 7.6 | 11.3 MB | 5.1 MB |
-| 14,000, one run | 438 s | | BIGSECONDS s | | BIGBYTES MB | BIGLAST MB |
+| 14,000, one run | 438 s | | 469 s | | 53.5 MB | 5.2 MB |
 
 A partial weighs as much as 21 members on the link, so 70 members a site cannot gain a factor of 5. The bytes before the last member are spare capacity: they delay nobody.
 

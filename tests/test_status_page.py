@@ -4,6 +4,7 @@ import fcntl
 import http.client
 import json
 import os
+import re
 import time
 from urllib.parse import parse_qs, urlsplit
 
@@ -415,8 +416,8 @@ def test_page_shows_the_use_of_stores_and_cores(workspace, browser):
         )
         job.wait_for_status(lambda status: status["saved_count"] == 1)
         open_page(browser, start_server(workspace, job.output_directory)[1])
-        wait_for_text(browser, "#site-use", " MB · 1 of ")
-        assert get_texts(browser, "#site-use p")[0].startswith("home: store ")
+        pattern = r"home: store .* of 5.* MB · [12] of \d+ cores · .* of memory"
+        wait_until(lambda: any(re.fullmatch(pattern, text) for text in get_texts(browser, "#site-use p")))
     job.wait_for_exit()
 
 

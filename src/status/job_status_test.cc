@@ -186,7 +186,7 @@ TEST_F(JobStatusTest, WarnsOfALinkThatLimitsItsSite) {
   EXPECT_THAT(DeriveAt(100).warnings, testing::IsEmpty());
 }
 
-TEST(JobStatusTest, ProgressHasNoEtaWhileOnlySummariesAreLeft) {
+TEST(StatusTextTest, ProgressHasNoEtaWhileOnlySummariesAreLeft) {
   JobStatus status;
   status.state = JobState::kRunning;
   status.saved_count = status.unit_count = 40;

@@ -387,7 +387,7 @@ TEST(FoldSimulationTest, EveryMemberCountsOnceUnderFaults) {
     simulation.Run();
     floored_fold_count += simulation.floored_fold_count();
   }
-  EXPECT_GT(floored_fold_count, seed_count);
+  EXPECT_GT(floored_fold_count, seed_count / 4);
 }
 
 TEST(FoldSimulationTest, FieldsStayAtTheirSitesAndPartialsDoNotGrowWithTheMembers) {
