@@ -60,6 +60,7 @@ ExperimentGuard::ExperimentGuard(const ProcessContext& context, const EnsembleDe
     RefuseRun(FormatRefusal(differences, state.generations.GetRevision(), IsStudy()));
   const ResumePlan plan = PlanResume();
   BeginLaunchGeneration();
+  DiscardUnauditedUnits();
   if (!differences.empty() || IsNewRecomputation()) {
     revisions_.BeginRevision();
     // Otherwise the saved results stand for themselves, whatever inputs the new revision makes.
@@ -137,6 +138,14 @@ void ExperimentGuard::BeginLaunchGeneration() {
     BeginGeneration({.revision = state.generations.GetRevision(), .discarded_units = std::move(units)});
   }
   InvalidateHeldResults(log_, state.FindLaunchGeneration()->record.id);
+}
+
+// Spools may have their results, which the previous master may have computed from changed inputs.
+void ExperimentGuard::DiscardUnauditedUnits() {
+  const LogState& state = log_.state();
+  if (state.unaudited_units.empty()) return;
+  if (state.job) BeginGeneration(PlanDiscard(state, state.unaudited_units.Subtract(state.saved_units)));
+  log_.AppendUnauditedUnits({});
 }
 
 bool ExperimentGuard::HashesInputs() const {
@@ -235,6 +244,9 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
                                            {"the removed file " + files_.removed_path(), true});
   if (ensemble_.handle_job_commit) RunWhenDurable(ensemble_.handle_job_commit);
   if (!ensemble_.make_unit_source) earlier_inputs_ = log_.state().inputs;
+  audit_order_ = ChooseAuditOrder();
+  is_audit_pending_ =
+      audit_order_ != AuditOrder::kConcurrent && !earlier_inputs_.ListHashes(0, UINT64_MAX).empty();
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
   if (const uint64_t version = earlier_inputs_.verified_version; version != 0 && version != input_version_)
@@ -485,11 +497,19 @@ void ExperimentGuard::HandleCommit(uint64_t sequence) {
 
 void ExperimentGuard::RecordInputs(const std::vector<InputBlock>& inputs) {
   if (!HashesInputs()) return;
+  if (is_audit_pending_ && audit_order_ == AuditOrder::kBeforeSaving)
+    return unaudited_inputs_.AddInputs(inputs, hasher_);
   const InputsRecord record{.hashes = hasher_.HashNewInputs(inputs, log_.state())};
   if (!record.hashes.empty()) log_.AppendInputs(record);
 }
 
 void ExperimentGuard::RecordAuditEnd() {
+  is_audit_pending_ = false;
+  unaudited_inputs_.AcceptInputs();
+  RecordInputVersion();
+}
+
+void ExperimentGuard::RecordInputVersion() {
   RecordHashAbi(log_, hash_abi_);
   if (log_.state().inputs.verified_version != input_version_)
     log_.AppendInputs({.verified_version = input_version_});
@@ -523,8 +543,12 @@ InputAudit ExperimentGuard::MakeInputAudit() const {
           }};
 }
 
-bool ExperimentGuard::AuditsInputsFirst() const {
-  return revisions_.accepts_master_changes() || earlier_inputs_.verified_version != input_version_;
+AuditOrder ExperimentGuard::ChooseAuditOrder() const {
+  if (!revisions_.accepts_master_changes() && earlier_inputs_.verified_version == input_version_)
+    return AuditOrder::kConcurrent;
+  const JobRecord& job = log_.state().job.value();
+  return AddsDependentUnits() || job.round_ends.front() < job.unit_count ? AuditOrder::kBeforeLeasing
+                                                                         : AuditOrder::kBeforeSaving;
 }
 
 bool ExperimentGuard::AddsDependentUnits() const {
@@ -550,7 +574,7 @@ void ExperimentGuard::RecordExtendedTable(const ExtendedTable& table) {
   log_.AppendJob(job);
   // The earlier rows have the same inputs in both versions.
   if (std::exchange(input_version_, table.input_version) == log_.state().inputs.verified_version)
-    RecordAuditEnd();
+    RecordInputVersion();
 }
 
 void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {

@@ -13,6 +13,7 @@
 #include "ensemble/master/input_file_guard.h"
 #include "ensemble/master/master_node.h"
 #include "ensemble/master/run_stopped.h"
+#include "ensemble/master/unaudited_inputs.h"
 
 namespace metacomm {
 
@@ -59,6 +60,8 @@ class ExperimentGuard {
   void RunWhenDurable(std::function<void()> action);
   // The audit has found no change, so later masters of this input version may skip withheld inputs.
   void RecordAuditEnd();
+  // Whether leases or results wait for that.
+  bool is_audit_pending() const { return is_audit_pending_; }
   std::vector<std::string> ListRejections() const;
   // Why the saved results may not be those that this launch would compute, or an empty string.
   std::string GetResumeWarning();
@@ -73,8 +76,7 @@ class ExperimentGuard {
   // ---- For the callback thread. ----
   // The audit of the inputs that earlier masters made.
   InputAudit MakeInputAudit() const;
-  // Whether no unit may be leased before the audit has ended.
-  bool AuditsInputsFirst() const;
+  AuditOrder audit_order() const { return audit_order_; }
 
   // ---- After the progress thread has ended. ----
   // Appends what follows from `change`. Throws RestartRequired if it is accepted, and refuses otherwise.
@@ -89,6 +91,8 @@ class ExperimentGuard {
   ResumePlan PlanResume() const;
   bool IsNewRecomputation() const;
   void BeginLaunchGeneration();
+  void DiscardUnauditedUnits();
+  void RecordInputVersion();
   void BeginGeneration(GenerationRecord generation);
   bool IsStudy() const { return !ensemble_.stages.empty(); }
   AdmissionVerdict CheckWorkerCode(SiteIndex site, const AdmissionRequest& request);
@@ -100,6 +104,7 @@ class ExperimentGuard {
   void HandleChangedFiles(const InputFileGuard::Comparison& comparison);
   [[noreturn]] void RefuseRunningUnits(const std::string& message);
   bool HashesInputs() const;
+  AuditOrder ChooseAuditOrder() const;
   bool AddsDependentUnits() const;
   bool MakeAuditedInput(uint64_t unit_id, Bytes& output) const;
 
@@ -127,7 +132,10 @@ class ExperimentGuard {
   std::deque<PendingAction> pending_actions_;
   std::optional<ContextService> contexts_;
   bool repeats_recomputation_ = false;  // --recompute resumes the revision that it has begun.
-  InputLedger earlier_inputs_;          // As of Start; constant afterwards.
+  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
+  AuditOrder audit_order_ = AuditOrder::kConcurrent;  // Likewise.
+  bool is_audit_pending_ = false;
+  UnauditedInputs unaudited_inputs_{log_};
 };
 
 }  // namespace metacomm

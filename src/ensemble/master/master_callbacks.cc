@@ -12,6 +12,8 @@ namespace {
 // Once a master of the launch has checked all inputs, a restarted one checks inputs for this long during its
 // replay, and again before it opens the last stored units. It checks the others meanwhile.
 constexpr Duration kAuditSampleTime = 1s;
+// A resume checks a sample before it leases a unit, so most changes are refused before any unit has run.
+constexpr Duration kFirstAuditTime = 2s;
 constexpr Duration kAuditStepTime = 10ms;
 
 // Adds the features to `request` if it needs them.
@@ -56,7 +58,7 @@ std::vector<InputBlock> RemoveWithheldInputs(const EnsembleDefinition& ensemble,
 
 MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
                                  const std::string& log_directory, const LogState& stored, InputAudit audit,
-                                 bool audits_first, Environment& environment)
+                                 AuditOrder audit_order, Environment& environment)
     : ensemble_(ensemble),
       file_system_(file_system),
       environment_(environment),
@@ -68,7 +70,7 @@ MasterCallbacks::MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem&
                  HandleOutcome(unit_id, [&] { return ensemble_.handle_failure(unit_id, message); });
                }},
       audit_(std::move(audit)),
-      audits_first_(audits_first),
+      audit_order_(audit_order),
       replay_audit_time_(kAuditSampleTime),
       audit_marker_path_(log_directory + "/audit_each_round"),
       audits_each_round_(ReadFileIfExists(audit_marker_path_, file_system).has_value()) {
@@ -158,7 +160,9 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   CheckUnitCount(unit_count_ + count);
   const AdditionRecord addition{kind, unit_count_, unit_count_ + count};
   audit_.OpenUnits(unit_count_ = addition.end_unit);
-  if (audits_first_) {
+  if (audit_order_ == AuditOrder::kBeforeSaving && addition.first_unit == 0) {
+    AuditInputs(kFirstAuditTime);
+  } else if (audit_order_ != AuditOrder::kConcurrent) {
     AuditInputs(Duration::max());
   } else if (unit_count_ < stored_job_.unit_count) {
     const TimePoint start_time = environment_.GetCallbackTime();

@@ -33,11 +33,10 @@ class MasterCallbacks {
     virtual void HandleAuditEnd() = 0;
   };
 
-  // `stored` is the state of the log at the start. With `audits_first`, every stored input is checked
-  // before its unit is opened.
+  // `stored` is the state of the log at the start.
   MasterCallbacks(const EnsembleDefinition& ensemble, FileSystem& file_system,
                   const std::string& log_directory, const LogState& stored, InputAudit audit,
-                  bool audits_first, Environment& environment);
+                  AuditOrder audit_order, Environment& environment);
 
   // ---- On the progress thread. ----
   void RequestInputs(InputRequest request);
@@ -95,7 +94,7 @@ class MasterCallbacks {
   uint64_t round_begin_ = 0;  // The first unit of the latest round.
   TimePoint next_input_time_;
   InputAudit audit_;
-  const bool audits_first_;
+  const AuditOrder audit_order_;
   Duration replay_audit_time_;  // What is left for the audit of units that later ones depend on.
   // While this file exists, the inputs of a round are checked before the next round is planned.
   const std::string audit_marker_path_;

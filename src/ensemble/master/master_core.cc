@@ -37,7 +37,7 @@ void MasterCore::Start(ResultLog& log, EnsembleDescription description,
   guard_->Start(*node_, *this);
   ApplySteering();
   callbacks_.emplace(ensemble_, host_.file_system, context_.data_directory, log.state(),
-                     guard_->MakeInputAudit(), guard_->AuditsInputsFirst(),
+                     guard_->MakeInputAudit(), guard_->audit_order(),
                      static_cast<MasterCallbacks::Environment&>(*this));
   if (ensemble_.selects_result_type) type_selector_.emplace(log, context_.data_directory);
   scheduler_.StartPeriodicTimer(MasterNode::kTickInterval,
@@ -128,6 +128,8 @@ void MasterCore::Flush() {
     callbacks_->AllowReplay();
   }
   if (!is_round_open_ || !is_verified_) return;
+  // A context check would blame a worker for a changed input.
+  if (guard_->is_audit_pending() && guard_->audit_order() == AuditOrder::kBeforeSaving) return;
   const bool has_all_outcomes = (!source_ || source_->IsClosed()) && node_->HasAllOutcomes(open_unit_count_);
   const bool awaits_check =
       guard_->contexts().checker().Update(open_unit_count_, has_all_outcomes, GetRunningTime());

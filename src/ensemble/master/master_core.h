@@ -54,6 +54,7 @@ class MasterCore : protected MasterEnvironment, protected MasterCallbacks::Envir
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override;
   BatchDecision CheckContext(const ResultBatch& batch) override {
+    if (!batch.units.Intersect(log_->state().unaudited_units).empty()) return BatchDecision::kHold;
     const BatchDecision decision = guard_->contexts().checker().CheckBatch(batch);
     return decision == BatchDecision::kAppend && guard_->files().AwaitsMasterFile(batch)
                ? BatchDecision::kHold

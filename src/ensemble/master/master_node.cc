@@ -277,6 +277,8 @@ void MasterNode::HandleCommit(uint64_t sequence, const CommitPoint& point) {
 
 TimePoint MasterNode::Flush(TimePoint now) {
   ReleaseHeldBatches();
+  // An audit may take hours, and needs no result.
+  const bool leaves_results_in_spools = !log_.state().unaudited_units.empty() && held_size_ > 0;
   for (size_t index = 0; index < gateways_.size(); ++index) {
     Gateway& gateway = gateways_[index];
     if (!gateway.acknowledgement.finished_batches.empty())
@@ -284,7 +286,7 @@ TimePoint MasterNode::Flush(TimePoint now) {
     // Otherwise a gateway without results would admit a master with an old log, and fence this one.
     if (gateway.is_admitted && std::exchange(gateway.known_point, acknowledged_point_) != acknowledged_point_)
       environment_.Send(index, CommitNotice{acknowledged_point_});
-    if (gateway.requested_credit > 0 &&
+    if (gateway.requested_credit > 0 && !leaves_results_in_spools &&
         std::max(log_.GetUncommittedSize(), pending_payload_size_) < kMaxUncommittedSize) {
       environment_.Send(index,
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});

@@ -216,10 +216,11 @@ class MasterProcess : private MasterResources, private MasterCore {
     const JobState state = log_->state().steering.is_paused ? JobState::kPaused
                            : wait.empty()                   ? JobState::kRunning
                                                             : JobState::kStalled;
-    const std::string message = !wait.empty() ? wait
-                                : is_awaiting_context_check_
-                                    ? "waiting for a worker to reproduce a saved result"
-                                    : site_wait_;
+    std::string message = site_wait_;
+    if (is_awaiting_context_check_) message = "waiting for a worker to reproduce a saved result";
+    if (guard_->is_audit_pending())
+      message = "checking that make_input repeats the earlier inputs; new results are saved after that";
+    if (!wait.empty()) message = wait;
     file_thread_.Submit([this, contents = FormatStatus(state, message)] {
       if (HasLostOutputDirectory(context_.output_directory, context_.run.id)) {
         return loop.Post([this] {

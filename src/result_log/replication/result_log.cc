@@ -232,6 +232,10 @@ uint64_t ResultLog::AppendInputs(const InputsRecord& record) {
   return AppendRecord(RecordType::kInputs, Serialize(record));
 }
 
+uint64_t ResultLog::AppendUnauditedUnits(const RangeSet& units) {
+  return AppendRecord(RecordType::kUnauditedUnits, Serialize(units));
+}
+
 uint64_t ResultLog::AppendObservation(const SharedBytes& contents) {
   return AppendRecord(RecordType::kObservation,
                       Serialize(ObservationRecord{state().observation_position, contents}));

@@ -115,6 +115,8 @@ class ResultLog {
   uint64_t AppendEnvironment(const EnvironmentRecord& record);
   uint64_t AppendContext(const ContextRecord& record);
   uint64_t AppendInputs(const InputsRecord& record);
+  // Adds `units` to LogState::unaudited_units, or clears those if `units` is empty.
+  uint64_t AppendUnauditedUnits(const RangeSet& units);
   uint64_t AppendObservation(const SharedBytes& contents);
 
   // Includes records that are appended but not yet saved. Its end_position is the latest sequence number.

@@ -157,9 +157,13 @@ struct LogState {
 
   uint64_t takeover_count = 0;  // Of the kLineage records: those of `metacomm takeover`.
 
+  // Units whose inputs were leased before the audit of earlier inputs had ended.
+  RangeSet unaudited_units;
+
   // Calls `visit(tag, state.field)` for each of those fields.
   static void VisitSections(auto& state, const auto& visit) {
     visit(RecordType::kGeneration, state.discard_position);
+    visit(RecordType::kUnauditedUnits, state.unaudited_units);
     visit(RecordType::kDrainedSites, state.steering.drained_sites);
     visit(RecordType::kPriorities, state.steering.priorities);
     visit(RecordType::kEnvironment, state.environments);

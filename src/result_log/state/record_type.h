@@ -59,6 +59,7 @@ enum class RecordType : uint32_t {
   kDrainedSites = 49,
   kCompressedBatch = 50,
   kScrubPosition = 51,
+  kUnauditedUnits = 52,
 };
 
 }  // namespace metacomm

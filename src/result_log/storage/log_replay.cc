@@ -263,6 +263,11 @@ void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, 
     }
     case RecordType::kInputs:
       return ApplyInputs(record, state);
+    case RecordType::kUnauditedUnits: {
+      const auto units = Deserialize<RangeSet>(record.body);
+      if (units.empty()) state.unaudited_units = {};
+      return state.unaudited_units.Insert(units);
+    }
     case RecordType::kObservation:
       state.observation_position = record.position;
       return;

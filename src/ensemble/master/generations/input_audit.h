@@ -8,6 +8,13 @@
 
 namespace metacomm {
 
+// What has to wait for the end of the audit.
+enum class AuditOrder : uint8_t {
+  kConcurrent,     // Nothing: an earlier master has verified the same input version.
+  kBeforeSaving,   // The results of newly leased units.
+  kBeforeLeasing,  // Every lease, because later units depend on earlier outcomes.
+};
+
 // Makes the inputs of earlier masters again, to find those that have changed. The entries are checked in a
 // random order, so that the first ones are a sample of all open units.
 class InputAudit {

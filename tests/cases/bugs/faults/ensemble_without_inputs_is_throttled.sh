@@ -2,10 +2,7 @@
 # Promise: make_input may be omitted if the unit id is enough.
 # Trigger: 2 million trivial units without make_input.
 # Expected: they take at most three times as long as the same units with an input of 8 bytes, plus 2 s.
-# Likely cause: LeasePlanner::ApplyInputLimits counts kUnitOverheadSize for each unit, but the path's window grows only
-# with the bytes that it carries. So the window stays at kMinInputWindowSize, and a lease at a few hundred units.
 # CONTROL=1 gives both runs an input.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'

@@ -2,9 +2,7 @@
 # Promise: the status says why a live job saves nothing.
 # Trigger: a resume of 1,500 saved units whose make_input takes 10 ms, so that the site has no inputs in reserve.
 # Expected: within 8 s, 100 new units are saved, or the status has a message or a warning.
-# Likely cause: ExperimentGuard::AuditsInputsFirst makes every earlier input again, on one thread, before the first lease.
 # CONTROL=1 resumes after 50 saved units.
-# Expected failure: open
 source "$(dirname "$0")/../../lib/single_host.sh"
 
 cat > model.c <<'C'
