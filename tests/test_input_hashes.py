@@ -1,6 +1,7 @@
 """A resume compares the input of every unit that has an outcome."""
 
 import pytest
+from harness import wait_until
 from table_support import format_numbered_table, list_column, run_table, start_table
 
 
@@ -59,3 +60,45 @@ def test_masters_of_unlike_abis_compare_values(workspace, program):
     assert [int(row["value"]) for row in run_at("legacy").export_rows()] == list(range(50))
     job = run_at("arm", environment={"CHANGED_UNIT": "40"}, expected_status=2)
     assert "inputs (among units 40)" in job.read_output()
+
+
+@pytest.fixture
+def resume_job(workspace, compile_program):
+    """Resumes, with the given variables, a job that was cancelled after at least 100 of its 6,000 units."""
+    program = compile_program("programs/slow_inputs.c")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 2}],
+        live_variables=["SLOW_UNIT_COUNT", "INPUT_MILLISECONDS", "CHANGED_UNIT"],
+    )
+
+    def start_job(**environment):
+        return workspace.start_job(program, 6000, configuration=configuration, environment=environment)
+
+    job = start_job(SLOW_UNIT_COUNT="6000", INPUT_MILLISECONDS="20")
+    job.wait_for_saved_count(100)
+    workspace.run_metacomm("cancel", "output")
+    job.process.wait()
+    return start_job
+
+
+def test_results_of_an_unfinished_audit_are_not_saved(workspace, resume_job):
+    # The audit would take 100 s.
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", CHANGED_UNIT="5000")
+    wait_until(lambda: "changed input" in job.read_output(), description="an execution during the audit")
+    job.wait_for_status(lambda status: "earlier inputs" in status["message"])
+    workspace.run_metacomm("cancel", "output")
+    job.process.wait()
+    job = resume_job()
+    job.wait_for_exit()
+    assert [int(row["value"]) for row in job.export_rows()] == list(range(6000))
+    job.verify_results()
+
+
+def test_inputs_that_were_leased_during_an_audit_get_their_hashes(workspace, resume_job):
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="50")
+    job.wait_for_exit()
+    assert [int(row["value"]) for row in job.export_rows()] == list(range(6000))
+    workspace.run_metacomm("retry", "output", "--units", 0, "--yes")
+    job = resume_job(CHANGED_UNIT="5999")
+    job.wait_for_exit(2)
+    assert "inputs (among units" in job.read_output()

@@ -17,13 +17,16 @@ class Reader(Client):
     functions = library.mc_reader_open, library.mc_reader_close, library.mc_reader_send_request
     get_last_error = library.mc_reader_get_last_error
 
-    def read_numbers(self, variable_index: int, unit_ids: Any, rows: Any) -> None:
-        """Stores a row in the contiguous NumPy array `rows` for each of the int64 array `unit_ids`."""
+    def read_numbers(self, variable_index: int, unit_ids: Any, rows: Any, boundaries: bytes = b"") -> None:
+        """Stores a row in the contiguous NumPy array `rows` for each of the int64 array `unit_ids`.
+
+        With the `boundaries` of an ElementSelection, a row has only its elements.
+        """
         ids, row_size = bytes(unit_ids), ctypes.c_uint64(rows[:1].nbytes)
         index, address = ctypes.c_size_t(variable_index), ctypes.c_void_p(rows.ctypes.data)
         with self.lock:
             status = library.mc_reader_read_numbers(
-                self.handle, index, make_buffers([ids]), row_size, address
+                self.handle, index, make_buffers([ids, boundaries]), row_size, address
             )
         check_status(status, self.get_last_error)
 

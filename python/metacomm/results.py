@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ._columns import read_table_index
+from ._elements import ElementSelection, select_elements
 from ._fields import TIME_UNITS
 from ._library import PREFIX
 from ._reader import Reader
@@ -38,6 +39,10 @@ ARRAY_TYPE_CODES = {"float32": "f", "float64": "d"} | {
 
 def count_block_rows(dtype: Any, shape: tuple[int, ...]) -> int:
     return max(BLOCK_SIZE // (dtype.itemsize * math.prod(shape[1:]) or 1), 1)
+
+
+def are_basic_keys(keys: tuple[Any, ...]) -> bool:
+    return all(item is None or item is Ellipsis or isinstance(item, (int, slice)) for item in keys)
 
 
 def get_time_resolution(dtype_name: str) -> int:
@@ -158,15 +163,19 @@ class Field:
         if not keys or keys[0] is Ellipsis:
             indexed_count = sum(item is not None for item in keys[1:])
             keys = keys[1:] if indexed_count == self.ndim else (slice(None), *keys)
-        unit_key, element_keys = keys[0], keys[1:]
+        unit_key = keys[0]
+        element_keys = tuple(int(item) if isinstance(item, numpy.integer) else item for item in keys[1:])
         if isinstance(unit_key, (int, numpy.integer)) and not isinstance(unit_key, bool):
-            rows = self._read_rows(numpy.array([self._results._check_unit(int(unit_key))]))
+            unit_ids = numpy.array([self._results._check_unit(int(unit_key))])
+            if selection := self._select_elements(element_keys):
+                return self._read_rows(unit_ids, selection)[0]
+            rows = self._read_rows(unit_ids)
             # With an array among the keys, the integer affects the order of the axes.
             return rows[0][element_keys] if element_keys and rows.ndim == 1 else rows[(0, *element_keys)]
         unit_ids = self._select_unit_ids(unit_key)
-        if not all(
-            item is None or item is Ellipsis or isinstance(item, (int, slice)) for item in element_keys
-        ):
+        if isinstance(unit_key, slice) and (selection := self._select_elements(element_keys, True)):
+            return self._read_rows(unit_ids, selection)
+        if not are_basic_keys(element_keys):
             rows_key = unit_key if unit_key is None else numpy.arange(unit_ids.size).reshape(unit_ids.shape)
             return self._read_rows(unit_ids.ravel())[
                 (slice(None) if isinstance(unit_key, slice) else rows_key, *element_keys)
@@ -196,6 +205,8 @@ class Field:
 
         if all(item is Ellipsis or item == slice(None) for item in element_keys):
             return self._read_rows(unit_ids)[(slice(None), *element_keys)]
+        if selection := self._select_elements(element_keys):
+            return self._read_rows(unit_ids, selection)
         step = self._get_block_length()
         blocks = [
             self._read_rows(unit_ids[first : first + step])[(slice(None), *element_keys)].copy()
@@ -203,7 +214,17 @@ class Field:
         ]
         return (numpy.ma if any(map(numpy.ma.isMaskedArray, blocks)) else numpy).concatenate(blocks)
 
-    def _read_rows(self, unit_ids: numpy.ndarray) -> numpy.ndarray:
+    def _select_elements(self, keys: tuple[Any, ...], allows_arrays: bool = False) -> ElementSelection | None:
+        """Returns None if whole arrays have to be read, or are faster to read."""
+        if not keys or self.dtype == object or self._time_types or self._is_complex:
+            return None
+        # NumPy puts the axes of index arrays first if a slice separates them.
+        is_indexed = not any(item is None or item is Ellipsis or isinstance(item, slice) for item in keys)
+        if not are_basic_keys(keys) and not (allows_arrays and is_indexed):
+            return None
+        return select_elements(self._unit_shape, lambda array: array[keys])
+
+    def _read_rows(self, unit_ids: numpy.ndarray, selection: ElementSelection | None = None) -> numpy.ndarray:
         import numpy
 
         is_saved = self._results._saved_units.find_members(unit_ids)
@@ -220,6 +241,10 @@ class Field:
             rows = numpy.empty((len(saved_ids), *self.shape[1:]), object)
             for index, parts in enumerate(reader.read_parts(variable_index, saved_ids.tolist())):
                 rows[index] = self._decode_parts(parts)
+        elif selection:
+            rows = numpy.empty((len(saved_ids), selection.read_count), self._description["dtype"])
+            reader.read_numbers(variable_index, saved_ids, rows, selection.boundaries)
+            rows = self._convert_numbers(rows[:, selection.indices])
         else:
             rows = numpy.empty((len(saved_ids), *self._description["shape"]), self._description["dtype"])
             reader.read_numbers(variable_index, saved_ids, rows)
@@ -230,7 +255,7 @@ class Field:
         rows = rows if row_indices is None else rows[row_indices]
         if is_saved.all():
             return rows
-        shape = (len(unit_ids), *self.shape[1:])
+        shape = (len(unit_ids), *rows.shape[1:])
         if self.dtype.kind in "fcOMm" and not numpy.ma.isMaskedArray(rows):
             all_rows = numpy.full(shape, numpy.nan if self.dtype.kind in "fc" else None, self.dtype)
         else:

@@ -12,6 +12,7 @@ import xarray
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from ._elements import select_elements
 from .errors import warn_of_results
 from .results import Results, count_block_rows
 
@@ -43,6 +44,7 @@ class UnitArray(BackendArray):
     ) -> None:
         self.results = results
         self.name = variable["name"]
+        self.is_sliceable = variable["is_sliceable"]
         self.unit_ids = unit_ids
         self.shape = shape
         self.dtype = numpy.dtype(variable["dtype"])
@@ -76,18 +78,25 @@ class UnitArray(BackendArray):
         selected_ids = self.unit_ids[keys[0]]
         unit_ids, row_indices = numpy.unique(selected_ids, return_inverse=True)
 
-        def select_elements(rows: numpy.ndarray) -> numpy.ndarray:
+        def apply_keys(rows: numpy.ndarray) -> numpy.ndarray:
             # One axis at a time, since NumPy moves an indexed axis that is apart from an integer index.
             for axis in range(len(keys) - 1, 0, -1):
                 rows = rows[(slice(None),) * axis + (keys[axis],)]
-            return numpy.ascontiguousarray(rows)
+            return rows
 
-        step = count_block_rows(self.dtype, self.shape)
-        first_block = select_elements(self.read_rows(unit_ids[:step]))
-        values = numpy.empty((len(unit_ids), *first_block.shape[1:]), self.dtype)
-        values[:step] = first_block
-        for first in range(step, len(unit_ids), step):
-            values[first : first + step] = select_elements(self.read_rows(unit_ids[first : first + step]))
+        if self.is_sliceable and (
+            selection := select_elements(self.shape[1:], lambda array: apply_keys(array[None])[0])
+        ):
+            rows = numpy.full((len(unit_ids), selection.read_count), self.fill_value, self.dtype)
+            self.results._reader.read_numbers(self.variable_index, unit_ids, rows, selection.boundaries)
+            values = rows[:, selection.indices]
+        else:
+            step = count_block_rows(self.dtype, self.shape)
+            first_block = apply_keys(self.read_rows(unit_ids[:step]))
+            values = numpy.empty((len(unit_ids), *first_block.shape[1:]), self.dtype)
+            values[:step] = first_block
+            for first in range(step, len(unit_ids), step):
+                values[first : first + step] = apply_keys(self.read_rows(unit_ids[first : first + step]))
         if not numpy.ndim(selected_ids):
             return values[0, ...]
         return values if numpy.array_equal(unit_ids, selected_ids) else values[row_indices]

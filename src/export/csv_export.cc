@@ -95,7 +95,7 @@ class CsvFormatter {
         for (const std::string_view cell : cells) AppendCell(cell, output);
       }
       if (outcome.layout) {
-        outcome.layout->SplitResult(outcome.result, parts);
+        outcome.GetParts(parts);
         for (const size_t index : variable_indices_) {
           AppendVariable(outcome.layout->variables()[index], parts[index], output);
         }
@@ -188,9 +188,11 @@ void ExportCsv(RunResults& results, const ExportContents& contents, const CsvOpt
                std::ostream& output) {
   const CsvFormatter formatter(results, contents.variable_indices, options);
   WriteText(output, formatter.FormatHeader());
-  ProcessUnitBlocks(results, contents.units, [&](const UnitBlock& block) {
-    return [&output, text = formatter.FormatBlock(block)] { WriteText(output, text); };
-  });
+  ProcessUnitBlocks(results, contents.units,
+                    [&](const UnitBlock& block) {
+                      return [&output, text = formatter.FormatBlock(block)] { WriteText(output, text); };
+                    },
+                    {results.job_layout(), contents.variable_indices});
 }
 
 }  // namespace metacomm

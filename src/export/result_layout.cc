@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/byte_stream.h"
+#include "result_log/reader/result_source.h"
 #include "table/output/output_collector.h"
 
 namespace metacomm {
@@ -26,12 +28,79 @@ uint64_t MultiplyDimensions(std::span<const uint64_t> shape) {
   return std::accumulate(shape.begin(), shape.end(), uint64_t{1}, std::multiplies());
 }
 
-ByteView TakeBytes(ByteView& packed, uint64_t size) {
-  ByteReader reader(packed);
-  const ByteView taken = reader.ReadRaw(size);
-  packed = reader.remaining();
-  return taken;
-}
+// The two cursors of ResultLayout::SplitNode. This one takes every part of a result in memory.
+class PackedCursor {
+ public:
+  PackedCursor(ByteView packed, VariableParts& parts) : reader_(packed), parts_(parts) {}
+
+  ByteView TakeBytes(uint64_t size) { return reader_.ReadRaw(size); }
+  // Returns the new part, or null.
+  ByteView* TakePart(size_t variable_index, uint64_t size) {
+    return &parts_[variable_index].emplace_back(TakeBytes(size));
+  }
+  void AddPart(size_t variable_index, ByteView part) { parts_[variable_index].push_back(part); }
+
+ private:
+  ByteReader reader_;
+  VariableParts& parts_;
+};
+
+class SourceCursor {
+ public:
+  SourceCursor(ResultSource& source, const PartSelection& selection,
+               const std::vector<ResultVariable>& variables, SelectedParts& selected)
+      : source_(source), selection_(selection), variables_(variables), selected_(selected) {}
+
+  ByteView TakeBytes(uint64_t size) { return ReadBytes(SkipBytes(size), size); }
+
+  ByteView* TakePart(size_t variable_index, uint64_t size) {
+    const uint64_t offset = SkipBytes(size);
+    if (IsOmitted(variable_index)) return nullptr;
+    if (!selection_.elements) return &selected_.parts[variable_index].emplace_back(ReadBytes(offset, size));
+    const uint64_t element_size = variables_[variable_index].format.size;
+    const uint64_t first = std::exchange(element_count_, element_count_ + size / element_size);
+    const RangeSet elements = RangeSet(first, element_count_).Intersect(*selection_.elements);
+    for (const auto& [begin, end] : elements.ranges())
+      AddPart(variable_index,
+              ReadBytes(offset + (begin - first) * element_size, (end - begin) * element_size));
+    return nullptr;
+  }
+
+  void AddPart(size_t variable_index, ByteView part) {
+    if (!IsOmitted(variable_index)) selected_.parts[variable_index].push_back(part);
+  }
+
+ private:
+  bool IsOmitted(size_t variable_index) const {
+    return !selection_.is_variable_omitted.empty() && selection_.is_variable_omitted[variable_index];
+  }
+
+  // Returns their offset.
+  uint64_t SkipBytes(uint64_t size) {
+    if (size > source_.size() - offset_)
+      throw Error(ErrorCode::kProtocol,
+                  fmt::format("malformed data: expected {} bytes, found {}", size, source_.size() - offset_));
+    return std::exchange(offset_, offset_ + size);
+  }
+
+  // The offsets ascend.
+  ByteView ReadBytes(uint64_t offset, uint64_t size) {
+    if (size == 0) return {};
+    if (offset + size > window_.offset + window_.bytes.size()) {
+      window_ = source_.ReadWindow(offset, offset + size);
+      selected_.buffers.push_back(window_.bytes);
+    }
+    return window_.bytes.view().subspan(offset - window_.offset, size);
+  }
+
+  ResultSource& source_;
+  const PartSelection& selection_;
+  const std::vector<ResultVariable>& variables_;
+  SelectedParts& selected_;
+  uint64_t offset_ = 0;
+  uint64_t element_count_ = 0;  // Those of the selected variable before offset_.
+  ResultSource::Window window_;
+};
 
 }  // namespace
 
@@ -63,6 +132,12 @@ uint64_t ResultVariable::GetRaggedLength(const std::vector<ByteView>& parts) con
   uint64_t size = 0;
   for (const ByteView part : parts) size += part.size();
   return size / format.size / std::max<uint64_t>(GetElementCount(), 1);
+}
+
+PartSelection::PartSelection(const ResultLayout& job_layout, const std::vector<size_t>& variable_indices)
+    : is_variable_omitted(job_layout.variables().size(), true) {
+  for (const size_t index : variable_indices) is_variable_omitted[index] = false;
+  if (std::ranges::count(is_variable_omitted, true) == 0) is_variable_omitted.clear();
 }
 
 ResultLayout::ResultLayout(TypePtr type) : type_(std::move(type)) {
@@ -178,26 +253,38 @@ ResultLayout::Node ResultLayout::BuildNode(const Type& type, ResultVariable vari
 void ResultLayout::SplitResult(ByteView packed, VariableParts& parts) const {
   parts.resize(variables_.size());
   for (auto& variable_parts : parts) variable_parts.clear();
-  SplitNode(root_, packed, parts);
+  PackedCursor cursor(packed, parts);
+  SplitNode(root_, cursor);
 }
 
-void ResultLayout::SplitNode(const Node& node, ByteView& packed, VariableParts& parts) const {
+void ResultLayout::ReadParts(ResultSource& source, const PartSelection& selection,
+                             SelectedParts& selected) const {
+  selected.buffers.clear();
+  if (selection.is_whole())
+    return SplitResult(selected.buffers.emplace_back(source.ReadAll()), selected.parts);
+  selected.parts.resize(variables_.size());
+  for (auto& variable_parts : selected.parts) variable_parts.clear();
+  SourceCursor cursor(source, selection, variables_, selected);
+  SplitNode(root_, cursor);
+}
+
+template <typename Cursor>
+void ResultLayout::SplitNode(const Node& node, Cursor& cursor) const {
   uint64_t count = node.count;
   if (node.has_variable_count) {
-    const ByteView prefix = TakeBytes(packed, kArrayLengthSize);
+    const ByteView prefix = cursor.TakeBytes(kArrayLengthSize);
     count = LoadBigEndian<uint32_t>(prefix.data());
-    if (node.count_variable_index) parts[*node.count_variable_index].push_back(prefix);
+    if (node.count_variable_index) cursor.AddPart(*node.count_variable_index, prefix);
   }
   if (node.variable_index) {
-    ByteView part = TakeBytes(packed, count * node.element_size);
-    if (variables_[*node.variable_index].is_nul_padded) {
-      while (!part.empty() && part.back() == 0) part = part.first(part.size() - 1);
+    ByteView* part = cursor.TakePart(*node.variable_index, count * node.element_size);
+    if (part != nullptr && variables_[*node.variable_index].is_nul_padded) {
+      while (!part->empty() && part->back() == 0) *part = part->first(part->size() - 1);
     }
-    parts[*node.variable_index].push_back(part);
     return;
   }
   for (; count > 0; --count) {
-    for (const Node& child : node.children) SplitNode(child, packed, parts);
+    for (const Node& child : node.children) SplitNode(child, cursor);
   }
 }
 

@@ -4,9 +4,13 @@
 #include <string>
 #include <vector>
 
+#include "base/range_set.h"
 #include "datatype/type.h"
 
 namespace metacomm {
+
+class ResultLayout;
+class ResultSource;
 
 // Attributes of one layout's variable, where the members' files disagree about them.
 constexpr const char* kOwnShapeAttribute = "shape";
@@ -49,6 +53,23 @@ struct ResultVariable {
 // Each part of a text variable is one string.
 using VariableParts = std::vector<std::vector<ByteView>>;
 
+// What a reader needs of each result.
+struct PartSelection {
+  PartSelection() = default;  // Everything.
+  PartSelection(const ResultLayout& job_layout, const std::vector<size_t>& variable_indices);
+
+  bool is_whole() const { return is_variable_omitted.empty() && !elements; }
+
+  std::vector<bool> is_variable_omitted;  // By index; empty if none is.
+  // If set, the selection has one variable of numbers that is not ragged, and only these of its elements.
+  std::optional<RangeSet> elements;
+};
+
+struct SelectedParts {
+  VariableParts parts;               // An omitted variable has none.
+  std::vector<SharedBytes> buffers;  // They own the parts.
+};
+
 // Immutable. Types with the same signature give the same variables, apart from their formats and annotations.
 class ResultLayout {
  public:
@@ -66,6 +87,8 @@ class ResultLayout {
 
   // Replaces the contents of `parts`. Throws kProtocol if `packed` is too short.
   void SplitResult(ByteView packed, VariableParts& parts) const;
+  // The same, but reads only the selected bytes, and the lengths of the arrays before them.
+  void ReadParts(ResultSource& source, const PartSelection& selection, SelectedParts& selected) const;
 
  private:
   // Either `count` elements of one variable, or `count` repetitions of `children`.
@@ -82,7 +105,8 @@ class ResultLayout {
   Node BuildNode(const Type& type, ResultVariable variable);
   size_t AddVariable(const Type& scalar, ResultVariable variable);
   static void RenumberVariables(const std::vector<size_t>& new_indices, Node& node);
-  void SplitNode(const Node& node, ByteView& packed, VariableParts& parts) const;
+  template <typename Cursor>
+  void SplitNode(const Node& node, Cursor& cursor) const;
 
   TypePtr type_;
   std::vector<ResultVariable> variables_;

@@ -130,7 +130,8 @@ void RunResults::DefineLayouts(std::set<std::string> stored_names, std::shared_p
   has_united_layouts_ = false;
   TypePtr job_type = stage_ ? MakeResultType(stage_->job.definition) : ParseType(job.result_type);
   if (job_type->id() == MakeUndeterminedType()->id() && !state().saved_units.empty())
-    job_type = ParseType(state().types.at(logged_reader_.ReadResult(state().saved_units.front()).type_id));
+    job_type =
+        ParseType(state().types.at(logged_reader_.ReadDescription(state().saved_units.front()).type_id));
   job_type = stored_fields_->RestoreType(job_type);
   const bool is_table_run = stage_ || AreTableJobAttributes(job.attributes);
   for (const auto& [type_id, description] : state().types) {
@@ -211,7 +212,7 @@ UnitStatus RunResults::GetUnitStatus(uint64_t unit_id) const {
 std::vector<uint64_t> RunResults::RemoveUnusedLayouts(const RangeSet& saved_units) {
   std::set<uint64_t> type_ids;
   std::vector<uint64_t> ordered_ids;
-  logged_reader_.ScanResults(saved_units, [&](uint64_t, const StoredResult& result) {
+  logged_reader_.ScanDescriptions(saved_units, [&](uint64_t, const StoredResult& result) {
     if (type_ids.insert(result.type_id).second && layouts_.contains(result.type_id))
       ordered_ids.push_back(result.type_id);
   });
@@ -233,7 +234,7 @@ void RunResults::RestrictLayouts(const RangeSet& units) {
       is_self_describing_ && layouts_.size() > 1 && saved_units.size() < state().saved_units.size();
   if (saved_units.empty() || (!may_have_unused_layouts && std::ranges::all_of(layouts_, has_job_annotations)))
     return;
-  job_layout_ = &GetLayout(logged_reader_.ReadResult(saved_units.front()).type_id);
+  job_layout_ = &GetLayout(logged_reader_.ReadDescription(saved_units.front()).type_id);
   RemoveUnusedLayouts(saved_units);
 }
 

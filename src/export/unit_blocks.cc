@@ -7,6 +7,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/system/large_buffer.h"
+#include "result_log/reader/result_source.h"
 #include "table/input/text.h"
 
 namespace metacomm {
@@ -19,7 +21,8 @@ constexpr unsigned kMaxPendingBlockCount = 16;
 
 class BlockPipeline {
  public:
-  explicit BlockPipeline(const BlockConverter& convert_block) : convert_block_(convert_block) {}
+  BlockPipeline(const BlockConverter& convert_block, const PartSelection& selection)
+      : convert_block_(convert_block), selection_(selection) {}
 
   // `converted_size` estimates the outcome's share of the converted block.
   void AppendOutcome(UnitOutcome outcome, uint64_t converted_size) {
@@ -29,6 +32,12 @@ class BlockPipeline {
     if (row_count == kMaxBlockUnitCount || row_size * (row_count + 1) > kBlockSize) SubmitBlock();
     largest_row_size_ = std::max(largest_row_size_, converted_size);
     block_.outcomes.push_back(std::move(outcome));
+  }
+
+  // The block's thread reads the result.
+  void AppendOutcome(UnitOutcome outcome, uint64_t converted_size, ResultSource source) {
+    AppendOutcome(std::move(outcome), converted_size);
+    sources_.emplace_back(block_.outcomes.size() - 1, std::move(source));
   }
 
   void Finish() {
@@ -46,11 +55,27 @@ class BlockPipeline {
     if (block_.outcomes.empty()) return;
     const uint64_t size = std::exchange(largest_row_size_, 0) * block_.outcomes.size();
     const uint64_t next_row = block_.first_row + block_.outcomes.size();
-    auto convert = [this, block = std::exchange(block_, {next_row, {}})] { return convert_block_(block); };
+    if (selection_.elements) block_.selected_element_count = selection_.elements->size();
+    // The write function may wait long, and must not keep the results meanwhile.
+    auto convert = [this, block = std::exchange(block_, {next_row, {}}),
+                    sources = std::exchange(sources_, {})]() mutable {
+      for (auto& [row, source] : std::exchange(sources, {})) ReadResult(source, block.outcomes[row]);
+      return convert_block_(std::exchange(block, {}));
+    };
     pending_blocks_.push_back({std::async(std::launch::async, std::move(convert)), size});
     pending_size_ += size;
     const unsigned block_limit = std::min(std::thread::hardware_concurrency() + 1, kMaxPendingBlockCount);
     while (pending_blocks_.size() > block_limit || pending_size_ > kMaxPendingSize) WriteOldestBlock();
+  }
+
+  void ReadResult(ResultSource& source, UnitOutcome& outcome) const {
+    if (selection_.is_whole()) {
+      outcome.result = source.ReadAll();
+      return;
+    }
+    auto selected = std::make_shared<SelectedParts>();
+    outcome.layout->ReadParts(source, selection_, *selected);
+    outcome.selected = std::move(selected);
   }
 
   void WriteOldestBlock() {
@@ -60,17 +85,33 @@ class BlockPipeline {
   }
 
   const BlockConverter& convert_block_;
+  const PartSelection& selection_;
   UnitBlock block_;
+  std::vector<std::pair<size_t, ResultSource>> sources_;  // With their rows in block_.
   uint64_t largest_row_size_ = 0;
   uint64_t pending_size_ = 0;
   std::deque<PendingBlock> pending_blocks_;
 };
 
+// A small slice would retain the reader's whole buffer.
+SharedBytes DetachBytes(const SharedBytes& bytes) {
+  if (bytes.size() >= kBlockSize) return bytes;
+  const std::shared_ptr<uint8_t[]> copy = AllocateBuffer(bytes.size());
+  std::ranges::copy(bytes.view(), copy.get());
+  return {copy, {copy.get(), bytes.size()}};
+}
+
 }  // namespace
 
-void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block) {
+void UnitOutcome::GetParts(VariableParts& parts) const {
+  if (!selected) return layout->SplitResult(result, parts);
+  parts = selected->parts;
+}
+
+void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block,
+                       const PartSelection& selection) {
   results.FetchStoredFields(units);
-  BlockPipeline pipeline(convert_block);
+  BlockPipeline pipeline(convert_block, selection);
   // Failures are read first, because the reader cannot be used during its own scan.
   std::deque<UnitOutcome> failures;
   units.Intersect(results.state().failed_units).ForEach([&](uint64_t unit_id) {
@@ -107,21 +148,25 @@ void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockCo
                              results.job_layout().type()->size() + get_row_size(*next_empty_unit));
     }
   };
-  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
+  const auto append_result = [&](uint64_t unit_id, const StoredResult& result, ResultSource& source) {
     append_empty_units_before(unit_id);
-    // A copy, because a small slice would retain the reader's whole buffer.
-    const ByteView bytes = result.bytes;
-    pipeline.AppendOutcome({.unit_id = unit_id,
-                            .layout = &results.GetLayout(result.type_id),
-                            .result = Bytes(bytes.begin(), bytes.end()),
-                            .site = results.GetSiteName(result.site),
-                            .host = result.host,
-                            .rank = result.rank,
-                            .revision = results.state().generations.GetUnitRevision(unit_id),
-                            .cost = result.cost,
-                            .status = results.GetUnitStatus(unit_id)},
-                           bytes.size() + get_row_size(unit_id));
-  });
+    UnitOutcome outcome{.unit_id = unit_id,
+                        .layout = &results.GetLayout(result.type_id),
+                        .site = results.GetSiteName(result.site),
+                        .host = result.host,
+                        .rank = result.rank,
+                        .revision = results.state().generations.GetUnitRevision(unit_id),
+                        .cost = result.cost,
+                        .status = results.GetUnitStatus(unit_id)};
+    const uint64_t size = source.size() + get_row_size(unit_id);
+    if (!source.is_loaded()) return pipeline.AppendOutcome(std::move(outcome), size, std::move(source));
+    SharedBytes bytes = DetachBytes(source.ReadAll());
+    if (selection.elements)
+      return pipeline.AppendOutcome(std::move(outcome), size, ResultSource(std::move(bytes)));
+    outcome.result = std::move(bytes);
+    pipeline.AppendOutcome(std::move(outcome), size);
+  };
+  results.reader().ScanSources(units, append_result, selection.is_whole());
   append_empty_units_before(UINT64_MAX);
   pipeline.Finish();
 }

@@ -17,27 +17,33 @@ struct ExportContents {
 struct UnitOutcome {
   uint64_t unit_id = 0;
   const ResultLayout* layout = nullptr;  // Null for a unit without a result.
-  Bytes result;
-  std::string failure_message;  // Its first line.
+  SharedBytes result;                    // Empty if `selected` is set.
+  std::string failure_message;           // Its first line.
   std::string site;
   std::string host;
   Rank rank = kMasterRank;  // kMasterRank for a failed unit.
   uint32_t revision = 1;
   ResultCost cost;  // Of a failed unit, only the attempt count.
   UnitStatus status = UnitStatus::kSaved;
+  std::shared_ptr<const SelectedParts> selected;  // Set if the result was read in part.
+
+  // Needs a layout.
+  void GetParts(VariableParts& parts) const;
 };
 
 struct UnitBlock {
   uint64_t first_row = 0;  // The position of outcomes[0] in the export.
   std::vector<UnitOutcome> outcomes;
+  std::optional<uint64_t> selected_element_count;  // With PartSelection::elements.
 };
 
 // Returns a function that writes the converted block. Called on several threads at once.
 using BlockConverter = std::function<std::function<void()>(const UnitBlock& block)>;
 
 // Calls the write functions on the calling thread, in unit order. Memory use is bounded by a few blocks per
-// core, where a block is a few megabytes or one result.
-void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block);
+// core, where a block is a few megabytes or one result. The outcomes may lack what `selection` omits.
+void ProcessUnitBlocks(RunResults& results, const RangeSet& units, const BlockConverter& convert_block,
+                       const PartSelection& selection = {});
 
 // Gives each name once. A repeated name gets `prefix` until it is unique.
 class NameAllocator {

@@ -55,10 +55,17 @@ int mc_reader_send_request(RunReader* reader, const char* request, const mc_arra
   });
 }
 
-int mc_reader_read_numbers(RunReader* reader, size_t variable_index, const mc_array* unit_ids,
-                           uint64_t row_size, uint8_t* rows) {
+// parts[0] has the unit ids. parts[1], unless it is empty, has the begin and end of each range of elements.
+int mc_reader_read_numbers(RunReader* reader, size_t variable_index, const mc_array* parts, uint64_t row_size,
+                           uint8_t* rows) {
   return GuardApiCall([&] {
-    reader->ReadNumbers(variable_index, CollectUnits(*unit_ids), row_size, rows);
+    const std::span boundaries(static_cast<const uint64_t*>(parts[1].data),
+                               parts[1].length / sizeof(uint64_t));
+    std::optional<RangeSet> elements;
+    if (!boundaries.empty()) elements.emplace();
+    for (size_t index = 0; index + 1 < boundaries.size(); index += 2)
+      elements->Insert(boundaries[index], boundaries[index + 1]);
+    reader->ReadNumbers(variable_index, CollectUnits(parts[0]), elements, row_size, rows);
     return MC_SUCCESS;
   });
 }

@@ -102,6 +102,11 @@ const MemberTable* RunReader::GetMembers(const ReadableVariable& variable) const
   return variable.description.result_variable_index ? nullptr : results_.GetMembers();
 }
 
+PartSelection RunReader::SelectParts(const ReadableVariable& variable) const {
+  const std::optional<size_t> index = variable.description.GetReadVariableIndex();
+  return {results_.job_layout(), index ? std::vector{*index} : std::vector<size_t>()};
+}
+
 RunReader::Json RunReader::GroupUnits(size_t variable_index,
                                       const std::function<std::string(const ResultVariable&)>& get_key) {
   std::map<uint64_t, std::string> keys;   // By type id.
@@ -111,10 +116,10 @@ RunReader::Json RunReader::GroupUnits(size_t variable_index,
   Json groups = Json::object();
   if (units.size() < 2) return groups;
   if (units_by_type_.empty()) {
-    results_.logged_reader().ScanResults(results_.state().saved_units,
-                                         [&](uint64_t unit_id, const StoredResult& result) {
-                                           units_by_type_[result.type_id].Insert(unit_id);
-                                         });
+    results_.logged_reader().ScanDescriptions(results_.state().saved_units,
+                                              [&](uint64_t unit_id, const StoredResult& result) {
+                                                units_by_type_[result.type_id].Insert(unit_id);
+                                              });
   }
   for (const auto& [type_id, type_units] : units_by_type_) units[keys[type_id]].Insert(type_units);
   for (const auto& [key, key_units] : units) {
@@ -194,6 +199,9 @@ RunReader::Json RunReader::DescribeDataset() {
   DatasetRecorder recorder;
   for (DeferredVariable& variable : DefineDataset(results_, contents, recorder)) {
     recorder.document()["variables"][variable.id]["index"] = variables_.size();
+    const NetcdfVariable& description = variable.description;
+    recorder.document()["variables"][variable.id]["is_sliceable"] =
+        description.result_variable_index && !description.is_ragged && description.type != NC_STRING;
     variables_.push_back({std::move(variable.description), false, variable.is_masked});
   }
   return std::move(recorder.document());
@@ -234,43 +242,56 @@ RunReader::Reply RunReader::ReadParts(size_t index, const RangeSet& units) {
   const NetcdfVariable& description = variable.description;
   Reply reply{Json::array()};
   CheckOutcomes(units);
-  ProcessUnitBlocks(results_, units, [&](const UnitBlock& block) {
-    const BlockRows rows(block, GetMembers(variable));
-    const Slab slab = variable.is_raw_text ? Slab() : description.build_slab(rows);
-    std::vector<std::vector<size_t>> sizes(block.outcomes.size());
-    Bytes data;
-    for (size_t row = 0; row < sizes.size(); ++row) {
-      for (const ByteView part : variable.is_raw_text ? rows.parts[row][*description.result_variable_index]
-                                                      : GetParts(description, rows, slab, row)) {
-        sizes[row].push_back(part.size());
-        AppendBytes(part, data);
-      }
-    }
-    return [&reply, sizes = std::move(sizes), data = std::move(data)] {
-      for (const std::vector<size_t>& unit_sizes : sizes) reply.document.push_back(unit_sizes);
-      AppendBytes(data, reply.data);
-    };
-  });
+  ProcessUnitBlocks(
+      results_, units,
+      [&](const UnitBlock& block) {
+        const BlockRows rows(block, GetMembers(variable));
+        const Slab slab = variable.is_raw_text ? Slab() : description.build_slab(rows);
+        std::vector<std::vector<size_t>> sizes(block.outcomes.size());
+        Bytes data;
+        for (size_t row = 0; row < sizes.size(); ++row) {
+          for (const ByteView part : variable.is_raw_text
+                                         ? rows.parts[row][*description.result_variable_index]
+                                         : GetParts(description, rows, slab, row)) {
+            sizes[row].push_back(part.size());
+            AppendBytes(part, data);
+          }
+        }
+        return [&reply, sizes = std::move(sizes), data = std::move(data)] {
+          for (const std::vector<size_t>& unit_sizes : sizes) reply.document.push_back(unit_sizes);
+          AppendBytes(data, reply.data);
+        };
+      },
+      SelectParts(variable));
   return reply;
 }
 
-void RunReader::ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows) {
+void RunReader::ReadNumbers(size_t index, const RangeSet& units, const std::optional<RangeSet>& elements,
+                            uint64_t row_size, uint8_t* rows) {
   if (RunReader& reader = SelectReader(index); &reader != this)
-    return reader.ReadNumbers(index, units, row_size, rows);
+    return reader.ReadNumbers(index, units, elements, row_size, rows);
   const ReadableVariable& variable = variables_.at(index);
   CheckOutcomes(units);
-  ProcessUnitBlocks(results_, units, [&](const UnitBlock& block) {
-    const Slab slab = variable.description.build_slab(BlockRows(block, GetMembers(variable)));
-    if (variable.is_masked && !slab.is_maskable) {
-      throw Error(ErrorCode::kConversion, "xarray would change the integers of " + variable.description.name +
-                                              " by masking its missing values; read them with metacomm.open");
-    }
-    const size_t size = slab.numbers.size() / block.outcomes.size();
-    METACOMM_CHECK(size <= row_size);
-    for (size_t row = 0; row < block.outcomes.size(); ++row)
-      std::copy_n(slab.numbers.data() + row * size, size, rows + (block.first_row + row) * row_size);
-    return [] {};
-  });
+  PartSelection selection = SelectParts(variable);
+  METACOMM_CHECK(!elements ||
+                 (variable.description.result_variable_index && !variable.description.is_ragged));
+  selection.elements = elements;
+  ProcessUnitBlocks(
+      results_, units,
+      [&](const UnitBlock& block) {
+        const Slab slab = variable.description.build_slab(BlockRows(block, GetMembers(variable)));
+        if (variable.is_masked && !slab.is_maskable) {
+          throw Error(ErrorCode::kConversion,
+                      "xarray would change the integers of " + variable.description.name +
+                          " by masking its missing values; read them with metacomm.open");
+        }
+        const size_t size = slab.numbers.size() / block.outcomes.size();
+        METACOMM_CHECK(size <= row_size);
+        for (size_t row = 0; row < block.outcomes.size(); ++row)
+          std::copy_n(slab.numbers.data() + row * size, size, rows + (block.first_row + row) * row_size);
+        return [] {};
+      },
+      selection);
 }
 
 RunReader::Reply RunReader::Summarize(const Json& request, const RangeSet& units) {

@@ -29,7 +29,9 @@ class RunReader {
   // For each unit, the sizes of its strings or of its numbers, which follow each other in the data.
   Reply ReadParts(size_t index, const RangeSet& units);
   // Stores a row of `row_size` bytes for each unit. Shorter rows keep their remaining bytes.
-  void ReadNumbers(size_t index, const RangeSet& units, uint64_t row_size, uint8_t* rows);
+  // A row has only `elements`, which need an array of fixed shape.
+  void ReadNumbers(size_t index, const RangeSet& units, const std::optional<RangeSet>& elements,
+                   uint64_t row_size, uint8_t* rows);
   // The warnings, and the name, dtype and shape of each statistic, whose values follow each other in the
   // data.
   Reply Summarize(const Json& request, const RangeSet& units);
@@ -52,6 +54,7 @@ class RunReader {
   Json GroupUnits(size_t variable_index, const std::function<std::string(const ResultVariable&)>& get_key);
   Json DescribeField(size_t variable_index);
   void CheckOutcomes(const RangeSet& units) const;
+  PartSelection SelectParts(const ReadableVariable& variable) const;
   // Null unless the variable may need the table.
   const MemberTable* GetMembers(const ReadableVariable& variable) const;
 

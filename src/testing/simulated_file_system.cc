@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/range_set.h"
 
 namespace metacomm {
@@ -82,6 +83,8 @@ class SimulatedFileSystem::OpenedFile : public File {
   }
 
   uint64_t GetSize() override { return inode_->contents.size(); }
+
+  std::string GetChangeStamp() override { return std::to_string(ComputeChecksum(inode_->contents)); }
 
   bool TryLock() override {
     if (inode_->lock_owner == nullptr) inode_->lock_owner = this;

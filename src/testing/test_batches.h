@@ -2,6 +2,7 @@
 #pragma once
 
 #include "result_log/replication/result_log.h"
+#include "result_log/storage/compressed_batch.h"
 
 namespace metacomm {
 
@@ -32,6 +33,18 @@ inline ResultBatch MakeTestBatch(const RangeSet& units, Incarnation execution, s
   return batch;
 }
 
+// Replaces the payload by a random walk of 16-bit values with runs of zeros, which compresses.
+inline ResultBatch SmoothPayload(ResultBatch batch) {
+  Bytes payload(batch.payload.size());
+  uint16_t value = 0;
+  for (size_t offset = 0; offset + 2 <= payload.size(); offset += 2) {
+    value += batch.payload.data()[offset] % 8;
+    if (offset / 64 % 3 != 2) StoreBigEndian(&payload[offset], value);
+  }
+  batch.payload = std::move(payload);
+  return batch;
+}
+
 inline std::vector<ResultBatch> MakeTestFragments(uint64_t unit_id, Incarnation execution,
                                                   size_t result_size) {
   const ResultBatch whole = MakeTestBatch(RangeSet::Of(unit_id), execution, result_size);
@@ -44,10 +57,13 @@ inline std::vector<ResultBatch> MakeTestFragments(uint64_t unit_id, Incarnation 
   return fragments;
 }
 
-// Appends `batch` in the log's current generation.
-inline ResultLog::AppendOutcome AppendTestBatch(ResultLog& log, ResultBatch batch) {
+// Appends `batch` in the log's current generation. `is_compressed` also gives a small batch blocks.
+inline ResultLog::AppendOutcome AppendTestBatch(ResultLog& log, ResultBatch batch,
+                                                bool is_compressed = false) {
   batch.generation = log.state().generations.GetGeneration();
-  return log.AppendBatch(EncodeResultBatch(batch), batch);
+  is_compressed = is_compressed ? !batch.payload.empty() : ShouldCompressBatch(batch);
+  return log.AppendBatch(EncodeResultBatch(batch), batch,
+                         is_compressed ? CompressBatch(batch) : SharedBytes());
 }
 
 inline void AppendTestJob(ResultLog& log, uint64_t unit_count) {

@@ -10,8 +10,7 @@ namespace {
 
 constexpr size_t kChecksumSize = 8;
 
-bool HasConsistentSizes(const ResultBatch& batch) {
-  const uint64_t payload_size = batch.payload.size();
+bool HasConsistentSizes(const ResultBatch& batch, uint64_t payload_size) {
   if (batch.units.empty() || batch.units.size() > kMaxBatchPayloadSize) return false;
   if (const auto& fragment = batch.fragment) {
     return batch.units.size() == 1 && batch.result_sizes.empty() && fragment->result_size <= kMaxResultSize &&
@@ -47,7 +46,7 @@ SharedBytes EncodeResultBatch(const ResultBatch& batch) {
   return writer.TakeBytes();
 }
 
-ResultBatch ParseResultBatch(const SharedBytes& encoded) {
+ResultBatch ParseResultBatch(const SharedBytes& encoded, std::optional<size_t> payload_size) {
   ByteReader reader(encoded);
   ResultBatch batch;
   ReadValue(reader, encoded, batch);
@@ -56,7 +55,8 @@ ResultBatch ParseResultBatch(const SharedBytes& encoded) {
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.context_id);
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.cost);
   if (reader.remaining().size() > kChecksumSize) ReadValue(reader, encoded, batch.fence_epoch);
-  if (reader.remaining().size() != kChecksumSize || !HasConsistentSizes(batch)) {
+  if (reader.remaining().size() != kChecksumSize ||
+      !HasConsistentSizes(batch, payload_size.value_or(batch.payload.size()))) {
     throw Error(ErrorCode::kProtocol,
                 "malformed result batch: the result sizes do not match the payload size");
   }

@@ -1,4 +1,4 @@
-// Results in transit and at rest. A worker encodes a batch once; the spool and the log store those bytes.
+// Results in transit and at rest. A worker encodes a batch once, and the log stores a small one as it is.
 #pragma once
 
 #include "base/range_set.h"
@@ -58,7 +58,8 @@ SharedBytes EncodeResultBatch(const ResultBatch& batch);
 // The trailer has the members after the payload, up to the last one that is not 0 or empty.
 void WriteBatchTrailer(const ResultBatch& batch, ByteWriter& writer);
 // Checks the structure but not the checksum; throws kProtocol. The payload shares `encoded`.
-ResultBatch ParseResultBatch(const SharedBytes& encoded);
+// `payload_size` is that of a payload that is stored elsewhere.
+ResultBatch ParseResultBatch(const SharedBytes& encoded, std::optional<size_t> payload_size = {});
 bool HasValidChecksum(ByteView encoded_batch);
 // Returns the batch with only the results of `units`, a non-empty subset of batch.units.
 ResultBatch SelectResults(const ResultBatch& batch, const RangeSet& units);

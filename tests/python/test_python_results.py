@@ -69,6 +69,48 @@ def test_fields_are_indexed_like_arrays(run_script):
     )
 
 
+def test_slices_of_large_grids_are_read_from_their_blocks(run_script):
+    run_script("""
+        import pathlib
+
+        def simulate(index):
+            random = numpy.random.default_rng(index)
+            depth = random.normal(size=(700, 900)).cumsum(1).clip(0).astype("f4")
+            return {"events": random.random(index * 5000), "depth": depth, "peak": float(depth.max())}
+
+        def measure_read_size(read):
+            def get_read_size():
+                return int(pathlib.Path("/proc/self/io").read_text().split()[1])
+
+            previous_size = get_read_size()
+            return read(), get_read_size() - previous_size
+
+        result_type = {"events": (float, None), "depth": ("f4", (700, 900)), "peak": float}
+        results = metacomm.map(
+            simulate, {"index": range(6)}, output="output", workers=2, result_type=result_type
+        )
+        depth = numpy.array([simulate(index)["depth"] for index in range(6)])
+        log_size = sum(path.stat().st_size for path in pathlib.Path("output/log").glob("*.log"))
+        assert log_size < depth.nbytes / 2
+        lazy, index = results.to_xarray()["depth"], numpy.s_
+        for key in [
+            index[:, 300, 400], index[:, -1], index[2, 5:9, ::-100], index[::-1, 280:300, 7:800],
+            index[:, [1, 699, 1], [899, 0, 899]], index[..., 17], index[[4, 1], 3, 5], index[:, ::2, ::3],
+            index[:, numpy.int64(291), 244:250], index[1:, depth[0] > 90], index[:, None, 650, None, 3],
+        ]:
+            values = results["depth"][key]
+            assert values.shape == depth[key].shape and numpy.array_equal(values, depth[key]), key
+        assert numpy.array_equal(lazy[1:, [9, 3], 100:110].values, depth[1:, [9, 3], 100:110])
+        for read, expected in [
+            (lambda: results["depth"][:, 300, 400], depth[:, 300, 400]),
+            (lambda: lazy[:, 300, 400].values, depth[:, 300, 400]),
+            (lambda: results["peak"][:], depth.max(axis=(1, 2))),
+        ]:
+            values, read_size = measure_read_size(read)
+            assert numpy.array_equal(values, expected) and read_size < 6 * 30_000, read_size
+    """)
+
+
 def test_grid_of_rioxarray_keeps_its_reference_system(run_script):
     run_script("""
         import xarray

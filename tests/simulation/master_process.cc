@@ -2,6 +2,7 @@
 
 #include "ensemble/master/job_reconciliation.h"
 #include "result_log/reader/verification.h"
+#include "result_log/storage/compressed_batch.h"
 
 namespace metacomm::simulation {
 namespace {
@@ -282,8 +283,11 @@ void MasterProcess::RunCallbacks() {
 
 void MasterProcess::HandleMessage(uint16_t gateway_index, Message message) {
   if (!is_serving_) return;
-  if (const auto* results = std::get_if<Results>(&message))
-    received_units_[{gateway_index, results->batch_id}] = ParseResultBatch(results->tail).units;
+  if (auto* results = std::get_if<Results>(&message)) {
+    const ResultBatch batch = ParseResultBatch(results->tail);
+    received_units_[{gateway_index, results->batch_id}] = batch.units;
+    if (ShouldCompressBatch(batch)) results->compressed_body = CompressBatch(batch);
+  }
   Guard([&] { core_->HandleMessage(gateway_index, message); })();
 }
 

@@ -110,6 +110,13 @@ class PosixFile : public File {
     return fstat(descriptor_.get(), &status) == 0 && status.st_nlink > 1;
   }
 
+  std::string GetChangeStamp() override {
+    struct stat status{};
+    if (fstat(descriptor_.get(), &status) != 0) return {};
+    return fmt::format("{} {} {}.{} {}.{}", status.st_ino, status.st_size, status.st_mtim.tv_sec,
+                       status.st_mtim.tv_nsec, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  }
+
  private:
   // Writes the next `size` bytes, and advances `offset` and `cursor`.
   void WriteBuffered(uint64_t& offset, PartCursor& cursor, uint64_t size) {

@@ -38,6 +38,8 @@ class File : public Storage {
   virtual bool TryLock() = 0;
   // Whether the file has several hard links.
   virtual bool HasOtherLinks() { return false; }
+  // Changes whenever the file is written or replaced. Empty if that is unknown.
+  virtual std::string GetChangeStamp() { return {}; }
 };
 
 enum class OpenMode {

@@ -118,8 +118,7 @@ void CallMatcher::VisitLoggedOutcomes(const RangeSet& units) {
           {.failure = Deserialize<UnitFailure>(reader.ReadRecord(position, RecordType::kFailure).body)},
           record_units);
     } else {
-      VisitOutcomes({.batch = ParseResultBatch(reader.ReadRecord(position, RecordType::kBatch).body)},
-                    record_units);
+      VisitOutcomes({.batch = reader.ReadBatch(position)}, record_units);
     }
   }
 }

@@ -87,10 +87,11 @@ RangeSet ListSiteResults(RunResults& results, const std::string& site_name) {
     throw Error(ErrorCode::kInvalidArgument, fmt::format("--site: the job has no site {}; it has {}",
                                                          site_name, fmt::join(results.site_names(), ", ")));
   }
-  results.reader().ScanResults(results.state().saved_units,
-                               [&](uint64_t unit_id, const StoredResult& result) {
-                                 if (results.GetSiteName(result.site) == site_name) units.Insert(unit_id);
-                               });
+  results.reader().ScanDescriptions(results.state().saved_units,
+                                    [&](uint64_t unit_id, const StoredResult& result) {
+                                      if (results.GetSiteName(result.site) == site_name)
+                                        units.Insert(unit_id);
+                                    });
   return units;
 }
 

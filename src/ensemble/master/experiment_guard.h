@@ -131,8 +131,8 @@ class ExperimentGuard {
   MasterEnvironment* environment_ = nullptr;
   std::deque<PendingAction> pending_actions_;
   std::optional<ContextService> contexts_;
-  bool repeats_recomputation_ = false;  // --recompute resumes the revision that it has begun.
-  InputLedger earlier_inputs_;  // As of Start; constant afterwards.
+  bool repeats_recomputation_ = false;                // --recompute resumes the revision that it has begun.
+  InputLedger earlier_inputs_;                        // As of Start; constant afterwards.
   AuditOrder audit_order_ = AuditOrder::kConcurrent;  // Likewise.
   bool is_audit_pending_ = false;
   UnauditedInputs unaudited_inputs_{log_};

@@ -83,7 +83,8 @@ class AdditionTest : public LogClusterTest,
       ensemble_.make_input(unit_id, output);
       return true;
     });
-    callbacks_.emplace(ensemble_, GetDisk(node_), "log", GetState(), std::move(audit), AuditOrder::kConcurrent, *this);
+    callbacks_.emplace(ensemble_, GetDisk(node_), "log", GetState(), std::move(audit),
+                       AuditOrder::kConcurrent, *this);
     callbacks_->AllowReplay();
   }
 

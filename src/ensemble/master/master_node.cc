@@ -126,11 +126,16 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
     decision = environment_.CheckObservation(*batch);
   if (decision == BatchDecision::kHold) {
     // The message may share a much larger read buffer.
+    const bool is_spilled = held_size_ >= kMaxHeldSize;
     const std::optional<SharedBytes> copy =
-        held_size_ < kMaxHeldSize ? SharedBytes::Copy(results.tail) : environment_.SpillBatch(results.tail);
+        is_spilled ? environment_.SpillBatch(results.tail) : SharedBytes::Copy(results.tail);
     if (!copy) return DiscardBatch(gateway_index, results.batch_id);
     held_size_ += copy->size();
-    return held_batches_[batch->context_id].push_back(MakeHeldBatch(gateway_index, results, *copy));
+    SharedBytes& body = held_batches_[batch->context_id]
+                            .emplace_back(MakeHeldBatch(gateway_index, results, *copy))
+                            .results.compressed_body;
+    if (is_spilled && !body.empty()) body = environment_.SpillBatch(body).value_or(SharedBytes());
+    return;
   }
   if (decision == BatchDecision::kAppend) {
     decision = environment_.CheckHeldUnit(*batch);
@@ -154,12 +159,13 @@ void MasterNode::HandleResults(uint16_t gateway_index, const Results& results) {
   if (outranked_units == batch->units) return DiscardBatch(gateway_index, results.batch_id);
   if (!outranked_units.empty()) batch = SelectResults(*batch, batch->units.Subtract(outranked_units));
   SharedBytes encoded = results.tail;
+  const SharedBytes compressed_body = outranked_units.empty() ? results.compressed_body : SharedBytes();
   if (!batch->observation.empty() || batch->fence_epoch != 0) {
     batch->observation = {};
     batch->fence_epoch = 0;
-    encoded = EncodeResultBatch(*batch);
+    if (compressed_body.empty()) encoded = EncodeResultBatch(*batch);
   }
-  ResultLog::AppendOutcome outcome = log_.AppendBatch(encoded, *batch);
+  ResultLog::AppendOutcome outcome = log_.AppendBatch(encoded, *batch, compressed_body);
   duplicate_count_ += outcome.duplicate_count;
   uncommitted_saved_count_ += outcome.new_units.size();
   const bool is_complete = !skips_observation && !outcome.has_stale_units && outranked_units.empty() &&
@@ -287,7 +293,8 @@ TimePoint MasterNode::Flush(TimePoint now) {
     if (gateway.is_admitted && std::exchange(gateway.known_point, acknowledged_point_) != acknowledged_point_)
       environment_.Send(index, CommitNotice{acknowledged_point_});
     if (gateway.requested_credit > 0 && !leaves_results_in_spools &&
-        std::max(log_.GetUncommittedSize(), pending_payload_size_) < kMaxUncommittedSize) {
+        std::max(log_.GetUncommittedSize(), pending_payload_size_) + environment_.GetQueuedResultSize() <
+            kMaxUncommittedSize) {
       environment_.Send(index,
                         CreditGrant{std::min(std::exchange(gateway.requested_credit, 0), kMaxCreditGrant)});
     }

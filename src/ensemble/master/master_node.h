@@ -23,6 +23,8 @@ class MasterEnvironment {
   virtual void MakeInputs(InputRequest request) = 0;
   // Whether HandleSaved reads the payload of a batch that is no fragment. Otherwise the payload is empty.
   virtual bool ReadsPayloads() const { return true; }
+  // The bytes of batches that have been received, and not yet passed to the node.
+  virtual size_t GetQueuedResultSize() const { return 0; }
   // `units` of `batch` are now durable. For a fragment, the whole result is. `positions` are those of
   // ResultLog::AppendOutcome.
   virtual void HandleSaved(const ResultBatch& batch, const RangeSet& units,

@@ -13,6 +13,7 @@
 #include "ensemble/master/job_reconciliation.h"
 #include "ensemble/master/master_core.h"
 #include "ensemble/master/master_status.h"
+#include "ensemble/master/result_compressor.h"
 #include "ensemble/observer/observer.h"
 #include "ensemble/stores/master_store_service.h"
 #include "wire/directory_layout.h"
@@ -134,6 +135,7 @@ class MasterProcess : private MasterResources, private MasterCore {
                         .on_disconnected =
                             [this](size_t index) {
                               store_->client().HandleDisconnected(index);
+                              compressor_.HandleDisconnected(index);
                               HandleDisconnected(index);
                             },
                         .on_frame = std::bind_front(&MasterProcess::HandleFrame, this),
@@ -155,6 +157,8 @@ class MasterProcess : private MasterResources, private MasterCore {
     if (type != FrameType::kEnsemble) return;
     const Message message = DecodeMessage(frame);
     if (store_->HandleMessage(gateway_index, message)) return;
+    if (const auto* results = std::get_if<Results>(&message))
+      return compressor_.AddResults(gateway_index, *results);
     const auto* request = std::get_if<SharedChunkRequest>(&message);
     if (request == nullptr) return HandleMessage(gateway_index, message);
     shared_files_.ReadChunk(request->id, [this, gateway_index](const SharedChunk& chunk) {
@@ -260,6 +264,8 @@ class MasterProcess : private MasterResources, private MasterCore {
 
   bool ReadsPayloads() const override { return MasterCore::ReadsPayloads() || store_->ReadsPayloads(); }
 
+  size_t GetQueuedResultSize() const override { return compressor_.queued_size(); }
+
   void HandleSaved(const ResultBatch& batch, const RangeSet& units,
                    const std::vector<uint64_t>& positions) override {
     status_.RecordSave();
@@ -274,6 +280,9 @@ class MasterProcess : private MasterResources, private MasterCore {
   bool is_writing_status_ = false;
   SharedFileServer shared_files_{ensemble_.shared_files};
   std::optional<MasterStoreService> store_;
+  ResultCompressor compressor_{loop, [this](uint16_t gateway_index, const Results& results) {
+                                 HandleMessage(gateway_index, results);
+                               }};
   TaskThread file_thread_;
   std::thread progress_thread_;
 };

@@ -34,6 +34,8 @@ struct TypeDefinition {
 struct Results {
   uint64_t batch_id = 0;  // Unique for the sender's incarnation.
   SharedBytes tail;       // The encoded ResultBatch.
+  // Not sent. The master may set it to the batch's CompressBatch.
+  SharedBytes compressed_body;
   METACOMM_FIELDS(batch_id)
 };
 

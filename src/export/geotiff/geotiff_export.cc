@@ -61,9 +61,13 @@ void ExportGeotiff(RunResults& results, const ExportContents& contents, const st
     description.AddBands(source.name, fmt::format(" unit_id={}", unit_id), source.units, shape, georeference);
   });
   GeotiffFile file(path, description);
-  ProcessUnitBlocks(results, units, [&](const UnitBlock& block) {
-    return [&file, slab = variable.build_slab(BlockRows(block))] { file.WriteBands(slab.numbers); };
-  });
+  ProcessUnitBlocks(results, units,
+                    [&](const UnitBlock& block) {
+                      return [&file, slab = variable.build_slab(BlockRows(block))] {
+                        file.WriteBands(slab.numbers);
+                      };
+                    },
+                    {results.job_layout(), {index}});
   file.Close();
 }
 

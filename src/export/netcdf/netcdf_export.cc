@@ -48,11 +48,15 @@ class NetcdfExporter {
   }
 
   void WriteUnits() {
-    ProcessUnitBlocks(results_, contents_.units, [this](const UnitBlock& block) {
-      return [this, pieces = BuildPieces(block)] {
-        for (size_t index = 0; index < pieces.size(); ++index) WritePiece(variables_[index], pieces[index]);
-      };
-    });
+    ProcessUnitBlocks(
+        results_, contents_.units,
+        [this](const UnitBlock& block) {
+          return [this, pieces = BuildPieces(block)] {
+            for (size_t index = 0; index < pieces.size(); ++index)
+              WritePiece(variables_[index], pieces[index]);
+          };
+        },
+        SelectParts(false));
     for (const DefinedVariable& variable : variables_) DeclareMissingValue(variable);
   }
 
@@ -300,9 +304,9 @@ class NetcdfExporter {
           variable.attributes.emplace_back("coordinates", plan.coordinate_names);
         DefineVariable(std::move(variable), plan);
         plan.name.clear();
-      } else if (!is_coordinate || !variable.is_length) {
+      } else if (!is_coordinate || !variable.measured_variable_index) {
         // CF reserves the attribute sample_dimension for features with a location.
-        if (variable.is_length && plan.rows == Rows::kContiguous)
+        if (variable.measured_variable_index && plan.rows == Rows::kContiguous)
           variable.attributes.emplace_back("comment",
                                            "consecutive parts of the dimension " + plan.sample_dimension);
         DefineVariable(std::move(variable), {});
@@ -322,6 +326,17 @@ class NetcdfExporter {
           mappings.AttachMapping(variable.id, georeference);
       }
     }
+  }
+
+  // Returns what the constants need, or what the other variables do.
+  PartSelection SelectParts(bool is_constant) const {
+    std::vector<size_t> indices;
+    for (const DefinedVariable& variable : variables_) {
+      if (const auto index = variable.description.GetReadVariableIndex();
+          index && (variable.rows == Rows::kConstant) == is_constant)
+        indices.push_back(*index);
+    }
+    return {results_.job_layout(), indices};
   }
 
   // Returns a piece for each variable; that of a constant is empty.
@@ -353,14 +368,17 @@ class NetcdfExporter {
     const auto is_constant = [](const DefinedVariable& variable) { return variable.rows == Rows::kConstant; };
     if (std::ranges::none_of(variables_, is_constant)) return;
     const uint64_t unit_id = contents_.units.Intersect(results_.state().saved_units).front();
-    ProcessUnitBlocks(results_, RangeSet::Of(unit_id), [&](const UnitBlock& block) {
-      return [&, block] {
-        const BlockRows rows(block);
-        for (DefinedVariable& variable : variables_) {
-          if (is_constant(variable)) WritePiece(variable, BuildPiece(variable, rows));
-        }
-      };
-    });
+    ProcessUnitBlocks(
+        results_, RangeSet::Of(unit_id),
+        [&](const UnitBlock& block) {
+          return [&, block] {
+            const BlockRows rows(block);
+            for (DefinedVariable& variable : variables_) {
+              if (is_constant(variable)) WritePiece(variable, BuildPiece(variable, rows));
+            }
+          };
+        },
+        SelectParts(true));
   }
 
   void WritePiece(DefinedVariable& variable, const Piece& piece) {

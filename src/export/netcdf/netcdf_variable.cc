@@ -51,7 +51,7 @@ uint64_t GetRaggedLength(const UnitOutcome& outcome, const VariableParts& parts,
 // Sets slab.ragged_length, and returns the number of elements in each row.
 uint64_t MeasureRows(const ResultVariable& variable, size_t variable_index, const BlockRows& rows,
                      Slab& slab) {
-  if (!variable.is_ragged) return variable.GetElementCount();
+  if (!variable.is_ragged) return rows.selected_element_count.value_or(variable.GetElementCount());
   for (size_t row = 0; row < rows.parts.size(); ++row)
     slab.ragged_length =
         std::max(slab.ragged_length, GetRaggedLength(rows.outcomes[row], rows.parts[row], variable_index));
@@ -266,9 +266,12 @@ void StoreAsCharacters(NetcdfVariable& variable) {
 }
 
 BlockRows::BlockRows(const UnitBlock& block, const MemberTable* members)
-    : outcomes(block.outcomes), parts(outcomes.size()), cells(outcomes.size()) {
+    : outcomes(block.outcomes),
+      selected_element_count(block.selected_element_count),
+      parts(outcomes.size()),
+      cells(outcomes.size()) {
   for (size_t row = 0; row < outcomes.size(); ++row) {
-    if (outcomes[row].layout) outcomes[row].layout->SplitResult(outcomes[row].result, parts[row]);
+    if (outcomes[row].layout) outcomes[row].GetParts(parts[row]);
     if (members != nullptr) SplitPackedRow(members->GetPackedRow(outcomes[row].unit_id), cells[row]);
   }
 }
@@ -408,7 +411,7 @@ std::vector<NetcdfVariable> DescribeResultVariables(const RunResults& results, s
                                [variable_index](const UnitOutcome& outcome, const VariableParts& parts) {
                                  return static_cast<int64_t>(GetRaggedLength(outcome, parts, variable_index));
                                }));
-    variables.back().is_length = true;
+    variables.back().measured_variable_index = variable_index;
   }
   return variables;
 }

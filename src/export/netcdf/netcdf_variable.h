@@ -30,6 +30,7 @@ struct BlockRows {
   explicit BlockRows(const UnitBlock& block, const MemberTable* members = nullptr);
 
   const std::vector<UnitOutcome>& outcomes;
+  std::optional<uint64_t> selected_element_count;
   std::vector<VariableParts> parts;                  // Empty for a failed unit.
   std::vector<std::vector<std::string_view>> cells;  // Of `members`.
 };
@@ -48,8 +49,13 @@ struct NetcdfVariable {
   std::vector<uint64_t> shape;
   Bytes fill_value;  // One element of `type`, if it is declared as _FillValue.
   double precision = 0;
-  bool is_length = false;  // Of a ragged variable.
+  std::optional<size_t> measured_variable_index;  // For the lengths of a ragged variable.
   SlabBuilder build_slab;
+
+  // The one result variable whose parts build_slab reads.
+  std::optional<size_t> GetReadVariableIndex() const {
+    return result_variable_index ? result_variable_index : measured_variable_index;
+  }
 };
 
 // Calls function(fill_value) with the C++ type of the numeric `type`.

@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "datatype/field_attributes.h"
 #include "datatype/scalar.h"
+#include "export/result_parts.h"
 #include "table/output/typed_array.h"
 
 namespace metacomm {
@@ -71,27 +72,26 @@ std::map<size_t, VariableSurvey> SurveyVariables(RunResults& results, const Expo
       scanned_indices.push_back(index);
   }
   if (scanned_indices.empty()) return surveys;
-  VariableParts parts;
   bool is_first = true;
-  results.reader().ScanResults(contents.units, [&](uint64_t unit_id, const StoredResult& result) {
-    const ResultLayout& layout = results.GetLayout(result.type_id);
-    layout.SplitResult(result.bytes, parts);
-    for (const size_t index : scanned_indices) {
-      const ResultVariable& variable = layout.variables()[index];
-      VariableSurvey& survey = surveys[index];
-      const uint64_t length = variable.is_ragged ? variable.GetRaggedLength(parts[index]) : 0;
-      if (length > survey.maximum_length) survey.longest_unit_id = unit_id;
-      survey.maximum_length = std::max(survey.maximum_length, length);
-      survey.total_length += length;
-      if (!variable.IsCoordinate() || (!is_first && !survey.constant_checksum)) continue;
-      const uint64_t checksum = ComputeChecksum(EncodeCoordinate(variable, parts[index]));
-      if (is_first)
-        survey.is_monotonic = variable.shape.size() <= 1 && HasMonotonicNumbers(variable, parts[index]);
-      survey.constant_checksum =
-          is_first || survey.constant_checksum == checksum ? std::optional(checksum) : std::nullopt;
-    }
-    is_first = false;
-  });
+  ScanVariables(
+      results, contents.units, scanned_indices,
+      [&](uint64_t unit_id, const ResultLayout& layout, const VariableParts& parts) {
+        for (const size_t index : scanned_indices) {
+          const ResultVariable& variable = layout.variables()[index];
+          VariableSurvey& survey = surveys[index];
+          const uint64_t length = variable.is_ragged ? variable.GetRaggedLength(parts[index]) : 0;
+          if (length > survey.maximum_length) survey.longest_unit_id = unit_id;
+          survey.maximum_length = std::max(survey.maximum_length, length);
+          survey.total_length += length;
+          if (!variable.IsCoordinate() || (!is_first && !survey.constant_checksum)) continue;
+          const uint64_t checksum = ComputeChecksum(EncodeCoordinate(variable, parts[index]));
+          if (is_first)
+            survey.is_monotonic = variable.shape.size() <= 1 && HasMonotonicNumbers(variable, parts[index]);
+          survey.constant_checksum =
+              is_first || survey.constant_checksum == checksum ? std::optional(checksum) : std::nullopt;
+        }
+        is_first = false;
+      });
   return surveys;
 }
 
@@ -118,16 +118,14 @@ bool HasDefaultFillValue(RunResults& results, const RangeSet& units, size_t vari
   };
   if (std::ranges::any_of(results.layouts(), is_excluded)) return false;
   bool is_found = false;
-  VariableParts parts;
-  results.reader().ScanResults(units, [&](uint64_t, const StoredResult& result) {
-    const ResultLayout& layout = results.GetLayout(result.type_id);
-    layout.SplitResult(result.bytes, parts);
-    const Bytes fill_value = GetDefaultFillValue(layout.variables()[variable_index].format);
-    for (const ByteView part : parts[variable_index]) {
-      for (size_t offset = 0; offset < part.size() && !is_found; offset += fill_value.size())
-        is_found = std::ranges::equal(part.subspan(offset, fill_value.size()), fill_value);
-    }
-  });
+  ScanVariables(results, units, {variable_index},
+                [&](uint64_t, const ResultLayout& layout, const VariableParts& parts) {
+                  const Bytes fill_value = GetDefaultFillValue(layout.variables()[variable_index].format);
+                  for (const ByteView part : parts[variable_index]) {
+                    for (size_t offset = 0; offset < part.size() && !is_found; offset += fill_value.size())
+                      is_found = std::ranges::equal(part.subspan(offset, fill_value.size()), fill_value);
+                  }
+                });
   return is_found;
 }
 
@@ -148,35 +146,35 @@ std::optional<std::string> FindShapeDifference(RunResults& results, const RangeS
   std::optional<std::string> difference;
   std::optional<std::pair<uint64_t, std::string>> first_member;  // With its shape after the first length.
   std::map<size_t, std::pair<uint64_t, Bytes>> longest_counts;
-  VariableParts parts;
-  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
-    if (difference) return;
-    const ResultLayout& layout = results.GetLayout(result.type_id);
-    layout.SplitResult(result.bytes, parts);
-    if (parts[variable_index].empty()) return;
-    std::string row_shape = get_own_shape(layout);
-    row_shape.erase(0, row_shape.find('x'));
-    if (!first_member) first_member = {unit_id, row_shape};
-    if (row_shape != first_member->second) {
-      difference = fmt::format("unit {} has the shape N{}, but unit {} has N{}", unit_id, row_shape,
-                               first_member->first, first_member->second);
-    }
-    for (const size_t index : count_indices) {
-      if (const auto other_id = ExtendSequence(
-              unit_id, EncodeCoordinate(layout.variables()[index], parts[index]), longest_counts[index]))
-        difference = fmt::format("units {} and {} differ in the lengths {}", *other_id, unit_id,
-                                 variables[index].name);
-    }
-  });
+  std::vector<size_t> scanned_indices = count_indices;
+  scanned_indices.push_back(variable_index);
+  ScanVariables(
+      results, units, scanned_indices,
+      [&](uint64_t unit_id, const ResultLayout& layout, const VariableParts& parts) {
+        if (difference || parts[variable_index].empty()) return;
+        std::string row_shape = get_own_shape(layout);
+        row_shape.erase(0, row_shape.find('x'));
+        if (!first_member) first_member = {unit_id, row_shape};
+        if (row_shape != first_member->second) {
+          difference = fmt::format("unit {} has the shape N{}, but unit {} has N{}", unit_id, row_shape,
+                                   first_member->first, first_member->second);
+        }
+        for (const size_t index : count_indices) {
+          if (const auto other_id = ExtendSequence(
+                  unit_id, EncodeCoordinate(layout.variables()[index], parts[index]), longest_counts[index]))
+            difference = fmt::format("units {} and {} differ in the lengths {}", *other_id, unit_id,
+                                     variables[index].name);
+        }
+      });
   return difference;
 }
 
 std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet& units,
                                             size_t variable_index) {
   const std::vector<size_t> coordinate_indices = results.job_layout().ListCoordinates(variable_index);
-  std::map<uint64_t, std::string> descriptions;  // By type id.
+  std::map<const ResultLayout*, std::string> descriptions;
   for (const auto& [type_id, layout] : results.layouts())
-    descriptions[type_id] = DescribeElements(layout.variables()[variable_index]);
+    descriptions[&layout] = DescribeElements(layout.variables()[variable_index]);
   if (coordinate_indices.empty() && std::ranges::all_of(descriptions, [&](const auto& entry) {
         return entry.second == descriptions.begin()->second;
       })) {
@@ -186,29 +184,28 @@ std::optional<std::string> FindMisalignment(RunResults& results, const RangeSet&
   std::optional<std::string> misalignment;
   std::optional<std::pair<uint64_t, std::string>> first_member;
   std::map<size_t, std::pair<uint64_t, Bytes>> longest_coordinates;  // With their units' ids.
-  VariableParts parts;
-  results.reader().ScanResults(units, [&](uint64_t unit_id, const StoredResult& result) {
-    if (misalignment) return;
-    const ResultLayout& layout = results.GetLayout(result.type_id);
-    layout.SplitResult(result.bytes, parts);
-    if (parts[variable_index].empty()) return;
-    const std::string& description = descriptions.at(result.type_id);
-    if (!first_member) first_member = {unit_id, description};
-    if (description != first_member->second) {
-      misalignment = fmt::format("unit {} has {}, but unit {} has {}", unit_id, description,
-                                 first_member->first, first_member->second);
-      return;
-    }
-    for (const size_t index : coordinate_indices) {
-      if (parts[index].empty()) continue;
-      if (const auto other_id =
-              ExtendSequence(unit_id, EncodeCoordinate(layout.variables()[index], parts[index]),
-                             longest_coordinates[index])) {
-        misalignment = fmt::format("units {} and {} differ in the coordinate {}", *other_id, unit_id,
-                                   layout.variables()[index].name);
-      }
-    }
-  });
+  std::vector<size_t> scanned_indices = coordinate_indices;
+  scanned_indices.push_back(variable_index);
+  ScanVariables(results, units, scanned_indices,
+                [&](uint64_t unit_id, const ResultLayout& layout, const VariableParts& parts) {
+                  if (misalignment || parts[variable_index].empty()) return;
+                  const std::string& description = descriptions.at(&layout);
+                  if (!first_member) first_member = {unit_id, description};
+                  if (description != first_member->second) {
+                    misalignment = fmt::format("unit {} has {}, but unit {} has {}", unit_id, description,
+                                               first_member->first, first_member->second);
+                    return;
+                  }
+                  for (const size_t index : coordinate_indices) {
+                    if (parts[index].empty()) continue;
+                    if (const auto other_id =
+                            ExtendSequence(unit_id, EncodeCoordinate(layout.variables()[index], parts[index]),
+                                           longest_coordinates[index])) {
+                      misalignment = fmt::format("units {} and {} differ in the coordinate {}", *other_id,
+                                                 unit_id, layout.variables()[index].name);
+                    }
+                  }
+                });
   return misalignment;
 }
 

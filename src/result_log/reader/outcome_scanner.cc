@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "result_log/reader/verification.h"
+#include "result_log/storage/compressed_batch.h"
 #include "result_log/storage/log_replay.h"
 
 namespace metacomm {
@@ -29,8 +30,9 @@ std::optional<LogEntry> OutcomeScanner::ReadEntry(uint64_t end_position) {
   if (record->header.type == RecordType::kFailure) {
     entry.failure = Deserialize<UnitFailure>(record->body);
     entry.units.Insert(entry.failure->unit_id);
-  } else if (record->header.type == RecordType::kBatch) {
-    entry.batch = ParseResultBatch(record->body);
+  } else if (IsBatchRecord(record->header.type)) {
+    BatchHead head = ParseBatchHead(record->header.type, record->body);
+    entry.batch = head.batch.fragment ? std::move(head.batch) : DecodeBatch(std::move(head), record->body);
     entry.units = entry.batch->units;
     if (const PartialResult* partial =
             entry.batch->fragment ? FindPartialResult(state_, *entry.batch) : nullptr) {

@@ -9,7 +9,7 @@ namespace metacomm {
 struct LogEntry {
   Record record;
   RangeSet units;                      // Empty unless it is a failure, a whole batch or a last fragment.
-  std::optional<ResultBatch> batch;    // Of a kBatch record.
+  std::optional<ResultBatch> batch;    // Of a batch record. A fragment may lack its payload.
   std::optional<UnitFailure> failure;  // Of a kFailure record.
   std::vector<uint64_t> positions;     // Of the record, or of all fragments of a large result.
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/system/large_buffer.h"
 #include "result_log/reader/verification.h"
 
@@ -27,13 +28,70 @@ void PositionReader::ThrowIndexError(uint64_t unit_id) const {
                           directory_.path(), unit_id, directory_.GetSnapshotPath()));
 }
 
+void PositionReader::ThrowDamageError(uint64_t position) const {
+  throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, position));
+}
+
+SharedBytes PositionReader::ReadBytes(uint64_t position, size_t size) {
+  size = std::min<uint64_t>(size, end_position_ - std::min(position, end_position_));
+  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(size);
+  return {buffer, {buffer.get(), segments_.Read(position, {buffer.get(), size})}};
+}
+
 Record PositionReader::ReadRecord(uint64_t position, RecordType type) {
   // Neighbouring records tend to have similar sizes, so one read usually suffices.
   auto record = RecordScanner(segments_, position, end_position_, kAnyHash, read_size_).ReadRecord();
-  if (!record || record->header.type != type)
-    throw Error(ErrorCode::kCorruption, DescribeDamageAt(directory_, position));
+  if (!record || record->header.type != type) ThrowDamageError(position);
   read_size_ = record->GetEndPosition() - position + kRecordHeaderSize;
   return std::move(*record);
+}
+
+BatchHead PositionReader::ReadBatchHead(uint64_t position) {
+  SharedBytes bytes = ReadBytes(position, read_size_);
+  const std::optional<RecordHeader> header = RecordHeader::Parse(bytes, position);
+  if (!header || !IsBatchRecord(header->type)) ThrowDamageError(position);
+  size_t head_size = header->body_size;
+  if (header->type == RecordType::kCompressedBatch)
+    head_size = std::min(head_size, GetBatchHeadSize(bytes.view().subspan(kRecordHeaderSize)));
+  read_size_ = head_size + 2 * kRecordHeaderSize;
+  if (bytes.size() < kRecordHeaderSize + head_size)
+    bytes = ReadBytes(position, kRecordHeaderSize + head_size);
+  if (bytes.size() < kRecordHeaderSize + head_size) ThrowDamageError(position);
+  const SharedBytes head = bytes.Slice(kRecordHeaderSize, head_size);
+  const bool is_intact = header->type == RecordType::kBatch
+                             ? ParseRecord(bytes, position, kAnyHash).has_value()
+                             : ReadBatchHeadChecksum(head) == header->body_checksum;
+  if (!is_intact) ThrowDamageError(position);
+  return ParseBatchHead(header->type, head);
+}
+
+void PositionReader::ReadBlocks(uint64_t position, std::span<const LogBlock> blocks, uint8_t* output) {
+  const size_t begin = blocks.front().body_offset;
+  const size_t size = blocks.back().body_offset + blocks.back().stored_size - begin;
+  const bool is_compressed =
+      size < blocks.back().payload_offset + blocks.back().size - blocks.front().payload_offset;
+  if (is_compressed && stored_blocks_.size() < size) stored_blocks_.resize(size);
+  uint8_t* const stored = is_compressed ? stored_blocks_.data() : output;
+  if (segments_.Read(position + kRecordHeaderSize + begin, {stored, size}) < size) ThrowDamageError(position);
+  for (const LogBlock& block : blocks) {
+    if (ComputeChecksum({stored + (block.body_offset - begin), block.stored_size}) != block.checksum)
+      ThrowDamageError(position);
+  }
+  if (is_compressed) DecodeLogBlocks(blocks, stored, output);
+}
+
+void PositionReader::ReadPayload(uint64_t position, BatchHead& head) {
+  if (head.blocks.empty()) return;
+  const std::shared_ptr<uint8_t[]> buffer = AllocateBuffer(head.payload_size);
+  ReadBlocks(position, head.blocks, buffer.get());
+  head.batch.payload = SharedBytes(buffer, {buffer.get(), head.payload_size});
+  head.blocks = {};
+}
+
+ResultBatch PositionReader::ReadBatch(uint64_t position) {
+  BatchHead head = ReadBatchHead(position);
+  ReadPayload(position, head);
+  return std::move(head.batch);
 }
 
 StoredResult PositionReader::ReadFragments(uint64_t unit_id, const std::vector<uint64_t>& positions) {
@@ -46,18 +104,20 @@ StoredResult PositionReader::ReadFragments(uint64_t unit_id, const std::vector<u
          ++prefetched_count) {
       segments_.StartPrefetch(positions[prefetched_count], kMaxBatchPayloadSize + kPageSize);
     }
-    const ResultBatch batch = ParseResultBatch(ReadRecord(positions[index], RecordType::kBatch).body);
+    const BatchHead head = ReadBatchHead(positions[index]);
+    const ResultBatch& batch = head.batch;
     if (!batch.fragment || batch.units.front() != unit_id) ThrowIndexError(unit_id);
     const Fragment& fragment = *batch.fragment;
     if (!buffer) {
       if (fragment.result_size > positions.size() * uint64_t{kMaxBatchPayloadSize}) ThrowIndexError(unit_id);
-      buffer = AllocateLargeBuffer(fragment.result_size);
+      buffer = AllocateBuffer(fragment.result_size);
       result = DescribeResult(batch);
       result.bytes = SharedBytes(buffer, {buffer.get(), static_cast<size_t>(fragment.result_size)});
     }
     if (fragment.result_size != result.bytes.size()) ThrowIndexError(unit_id);
     std::copy_n(batch.payload.data(), batch.payload.size(), buffer.get() + fragment.offset);
-    copied_bytes.Insert(fragment.offset, fragment.offset + batch.payload.size());
+    if (!head.blocks.empty()) ReadBlocks(positions[index], head.blocks, buffer.get() + fragment.offset);
+    copied_bytes.Insert(fragment.offset, fragment.offset + head.payload_size);
   }
   if (copied_bytes.size() != result.bytes.size()) ThrowIndexError(unit_id);
   return result;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "result_log/reader/result_reader.h"
+#include "result_log/storage/compressed_batch.h"
 #include "result_log/storage/log_directory.h"
-#include "result_log/storage/record.h"
 
 namespace metacomm {
 
@@ -19,19 +19,31 @@ class PositionReader {
         end_position_(std::min(end_position, segments_.GetSize())) {}
 
   Record ReadRecord(uint64_t position, RecordType type);
+  // These read a batch record of either type.
+  ResultBatch ReadBatch(uint64_t position);
+  BatchHead ReadBatchHead(uint64_t position);
+  // Gives head.batch its payload, and clears head.blocks.
+  void ReadPayload(uint64_t position, BatchHead& head);
+  // Reads, checks and decodes consecutive blocks of the record at `position`.
+  void ReadBlocks(uint64_t position, std::span<const LogBlock> blocks, uint8_t* output);
   // Joins the fragments of a large result.
   StoredResult ReadFragments(uint64_t unit_id, const std::vector<uint64_t>& positions);
   [[noreturn]] void ThrowIndexError(uint64_t unit_id) const;
 
   SegmentedStorage& segments() { return segments_; }
-  // The size of the buffer in which the next record will be read, unless it is larger.
+  // The size of the buffer in which the next record or head will be read, unless it is larger.
   size_t read_size() const { return read_size_; }
 
  private:
+  // Returns fewer bytes at the end of the log.
+  SharedBytes ReadBytes(uint64_t position, size_t size);
+  [[noreturn]] void ThrowDamageError(uint64_t position) const;
+
   LogDirectory directory_;
   SegmentedStorage segments_;
   uint64_t end_position_;
-  size_t read_size_ = kRecordHeaderSize;
+  size_t read_size_ = 2 * kRecordHeaderSize;
+  Bytes stored_blocks_;
 };
 
 }  // namespace metacomm

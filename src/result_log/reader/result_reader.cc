@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "result_log/reader/log_view.h"
-#include "result_log/reader/position_reader.h"
+#include "result_log/reader/result_source.h"
 #include "wire/directory_layout.h"
 
 namespace metacomm {
@@ -25,7 +25,8 @@ constexpr size_t kMaxPrefetchEntryCount = 65536;
 // A parsed batch record with random access to its results.
 class IndexedBatch {
  public:
-  explicit IndexedBatch(ResultBatch batch) : batch_(std::move(batch)), result_(DescribeResult(batch_)) {
+  IndexedBatch(std::shared_ptr<PositionReaderPool> pool, uint64_t position, BatchHead head)
+      : pool_(std::move(pool)), position_(position), head_(std::make_shared<BatchHead>(std::move(head))) {
     uint64_t index = 0;
     for (const auto& [begin, end] : batch_.units.ranges()) {
       runs_.push_back({begin, end, index});
@@ -35,21 +36,24 @@ class IndexedBatch {
     for (const uint32_t size : batch_.result_sizes) offsets_.push_back(std::exchange(offset, offset + size));
   }
 
-  const ResultBatch& batch() const { return batch_; }
+  const std::shared_ptr<const BatchHead>& head() const { return head_; }
 
   // Visits the results from `unit_id` up to `end_unit_id` or the end of its run of consecutive units.
   // Returns the next unit id, which is `unit_id` if the batch lacks that unit.
-  uint64_t VisitRun(uint64_t unit_id, uint64_t end_unit_id, const ResultReader::ResultVisitor& visit_result) {
+  uint64_t VisitRun(uint64_t unit_id, uint64_t end_unit_id, const auto& visit_result) {
     const auto run = std::partition_point(runs_.begin(), runs_.end(),
                                           [&](const Run& other) { return other.end <= unit_id; });
     if (run == runs_.end() || run->begin > unit_id) return unit_id;
-    const size_t uniform_size = batch_.payload.size() / batch_.units.size();
+    const size_t uniform_size = head_->payload_size / batch_.units.size();
     for (; unit_id < std::min(end_unit_id, run->end); ++unit_id) {
       const size_t index = run->first_index + (unit_id - run->begin);
-      result_.bytes = offsets_.empty() ? batch_.payload.Slice(index * uniform_size, uniform_size)
-                                       : batch_.payload.Slice(offsets_[index], batch_.result_sizes[index]);
+      const size_t offset = offsets_.empty() ? index * uniform_size : offsets_[index];
+      const size_t size = offsets_.empty() ? uniform_size : batch_.result_sizes[index];
+      ResultSource source = head_->blocks.empty() ? ResultSource(batch_.payload.Slice(offset, size))
+                                                  : ResultSource(pool_, position_, head_, offset, size);
       if (batch_.cost.duration_codes.size() > 1) result_.cost = batch_.cost.GetResultCost(index);
-      visit_result(unit_id, result_);
+      visit_result(unit_id, result_, source);
+      result_.bytes = {};
     }
     return unit_id;
   }
@@ -61,8 +65,11 @@ class IndexedBatch {
     uint64_t first_index;
   };
 
-  ResultBatch batch_;
-  StoredResult result_;
+  std::shared_ptr<PositionReaderPool> pool_;
+  uint64_t position_;
+  std::shared_ptr<const BatchHead> head_;
+  const ResultBatch& batch_ = head_->batch;
+  StoredResult result_ = DescribeResult(batch_);
   std::vector<Run> runs_;
   std::vector<uint32_t> offsets_;
 };
@@ -99,16 +106,24 @@ class Prefetcher {
   RangeSet requested_blocks_;
 };
 
+RangeSet SelectSavedUnit(const LogState& state, uint64_t unit_id) {
+  if (!state.saved_units.Contains(unit_id))
+    throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no saved result", unit_id));
+  return RangeSet::Of(unit_id);
+}
+
 }  // namespace
 
 class ResultReader::Implementation {
  public:
   explicit Implementation(std::shared_ptr<const LogView> view)
-      : view_(std::move(view)), reader_(view_->directory(), view_->state().end_position) {}
+      : view_(std::move(view)),
+        reader_(view_->directory(), view_->state().end_position),
+        pool_(std::make_shared<PositionReaderPool>(view_->directory(), view_->state().end_position)) {}
 
   const std::shared_ptr<const LogView>& view() const { return view_; }
 
-  void ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
+  void ScanResults(const RangeSet& units, const LoggedVisitor& visit_result, bool reads_ahead) {
     const LogIndex& index = view_->GetIndex();
     const RangeSet saved_units = units.Intersect(view_->state().saved_units);
     Prefetcher prefetcher(reader_.segments());
@@ -119,12 +134,15 @@ class ResultReader::Implementation {
         if (entry == end_entry) reader_.ThrowIndexError(unit_id);
         next_entry = std::find_if(
             entry, end_entry, [&](const LogIndex::Entry& other) { return other.unit_id != entry->unit_id; });
-        if (end - begin > 1) prefetcher.Advance(entry, end_entry);
+        if (end - begin > 1 && (reads_ahead || has_read_whole_batch_)) prefetcher.Advance(entry, end_entry);
         const auto batch = GetBatch(entry->position);
-        if (batch->batch().fragment) {
+        if (batch->head()->batch.fragment) {
+          if (batch->head()->batch.units.front() != unit_id) reader_.ThrowIndexError(unit_id);
           std::vector<uint64_t> positions;
           for (; entry != next_entry; ++entry) positions.push_back(entry->position);
-          visit_result(unit_id, reader_.ReadFragments(unit_id, positions));
+          ResultSource source(pool_, std::move(positions), batch->head());
+          StoredResult result = DescribeResult(batch->head()->batch);
+          visit_result(unit_id, result, source);
           ++unit_id;
         } else {
           // A retry may have replaced a part of the batch's run.
@@ -148,12 +166,18 @@ class ResultReader::Implementation {
   std::shared_ptr<IndexedBatch> GetBatch(uint64_t position) {
     if (const auto entry = cache_.find(position); entry != cache_.end()) return entry->second;
     const size_t previous_read_size = reader_.read_size();
-    auto batch = std::make_shared<IndexedBatch>(
-        ParseResultBatch(reader_.ReadRecord(position, RecordType::kBatch).body));
-    if (batch->batch().units.size() == 1) return batch;
+    BatchHead head = reader_.ReadBatchHead(position);
+    const uint64_t unit_count = head.batch.units.size();
+    // Small results share their blocks.
+    if (!head.batch.fragment && head.payload_size / unit_count <= kMaxLogBlockSize)
+      reader_.ReadPayload(position, head);
+    has_read_whole_batch_ = head.blocks.empty() && !head.batch.fragment;
+    const size_t memory_size =
+        std::max({previous_read_size, 2 * sizeof(LogBlock) * head.blocks.size(), head.batch.payload.size()});
+    auto batch = std::make_shared<IndexedBatch>(pool_, position, std::move(head));
+    if (unit_count == 1) return batch;
     cache_[position] = batch;
-    cache_order_.emplace_back(position,
-                              std::max(previous_read_size, reader_.read_size()) + kCacheEntryOverhead);
+    cache_order_.emplace_back(position, std::max(memory_size, reader_.read_size()) + kCacheEntryOverhead);
     cache_size_ += cache_order_.back().second;
     for (; cache_size_ > kCacheSize; cache_order_.pop_front()) {
       cache_size_ -= cache_order_.front().second;
@@ -164,6 +188,8 @@ class ResultReader::Implementation {
 
   std::shared_ptr<const LogView> view_;
   PositionReader reader_;
+  std::shared_ptr<PositionReaderPool> pool_;
+  bool has_read_whole_batch_ = false;  // Then the next ones will probably be read whole too.
   std::unordered_map<uint64_t, std::shared_ptr<IndexedBatch>> cache_;  // By position.
   std::deque<std::pair<uint64_t, size_t>> cache_order_;                // Positions and sizes, oldest first.
   size_t cache_size_ = 0;
@@ -218,11 +244,16 @@ const LogState& ResultReader::state() const {
 const LogDirectory& ResultReader::directory() const { return implementation_->view()->directory(); }
 
 StoredResult ResultReader::ReadResult(uint64_t unit_id) {
-  if (!state().saved_units.Contains(unit_id)) {
-    throw Error(ErrorCode::kNotFound, fmt::format("unit {} has no saved result", unit_id));
-  }
   StoredResult result;
-  ScanResults(RangeSet::Of(unit_id), [&](uint64_t, const StoredResult& stored) { result = stored; });
+  ScanResults(SelectSavedUnit(state(), unit_id),
+              [&](uint64_t, const StoredResult& stored) { result = stored; });
+  return result;
+}
+
+StoredResult ResultReader::ReadDescription(uint64_t unit_id) {
+  StoredResult result;
+  ScanDescriptions(SelectSavedUnit(state(), unit_id),
+                   [&](uint64_t, const StoredResult& stored) { result = stored; });
   return result;
 }
 
@@ -238,22 +269,44 @@ UnitFailure ResultReader::ReadFailure(uint64_t unit_id) {
 }
 
 void ResultReader::ScanResults(const RangeSet& units, const ResultVisitor& visit_result) {
-  if (!transform_) return ScanLoggedResults(units, visit_result);
-  ScanLoggedResults(units, [&](uint64_t unit_id, StoredResult result) {
-    result.bytes = transform_(unit_id, result);
-    visit_result(unit_id, result);
+  ScanLoggedResults(
+      units,
+      [&](uint64_t unit_id, StoredResult& result, ResultSource& source) {
+        result.bytes = source.ReadAll();
+        if (transform_) result.bytes = transform_(unit_id, result);
+        visit_result(unit_id, result);
+      },
+      true);
+}
+
+void ResultReader::ScanSources(const RangeSet& units, const SourceVisitor& visit_source, bool reads_ahead) {
+  if (!transform_) return ScanLoggedResults(units, visit_source, reads_ahead);
+  ScanResults(units, [&](uint64_t unit_id, StoredResult result) {
+    ResultSource source(std::exchange(result.bytes, {}));
+    visit_source(unit_id, result, source);
   });
 }
 
-void ResultReader::ScanLoggedResults(const RangeSet& units, const ResultVisitor& visit_result) {
-  if (!renumbering_) return implementation_->ScanResults(units, visit_result);
+void ResultReader::ScanDescriptions(const RangeSet& units, const ResultVisitor& visit_result) {
+  ScanLoggedResults(
+      units, [&](uint64_t unit_id, StoredResult& result, ResultSource&) { visit_result(unit_id, result); },
+      false);
+}
+
+void ResultReader::ScanLoggedResults(const RangeSet& units, const LoggedVisitor& visit_result,
+                                     bool reads_ahead) {
+  if (!renumbering_) return implementation_->ScanResults(units, visit_result, reads_ahead);
   // Units whose order is that of the log are read in one scan.
   RangeSet logged_units;
   std::vector<uint64_t> indices;
   const auto scan_units = [&] {
     size_t count = 0;
     implementation_->ScanResults(
-        logged_units, [&](uint64_t, const StoredResult& result) { visit_result(indices[count++], result); });
+        logged_units,
+        [&](uint64_t, StoredResult& result, ResultSource& source) {
+          visit_result(indices[count++], result, source);
+        },
+        reads_ahead);
     logged_units = {};
     indices.clear();
   };

@@ -8,6 +8,7 @@
 namespace metacomm {
 
 class LogDirectory;
+class ResultSource;
 
 struct StoredResult {
   uint64_t type_id = 0;  // A key of LogState::types.
@@ -28,6 +29,9 @@ class ResultReader {
  public:
   // `result` is valid during the call; copying it does not copy the bytes.
   using ResultVisitor = std::function<void(uint64_t unit_id, const StoredResult& result)>;
+  // `result` has no bytes. A copy of `source` (result_source.h) stays valid after the call.
+  using SourceVisitor =
+      std::function<void(uint64_t unit_id, const StoredResult& result, ResultSource& source)>;
 
   // Opens the log in `output_directory`/log. Throws kNotFound if there is none.
   explicit ResultReader(const std::string& output_directory, UnitScope scope = UnitScope::kBelowLimit);
@@ -57,9 +61,14 @@ class ResultReader {
   // These throw kNotFound if the unit has no such outcome. The first call loads the index, which takes
   // 16 bytes of memory for each run of consecutive units in a batch.
   StoredResult ReadResult(uint64_t unit_id);
+  StoredResult ReadDescription(uint64_t unit_id);  // Without the bytes.
   UnitFailure ReadFailure(uint64_t unit_id);
   // Visits the saved results among `units` in ascending unit order, with read-ahead.
   void ScanResults(const RangeSet& units, const ResultVisitor& visit_result);
+  // The same, but reads of a large result only what its source is asked for, unless there is a transform.
+  void ScanSources(const RangeSet& units, const SourceVisitor& visit_source, bool reads_ahead = false);
+  // Visits results without their bytes.
+  void ScanDescriptions(const RangeSet& units, const ResultVisitor& visit_result);
 
  private:
   class Implementation;
@@ -68,7 +77,10 @@ class ResultReader {
     LogState state;
   };
 
-  void ScanLoggedResults(const RangeSet& units, const ResultVisitor& visit_result);
+  // The visitor may set the bytes of its result.
+  using LoggedVisitor = std::function<void(uint64_t unit_id, StoredResult& result, ResultSource& source)>;
+
+  void ScanLoggedResults(const RangeSet& units, const LoggedVisitor& visit_result, bool reads_ahead);
 
   std::unique_ptr<Implementation> implementation_;
   std::shared_ptr<const Renumbering> renumbering_;  // Optional.

@@ -6,6 +6,7 @@
 
 #include "result_log/reader/log_view.h"
 #include "result_log/state/completeness.h"
+#include "result_log/storage/compressed_batch.h"
 #include "result_log/storage/log_replay.h"
 
 namespace metacomm {
@@ -39,8 +40,11 @@ bool FindDamagedUnits(const LogDirectory& directory, const LogSnapshot& snapshot
   return true;
 }
 
-DamagedRange SkipDamagedRange(const SegmentedStorage& segments, RecordScanner& scanner) {
+// Damage that has left the segment's stamp unchanged is then repaired by the next master.
+DamagedRange SkipDamagedRange(const LogDirectory& directory, const SegmentedStorage& segments,
+                              RecordScanner& scanner) {
   const uint64_t begin = scanner.position();
+  directory.RemoveCheckedRecords(segments.FindExtent(begin).begin);
   scanner.SkipDamage();
   return {begin, scanner.position(), segments.DescribePosition(begin)};
 }
@@ -51,8 +55,8 @@ class RecordChecker {
 
   void CheckRecord(const Record& record) {
     std::optional<ResultBatch> batch;
-    if (record.header.type == RecordType::kBatch) {
-      batch = ParseResultBatch(record.body);
+    if (IsBatchRecord(record.header.type)) {
+      batch = ParseBatchHead(record.header.type, record.body).batch;
       const RangeSet duplicate_units = batch->units.Intersect(report_.state.saved_units);
       report_.duplicate_units.Insert(duplicate_units);
       if (report_.state.gap_count > 0 &&
@@ -65,7 +69,7 @@ class RecordChecker {
         units_by_unknown_type_[batch->type_id].Insert(batch->units);
     }
     IndexBuilder unused_index;
-    ApplyRecord(record, batch ? &*batch : nullptr, report_.state, unused_index);
+    ApplyRecord(record, nullptr, report_.state, unused_index);
     ++report_.record_count;
     if (record.header.type != RecordType::kGeneration) return;
     const RangeSet& discarded_units = report_.state.generations.generations().back().record.discarded_units;
@@ -113,7 +117,7 @@ VerificationReport VerifyLog(const LogDirectory& directory) {
   while (scanner.position() < end_position) {
     const auto record = scanner.ReadRecord();
     if (!record) {
-      report.damaged_ranges.push_back(SkipDamagedRange(segments, scanner));
+      report.damaged_ranges.push_back(SkipDamagedRange(directory, segments, scanner));
       continue;
     }
     try {
@@ -173,7 +177,7 @@ std::string DescribeDamageAt(const LogDirectory& directory, uint64_t position) {
   const uint64_t commit_position =
       std::max(directory.ReadCommitPoint().position, snapshot.state.end_position);
   RecordScanner scanner(segments, position, std::max(segments.GetSize(), commit_position));
-  std::vector<DamagedRange> ranges = {SkipDamagedRange(segments, scanner)};
+  std::vector<DamagedRange> ranges = {SkipDamagedRange(directory, segments, scanner)};
   if (ranges[0].end == position) return "saved records are missing after " + ranges[0].location;
   FindDamagedUnits(directory, snapshot, ranges);
   return DescribeDamage(ranges[0]) +

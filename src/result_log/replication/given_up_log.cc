@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/files/pinned_directory.h"
+#include "result_log/storage/compressed_batch.h"
 #include "result_log/storage/log_directory.h"
 #include "result_log/storage/log_replay.h"
 #include "wire/directory_layout.h"
@@ -16,7 +17,8 @@ RangeSet ListUnitsAfter(SegmentedStorage& segments, uint64_t position) {
   RangeSet units;
   RecordScanner scanner(segments, position, segments.GetSize(), kAnyHash);
   while (const auto record = scanner.ReadRecord()) {
-    if (record->header.type == RecordType::kBatch) units.Insert(ParseResultBatch(record->body).units);
+    if (IsBatchRecord(record->header.type))
+      units.Insert(ParseBatchHead(record->header.type, record->body).batch.units);
     if (record->header.type == RecordType::kFailure)
       units.Insert(Deserialize<UnitFailure>(record->body).unit_id);
   }

@@ -118,7 +118,7 @@ void LogReplica::HandleStart(uint64_t position) {
   }
   store_.Truncate(position);
   is_started_ = true;
-  if (!std::exchange(has_started_scrubber_, true)) scrubber_.CheckRange(0, store_.unchecked_end_position());
+  if (!std::exchange(has_started_scrubber_, true)) scrubber_.CheckPrefix(store_.unchecked_end_position());
   RequestRepair();
   HandleSync();
 }

@@ -143,7 +143,8 @@ void LogReplicator::BeginEpoch() {
   store_.Flush();
   is_recovered_ = true;
   fetcher_.ForgetDenials();
-  scrubber_.CheckRange(0, store_.unchecked_end_position());
+  if (options_.accept_loss) return scrubber_.CheckRange(0, store_.unchecked_end_position());
+  scrubber_.CheckPrefix(store_.unchecked_end_position());
 }
 
 // Every chunk belongs to this epoch, so earlier records are committed only together with its epoch record.

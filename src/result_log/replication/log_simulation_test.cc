@@ -39,6 +39,8 @@ class Simulation {
     cluster_.log_options.segment_size = 200 << Draw(8);
     cluster_.log_options.snapshot_interval = 4096 << Draw(6);
     cluster_.replication_options.holder_timeout = 800ms;
+    // Steps that are smaller than a segment let the scrubber store what it has checked.
+    if (seed % 4 >= 2) cluster_.log_options.read_size = 300;
     // Odd seeds scrub while they append.
     if (seed % 2 == 1) {
       cluster_.replication_options.unscrubbed_size = 2000;
@@ -184,9 +186,12 @@ class Simulation {
   }
 
   void AppendResults(size_t index, const RangeSet& units) {
-    const ResultBatch batch =
-        MakeTestBatch(units, ++execution_, Draw(20) == 0 ? 5000 : Draw(100), Draw(2) == 0);
-    const auto outcome = AppendTestBatch(*GetReadyMaster(index), batch);
+    const bool is_compressed = Draw(2) == 0;
+    const size_t large_size = is_compressed && units.size() < kUnitCount ? kMaxLogBlockSize + 500 : 5000;
+    ResultBatch batch =
+        MakeTestBatch(units, ++execution_, Draw(20) == 0 ? large_size : Draw(100), Draw(2) == 0);
+    if (is_compressed && Draw(4) != 0) batch = SmoothPayload(batch);
+    const auto outcome = AppendTestBatch(*GetReadyMaster(index), batch, is_compressed);
     batch.ForEachResult([&](uint64_t unit_id, ByteView result) {
       if (outcome.new_units.Contains(unit_id))
         clients_[index].appended_outcomes[unit_id] = ComputeChecksum(result);

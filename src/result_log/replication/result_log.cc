@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "result_log/storage/compressed_batch.h"
+
 namespace metacomm {
 namespace {
 
@@ -131,7 +133,10 @@ uint64_t ResultLog::FinishAppend() {
   return state().end_position;
 }
 
-ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed) {
+ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed,
+                                                const SharedBytes& compressed_body) {
+  const RecordType type = compressed_body.empty() ? RecordType::kBatch : RecordType::kCompressedBatch;
+  const SharedBytes& body = compressed_body.empty() ? encoded : compressed_body;
   const RangeSet stale_units = state().SelectStaleUnits(parsed);
   AppendOutcome outcome{.has_stale_units = !stale_units.empty(), .positions = {state().end_position}};
   if (parsed.fragment) {
@@ -144,7 +149,7 @@ ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, cons
           uint64_t{partial->positions.size() + 1} * kMaxBatchPayloadSize >= parsed.fragment->result_size) {
         for (const auto& [offset, position] : partial->positions) outcome.positions.push_back(position);
       }
-      store_.Append(RecordType::kBatch, encoded, &parsed);
+      store_.Append(type, body, &parsed);
       if (state().saved_units.Contains(unit_id)) outcome.new_units = parsed.units;
     }
   } else {
@@ -153,10 +158,12 @@ ResultLog::AppendOutcome ResultLog::AppendBatch(const SharedBytes& encoded, cons
     outcome.new_units.Erase(stale_units);
     outcome.duplicate_count = parsed.units.size() - outcome.new_units.size();
     if (outcome.duplicate_count == 0) {
-      store_.Append(RecordType::kBatch, encoded, &parsed);
+      store_.Append(type, body, &parsed);
     } else if (!outcome.new_units.empty()) {
       const ResultBatch selection = SelectResults(parsed, outcome.new_units);
-      store_.Append(RecordType::kBatch, EncodeResultBatch(selection), &selection);
+      const bool is_compressed = ShouldCompressBatch(selection);
+      store_.Append(is_compressed ? RecordType::kCompressedBatch : RecordType::kBatch,
+                    is_compressed ? CompressBatch(selection) : EncodeResultBatch(selection), &selection);
     }
   }
   outcome.sequence = FinishAppend();

@@ -94,8 +94,10 @@ class ResultLog {
   // numbers never decrease.
 
   // Discards the results of units that have an outcome, or that no longer accept the batch's generation.
-  // The caller has checked the batch's checksum.
-  AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed);
+  // The caller has checked the batch's checksum. `compressed_body` is empty, or CompressBatch(parsed), and
+  // then takes the place of `encoded`.
+  AppendOutcome AppendBatch(const SharedBytes& encoded, const ResultBatch& parsed,
+                            const SharedBytes& compressed_body = {});
   // Idempotent.
   uint64_t AppendType(uint64_t type_id, ByteView description);
   // Idempotent; the latest job record applies.

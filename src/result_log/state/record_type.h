@@ -45,6 +45,9 @@ enum class RecordType : uint32_t {
 
   // 38: the upgrade of an earlier release's run.
 
+  kCompressedBatch = 50,
+  kUnauditedUnits = 52,
+
   // Reserved. ApplyRecord refuses a type for which it has no case.
   kFieldReferences = 39,
   kFieldRelease = 40,
@@ -57,9 +60,6 @@ enum class RecordType : uint32_t {
   kVoterSites = 47,
   kLineage = 48,
   kDrainedSites = 49,
-  kCompressedBatch = 50,
-  kScrubPosition = 51,
-  kUnauditedUnits = 52,
 };
 
 }  // namespace metacomm

@@ -5,12 +5,14 @@
 namespace metacomm {
 namespace {
 
+constexpr auto kUnusedTag = static_cast<RecordType>(51);
+
 struct SectionedState {
   uint64_t position = 0;
   std::map<uint64_t, std::string> names;
 
   static void VisitSections(auto& state, const auto& visit) {
-    visit(RecordType::kScrubPosition, state.position);
+    visit(kUnusedTag, state.position);
     visit(RecordType::kStages, state.names);
   }
 };
@@ -29,8 +31,7 @@ TEST(SnapshotSectionsTest, RestoresEachSection) {
 }
 
 TEST(SnapshotSectionsTest, OmitsDefaultValues) {
-  EXPECT_THAT(EncodeSections(SectionedState{.position = 1}),
-              testing::ElementsAre(testing::Key(RecordType::kScrubPosition)));
+  EXPECT_THAT(EncodeSections(SectionedState{.position = 1}), testing::ElementsAre(testing::Key(kUnusedTag)));
 }
 
 TEST(SnapshotSectionsTest, RefusesUnknownTag) {
@@ -38,7 +39,7 @@ TEST(SnapshotSectionsTest, RefusesUnknownTag) {
 }
 
 TEST(SnapshotSectionsTest, RefusesUnknownTrailingField) {
-  ExpectSectionRefusal({{RecordType::kScrubPosition, Bytes{1, 2}}}, "tag 51");
+  ExpectSectionRefusal({{kUnusedTag, Bytes{1, 2}}}, "tag 51");
 }
 
 }  // namespace

@@ -69,6 +69,10 @@ std::optional<T> ReadFileValue(FileSystem& file_system, const std::string& path)
   }
 }
 
+std::string GetCheckedRecordsPath(const std::string& log_directory, uint64_t segment) {
+  return log_directory + "/" + FormatSegmentName(segment, ".checked");
+}
+
 std::string GetCommandPath(const std::string& log_directory, uint64_t id) {
   return log_directory + "/commands/" + FormatSegmentName(id, kCommandExtension);
 }
@@ -88,6 +92,31 @@ void LogDirectory::WritePromise(const Promise& promise) const {
 }
 
 void LogDirectory::RemovePromise() const { file_system_.RemoveFile(path_ + "/promise"); }
+
+std::optional<CheckedRecords> LogDirectory::ReadCheckedRecords(uint64_t segment) const {
+  try {
+    return ReadFileValue<CheckedRecords>(file_system_, GetCheckedRecordsPath(path_, segment));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+void LogDirectory::WriteCheckedRecords(uint64_t segment, const CheckedRecords& records) const {
+  try {
+    ReplaceFile(GetCheckedRecordsPath(path_, segment), EncodeFile({Serialize(records)}),
+                {.is_durable = false}, file_system_);
+  } catch (const Error&) {
+    return;
+  }
+}
+
+void LogDirectory::RemoveCheckedRecords(uint64_t segment) const {
+  try {
+    file_system_.RemoveFile(GetCheckedRecordsPath(path_, segment));
+  } catch (const Error&) {
+    return;
+  }
+}
 
 std::unique_ptr<File> LogDirectory::OpenCommitFile(OpenMode mode) const {
   return file_system_.OpenFile(path_ + "/commit", mode);

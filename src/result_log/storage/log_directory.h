@@ -33,6 +33,13 @@ struct LogSnapshot {
   CommitPoint GetCommitPoint() const;
 };
 
+// Records of one segment that were intact while its file had this stamp.
+struct CheckedRecords {
+  uint64_t begin = 0, end = 0;
+  std::string stamp;
+  METACOMM_FIELDS(begin, end, stamp)
+};
+
 // Stateless, so it is as thread-safe as its FileSystem. The Read methods treat a damaged file like a missing
 // one, and throw kInvalidArgument for an unknown format version or snapshot section.
 class LogDirectory {
@@ -63,6 +70,11 @@ class LogDirectory {
   // Reads the index up to `extent`, and adds its entries to `index` unless that is null. Returns false if the
   // file is damaged.
   bool ReadIndex(const IndexExtent& extent, LogIndex* index) const;
+
+  // These take the first position of a segment. The file only saves time, so they ignore errors.
+  std::optional<CheckedRecords> ReadCheckedRecords(uint64_t segment) const;
+  void WriteCheckedRecords(uint64_t segment, const CheckedRecords& records) const;
+  void RemoveCheckedRecords(uint64_t segment) const;
 
   // Commands wait in a holder's queue until it learns that they are committed. Any process may add one.
   void QueueCommand(const SteeringCommand& command) const;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "result_log/storage/compressed_batch.h"
+
 namespace metacomm {
 namespace {
 
@@ -66,13 +68,14 @@ void ApplyFragment(const ResultBatch& batch, uint64_t position, LogState& state,
   MarkSaved(unit_id, unit_id + 1, state);
 }
 
-void ApplyBatch(const ResultBatch& batch, uint64_t position, LogState& state, IndexBuilder& index) {
+void ApplyBatch(const ResultBatch& batch, size_t payload_size, uint64_t position, LogState& state,
+                IndexBuilder& index) {
   if (batch.fragment) return ApplyFragment(batch, position, state, index);
   for (const auto& [begin, end] : batch.units.ranges()) {
     index.AddEntry(IndexEntryKind::kResult, begin, position);
     MarkSaved(begin, end, state);
   }
-  state.saved_size += batch.payload.size();
+  state.saved_size += payload_size;
   CountSiteResults(batch, state);
   AddContextResults(batch, state);
 }
@@ -207,8 +210,11 @@ void ApplyWithdrawal(const Record& record, LogState& state) {
 void ApplyBody(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index) {
   switch (record.header.type) {
     case RecordType::kBatch:
-      if (batch != nullptr) return ApplyBatch(*batch, record.position, state, index);
-      return ApplyBatch(ParseResultBatch(record.body), record.position, state, index);
+    case RecordType::kCompressedBatch: {
+      if (batch != nullptr) return ApplyBatch(*batch, batch->payload.size(), record.position, state, index);
+      const BatchHead head = ParseBatchHead(record.header.type, record.body);
+      return ApplyBatch(head.batch, head.payload_size, record.position, state, index);
+    }
     case RecordType::kEpoch:
       return ApplyEpoch(record, state);
     case RecordType::kFailure:

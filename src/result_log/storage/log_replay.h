@@ -32,7 +32,7 @@ Bytes EncodeEpochRecord(uint64_t run_id, uint64_t epoch);
 // none.
 const PartialResult* FindPartialResult(const LogState& state, const ResultBatch& batch);
 
-// Applies the record at state.end_position. `batch` is the parsed body of a kBatch record, or null to parse
+// Applies the record at state.end_position. `batch` is the parsed body of a batch record, or null to parse
 // it here. Throws kCorruption for a malformed body, and kInvalidArgument for another version or job, or an
 // unknown type.
 void ApplyRecord(const Record& record, const ResultBatch* batch, LogState& state, IndexBuilder& index);

@@ -14,8 +14,10 @@ class LogScrubber {
       : store_(store), executor_(executor), on_stopped_(std::move(on_stopped)) {}
 
   // Adds the records that begin in [position, end_position) to the check. `position` begins a record.
+  // From then on, this object skips no record that an earlier process has checked.
   void CheckRange(uint64_t position, uint64_t end_position);
-  // Adds the records before `end_position` that have not been checked. They must be synced.
+  // Adds the records before `end_position` that have not been checked. They must be synced. It skips those
+  // that any process has checked in a complete segment whose file has not changed since.
   void CheckPrefix(uint64_t end_position);
   // Checks the damaged position again, after a repair.
   void Resume() { StartStep(); }
@@ -33,6 +35,7 @@ class LogScrubber {
   }
 
  private:
+  void AddRange(uint64_t position, uint64_t end_position);
   void StartStep();
 
   const LogStore& store_;
@@ -43,6 +46,8 @@ class LogScrubber {
   uint64_t checked_position_ = 0;
   uint64_t step_number_ = 0;  // The outcome of any earlier step is ignored.
   bool is_running_ = false;
+  bool skips_checked_records_ = true;
+  CheckedRecords latest_records_;  // Those that the latest steps have read.
 };
 
 }  // namespace metacomm

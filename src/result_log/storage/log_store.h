@@ -95,7 +95,7 @@ class LogStore {
   // Takes a snapshot of the current state, which is written once that is committed.
   void PrepareSnapshot();
 
-  // `batch` is the parsed body of a kBatch record.
+  // `batch` is the parsed body of a batch record.
   void Append(RecordType type, const SharedBytes& body, const ResultBatch* batch = nullptr);
   // Appends whole records of another log. Throws kProtocol unless they are intact and continue this one.
   void AppendRecords(const SharedBytes& records);

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "wire/result_batch.h"
+#include "result_log/storage/compressed_batch.h"
 
 namespace metacomm {
 namespace {
@@ -19,6 +19,8 @@ uint64_t ComputeHeaderChecksum(ByteView encoded_header, uint64_t position) {
 }
 
 uint64_t GetBodyChecksum(RecordType type, ByteView body) {
+  // The head has the checksums of the blocks.
+  if (type == RecordType::kCompressedBatch) return ReadBatchHeadChecksum(body).value_or(0);
   if (type != RecordType::kBatch || body.size() < kChecksumSize) return ComputeChecksum(body);
   return LoadBigEndian<uint64_t>(body.last(kChecksumSize).data());
 }
@@ -68,6 +70,9 @@ std::optional<Record> ParseRecord(const SharedBytes& bytes, uint64_t position, u
   SharedBytes body = bytes.Slice(kRecordHeaderSize, header->body_size);
   if (GetBodyChecksum(header->type, body) != header->body_checksum) return std::nullopt;
   if (header->type == RecordType::kBatch && !HasValidChecksum(body)) return std::nullopt;
+  if (header->type == RecordType::kCompressedBatch &&
+      (!ReadBatchHeadChecksum(body) || !HasIntactBlocks(body)))
+    return std::nullopt;
   return Record{position, *header, std::move(body)};
 }
 

@@ -23,7 +23,7 @@ struct RecordHeader {
   uint64_t previous_hash = 0;
   uint64_t checksum = 0;  // Of the other fields and the record's position.
 
-  // A kBatch body is not read: it ends with its own checksum.
+  // A batch's payload is not read: its body has its own checksums.
   static RecordHeader Create(RecordType type, ByteView body, uint64_t position, uint64_t previous_hash);
   // Returns nullopt unless `bytes` begins with an intact header that was written for `position`.
   static std::optional<RecordHeader> Parse(ByteView bytes, uint64_t position);

@@ -39,6 +39,11 @@ SegmentedStorage::Extent SegmentedStorage::FindExtent(uint64_t position) const {
   return {next == segments_.begin() ? 0 : *std::prev(next), next == segments_.end() ? UINT64_MAX : *next};
 }
 
+std::string SegmentedStorage::GetChangeStamp(uint64_t position) {
+  File* file = OpenForReading(FindExtent(position).begin);
+  return file != nullptr ? file->GetChangeStamp() : "";
+}
+
 std::string SegmentedStorage::GetPath(uint64_t begin) const {
   return directory_ + "/" + FormatSegmentName(begin, kExtension);
 }

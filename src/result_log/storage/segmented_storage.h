@@ -36,14 +36,16 @@ class SegmentedStorage : public Storage {
   // Their first positions.
   const std::set<uint64_t>& segments() const { return segments_; }
 
- private:
   // The positions that one file holds or would hold.
   struct Extent {
     uint64_t begin;
-    uint64_t end;
+    uint64_t end;  // UINT64_MAX for the last one.
   };
-
   Extent FindExtent(uint64_t position) const;
+  // The File::GetChangeStamp of the segment that has `position`.
+  std::string GetChangeStamp(uint64_t position);
+
+ private:
   std::string GetPath(uint64_t begin) const;
   File* OpenForReading(uint64_t begin);  // Null if the file does not exist.
   File& OpenForWriting(uint64_t begin);

@@ -217,8 +217,7 @@ std::pair<uint64_t, SharedBytes> LocatedResultReader::ReadResult(
     return {result.type_id, std::move(result.bytes)};
   }
   if (location.positions.front() != batch_position_) {
-    const ResultBatch batch =
-        ParseResultBatch(reader_->ReadRecord(location.positions.front(), RecordType::kBatch).body);
+    const ResultBatch batch = reader_->ReadBatch(location.positions.front());
     results_.clear();
     batch.ForEachResult(
         [&](uint64_t unit_id, ByteView result) { results_[unit_id] = batch.payload.Slice(result); });

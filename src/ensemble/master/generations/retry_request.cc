@@ -27,8 +27,8 @@ std::map<SiteIndex, uint64_t> CountSiteResults(const std::string& output_directo
     const RangeSet other_units = state.saved_units.Subtract(units);
     const bool reads_others = 2 * other_units.size() < state.saved_units.size();
     std::map<SiteIndex, uint64_t> counts;
-    reader.ScanResults(reads_others ? other_units : units,
-                       [&](uint64_t, const StoredResult& result) { ++counts[result.site]; });
+    reader.ScanDescriptions(reads_others ? other_units : units,
+                            [&](uint64_t, const StoredResult& result) { ++counts[result.site]; });
     if (!reads_others) return counts;
     for (const auto& [site, total] : state.site_saved_counts)
       counts[site] = total - std::min(total, counts[site]);

@@ -248,7 +248,8 @@ void LeasePlanner::ApplyInputLimits(Candidate& candidate) const {
       std::max<uint64_t>(static_cast<uint64_t>(static_cast<double>(site.load.input_capacity) / unit_size),
                          site.load.usable_count + 1);
   candidate.plan.size_limit = static_cast<uint64_t>(request_size);
-  // The window grows only with the bytes that the path carries, so inputs below the overhead count as they are.
+  // The window grows only with the bytes that the path carries, so inputs below the overhead count as they
+  // are.
   const double mean_size = input_size_.GetMean();
   const double unit_count = mean_size > 0 && mean_size < kUnitOverheadSize / 2
                                 ? std::min(request_size / mean_size, kMaxLeaseSize / unit_size)

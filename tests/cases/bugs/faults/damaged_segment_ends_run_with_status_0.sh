@@ -10,8 +10,12 @@ source "$(dirname "$0")/../../lib/hosts.sh"
 
 cat > model.c <<'C'
 #include <metacomm.h>
+#include <sys/random.h>
 #include <unistd.h>
-static int compute_result(uint64_t unit_id, const void* input, void* output, void* context) { return usleep(unit_id < 300 ? 0 : 100000); }
+static int compute_result(uint64_t unit_id, const void* input, void* output, void* context) {
+  getrandom(output, 50000 * sizeof(double), 0); /* The log would compress zeros. */
+  return usleep(unit_id < 300 ? 0 : 100000);
+}
 int main(void) {
   const mc_field field = {"depth", 0, MPI_DOUBLE, 50000};
   mc_ensemble ensemble = {.unit_count = 450, .compute_result = compute_result};
@@ -28,7 +32,7 @@ is_control || "$python" - disks/127.0.0.1/home/out/log/0000000000000000.log <<'P
 import sys
 with open(sys.argv[1], "r+b") as segment:
     contents = segment.read()
-    position = contents.index(b"MCL\x04", 110_000_000) + 1000  # In the body of a batch.
+    position = contents.index(b"MCL\x32", 110_000_000) + 1000  # In the body of a batch.
     segment.seek(position)
     segment.write(bytes([contents[position] ^ 1]))
 PYTHON

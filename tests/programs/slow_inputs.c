@@ -1,0 +1,32 @@
+/* Usage: slow_inputs UNIT_COUNT. A result equals its input, which is the unit id. make_input takes
+ * INPUT_MILLISECONDS for the units below SLOW_UNIT_COUNT, and adds 1000000 from the unit CHANGED_UNIT on. */
+#include <metacomm.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static uint64_t read_variable(const char* name, uint64_t default_value) {
+  const char* value = getenv(name);
+  return value != NULL ? strtoull(value, NULL, 10) : default_value;
+}
+
+static int make_input(uint64_t unit_id, void* input, void* context) {
+  (void)context;
+  if (unit_id < read_variable("SLOW_UNIT_COUNT", 0)) usleep(read_variable("INPUT_MILLISECONDS", 0) * 1000);
+  *(long*)input = (long)unit_id + (unit_id >= read_variable("CHANGED_UNIT", UINT64_MAX) ? 1000000 : 0);
+  return 0;
+}
+
+static int compute_result(uint64_t unit_id, const void* input, void* result, void* context) {
+  (void)unit_id, (void)context;
+  *(long*)result = *(const long*)input;
+  return *(long*)result == 1005000 && write(STDOUT_FILENO, "changed input\n", 14) != 14;
+}
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 2) return 2;
+  return mc_run_ensemble(&(mc_ensemble){.unit_count = strtoull(arguments[1], NULL, 10),
+                                        .input_type = MPI_LONG,
+                                        .result_type = MPI_LONG,
+                                        .make_input = make_input,
+                                        .compute_result = compute_result});
+}
