@@ -84,7 +84,8 @@ def resume_job(workspace, compile_program):
 def test_results_of_an_unfinished_audit_are_not_saved(workspace, resume_job):
     # The audit would take 100 s.
     job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", CHANGED_UNIT="5000")
-    wait_until(lambda: "changed input" in job.read_output(), description="an execution during the audit")
+    site_log = job.output_directory / "logs/home.log"
+    wait_until(lambda: "changed input" in site_log.read_text(), description="an execution during the audit")
     job.wait_for_status(lambda status: "earlier inputs" in status["message"])
     workspace.run_metacomm("cancel", "output")
     job.process.wait()

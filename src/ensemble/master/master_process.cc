@@ -217,6 +217,7 @@ class MasterProcess : private MasterResources, private MasterCore {
     if (!status_.IsDue() || std::exchange(is_writing_status_, true)) return;
     const std::string wait = log_->DescribeWait();
     status_.is_disk_full = log_->IsDiskFull();
+    status_.is_audit_pending = guard_->is_audit_pending();
     const JobState state = log_->state().steering.is_paused ? JobState::kPaused
                            : wait.empty()                   ? JobState::kRunning
                                                             : JobState::kStalled;

@@ -189,7 +189,7 @@ void MasterStatus::AddSchedulerStatus(const MasterNode& node, JobStatus& status,
   }
   status.eta_seconds = scheduler.EstimateRemainingSeconds();
   if (amend_status) amend_status(status);
-  stall_detector_.UpdateState(status, now);
+  if (!is_audit_pending) stall_detector_.UpdateState(status, now);
   status.eta_seconds = eta_gate_.FilterEstimate(status, status.eta_seconds);
   status.duplicate_count = std::max<int64_t>(duplicate_count, 0);
 }

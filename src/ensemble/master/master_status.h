@@ -33,6 +33,7 @@ class MasterStatus {
   std::string resume_warning;
   uint64_t conversion_refusal_count = 0;
   bool is_disk_full = false;
+  bool is_audit_pending = false;  // Nothing may be saved meanwhile, which is no stall.
   const MasterStore* store = nullptr;
   std::function<void(JobStatus&)> amend_status;  // Optional; see UnitSource.
 
