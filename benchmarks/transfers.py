@@ -214,7 +214,7 @@ def report_checkpoints(host_count: int, worker_count: int, size: int, has_store:
     run_shell(f"mpicc.metacomm -O2 {BENCHMARK_DIRECTORY}/checkpoints/stepped_model.c -o model")
     program = f"{Path.cwd()}/model {worker_count} 60 60 {size} {Path.cwd()}/trace"
     command = f"metacomm run --quiet --config sites.toml --output output -- {program}"
-    job = subprocess.Popen(command.split(), stderr=subprocess.DEVNULL)
+    job = subprocess.Popen(command.split(), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     while not Path("trace").exists() and job.poll() is None:
         time.sleep(0.1)
     time.sleep(35)
@@ -240,7 +240,7 @@ SCENARIOS: dict[str, Callable[[], str]] = {
     "link-results": lambda: report_link(False),
     "checkpoints-neighbors": lambda: report_checkpoints(12, 24, 100_000_000, False),
     "checkpoints-store": lambda: report_checkpoints(12, 24, 100_000_000, True),
-    "checkpoints-1gb": lambda: report_checkpoints(4, 2, 1_000_000_000, False),
+    "checkpoints-1gb": lambda: report_checkpoints(2, 2, 1_000_000_000, True),
 }
 
 

@@ -20,6 +20,16 @@ bool SeesGatewayDirectory(const ProcessContext& context) {
   return false;
 }
 
+// Returns the index of a gateway on the agent's host.
+std::optional<size_t> FindOwnGateway(const ProcessContext& context) {
+  const SiteDescription& site = context.job.sites.at(context.site);
+  for (size_t index = 0; index < std::min(site.gateway_hosts.size(), site.GetRegularGatewayCount());
+       ++index) {
+    if (site.gateway_hosts[index] == context.host) return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 HostStore::HostStore(EventLoop& loop, ProcessContext context, std::function<SiteClient&()> get_gateways)
@@ -28,7 +38,7 @@ HostStore::HostStore(EventLoop& loop, ProcessContext context, std::function<Site
       directory_(fmt::format("{}/{}/{}-{}", context_.data_directory, kNeighborsDirectory,
                              context_.job.sites.at(context_.site).name, context_.host)),
       get_gateways_(std::move(get_gateways)),
-      relay_(loop, context_.rank,
+      relay_(loop, FindOwnGateway(context_).value_or(context_.rank),
              {.send_request = std::bind_front(&HostStore::Send, this),
               .send_membership = std::bind_front(&HostStore::Send, this),
               .dial =
@@ -38,7 +48,11 @@ HostStore::HostStore(EventLoop& loop, ProcessContext context, std::function<Site
                                     .ExpectPeer({ClientRole::kAgent, parent.agent_id, context_.site}),
                                 std::move(handlers));
                   },
-              .get_address = std::bind_front(&HostStore::GetAddress, this)},
+              // A gateway's host stays out of the trees, since it already sends to a root.
+              .get_address =
+                  [this](uint16_t gateway_index) {
+                    return FindOwnGateway(context_) ? std::nullopt : GetAddress(gateway_index);
+                  }},
              {.path = MakeTemporaryPath(context_.data_directory + "/workers/chunks"),
               .run_task = std::bind_front(&HostStore::RunTask, this),
               .get_available_size = [this] {

@@ -16,7 +16,7 @@ class ChunkRelay {
     std::function<void(uint16_t gateway_index, const SharedChunkRequest&)> send_request;
     std::function<void(uint16_t gateway_index, const TreeMembership&)> send_membership;
     std::function<std::unique_ptr<Connection>(const NeighborAddress&, Connection::Handlers)> dial;
-    // Returns where other hosts reach this one, or nullopt if it cannot listen.
+    // Returns where other hosts reach this one, or nullopt to use the gateway without a tree.
     std::function<std::optional<NeighborAddress>(uint16_t gateway_index)> get_address;
   };
 
