@@ -11,7 +11,6 @@ namespace metacomm {
 namespace {
 
 namespace fs = std::filesystem;
-using Json = nlohmann::ordered_json;
 
 enum class Similarity : uint8_t { kOtherRows, kSameRows, kEqual };
 
@@ -39,14 +38,16 @@ ResultChecks GetResultChecks(const MemberDefinition& definition) {
 }
 
 std::string FormatLoggedAttributes(const TableJob& job) {
-  Json attributes = Json::parse(FormatJobAttributes(job));
-  attributes["check"] = EscapeUnprintable(job.definition.check_command);
-  attributes["require_finite"] = job.definition.requires_finite_values;
-  return attributes.dump();
+  const nlohmann::json checks = {{"check", EscapeUnprintable(job.definition.check_command)},
+                                 {"require_finite", job.definition.requires_finite_values}};
+  // The two objects are joined as text, which keeps the order of the keys.
+  std::string attributes = FormatJobAttributes(job);
+  attributes.back() = ',';
+  return attributes + checks.dump().substr(1);
 }
 
 std::optional<ResultChecks> ListAddedChecks(const TableJob& job, const std::string& attributes) {
-  const Json stored = Json::parse(attributes);
+  const auto stored = nlohmann::json::parse(attributes);
   if (!stored.contains("check")) return std::nullopt;
   const ResultChecks checks = GetResultChecks(job.definition);
   const bool has_same_command = stored.at("check") == EscapeUnprintable(checks.command);

@@ -346,17 +346,20 @@ bool AreStudyAttributes(const std::string& attributes) {
 
 AttributeComparison CompareJobAttributes(const TableJob& job, const std::string& stored_attributes) {
   if (!AreTableJobAttributes(stored_attributes)) RefuseResume("it was started without --table");
-  Json stored = Json::parse(stored_attributes);
+  // An ordered_json takes linear time to find each of the shared inputs.
+  nlohmann::json stored = nlohmann::json::parse(stored_attributes);
   const uint64_t row_count = stored.at("row_count");
   if (job.members.row_count() < row_count) {
     RefuseResume(fmt::format("its table has {} rows, but {} has {}", row_count, job.table_path,
                              job.members.row_count()));
   }
   Json current = BuildAttributes(job, row_count);
-  for (Json* attributes : {&stored, &current}) attributes->emplace("inputs", Json::array());
+  stored.emplace("inputs", nlohmann::json::array());
+  current.emplace("inputs", Json::array());
   AttributeComparison comparison{row_count};
-  for (const auto& [key, value] : current.items()) {
-    const Json& stored_value = stored.at(key);
+  for (const auto& [key, ordered_value] : current.items()) {
+    const nlohmann::json value(ordered_value);
+    const nlohmann::json& stored_value = stored.at(key);
     if (stored_value == value) continue;
     if (key == "columns" || key == "outputs") {
       RefuseResume(fmt::format("it has {} {}, not {}", key, stored_value.dump(), value.dump()));
@@ -365,7 +368,7 @@ AttributeComparison CompareJobAttributes(const TableJob& job, const std::string&
       comparison.differences.push_back(
           fmt::format("rows (the {} rows of its table differ from those of {})", row_count, job.table_path));
     } else if (value.is_object()) {
-      Json files = stored_value;
+      nlohmann::json files = stored_value;
       files.update(value);
       for (const auto& [target, digest] : files.items()) {
         if (stored_value.value(target, "") == value.value(target, "")) continue;
