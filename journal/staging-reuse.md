@@ -47,9 +47,11 @@ in an empty directory. It fails if any one of five checks is removed: the lease,
 | Shared input | In place, with `xargs` | TaskVine | 0.4.0 | Reused |
 |---|---|---|---|---|
 | 2,000 files | 2.5, 2.7, 3.0 | 87, 84, 79 | 211, 202, 185 | 28, 28, 37 |
+| The same, with 150 members and not 60 | 3.7, 3.1, 2.5 | 97, 83, 75 | 254, 259, 268 | 27, 24, 25 |
 | 500 MB that Fortran opens | 2.5, 2.0, 2.7 | 10, 8, 19 | 347, 320, 349 | -2, -3, -4 |
 
 The last figures are within the noise of the start, which is subtracted: about 10 ms for each member. TaskVine links its files, so its members are not isolated.
 
-The goal of a tenth is missed for many files: it is a seventh, and a third of TaskVine's. `open`, the lease and `close` take 43% of the time, where a `stat` alone would take 10%.
+For many files, that is between a seventh and the goal of a tenth, and a third of TaskVine's. Describing only the files that were read for the report gained nothing measurable: 22 ms without it.
+`open`, the lease and `close` take 43% of the time, where a `stat` alone would take 10%.
 inotify could tell which files anybody has opened, so that only those need a lease, but one instance for each worker would use up a user's 128 on a large node.

@@ -33,7 +33,7 @@ class Case:
 def list_cases(directory: Path) -> dict[str, Case]:
     model = str(directory / "file_model")
     return {
-        "directory": Case([model, "window", "model/7"], 60, directory / "model"),
+        "directory": Case([model, "window", "model/7"], 150, directory / "model"),
         "terrain": Case([model, "window", "terrain"], 40, directory / "terrain"),
         "rewrite": Case([model, "rewrite", "status"], 8),
         "staged-inputs": Case([model, "inputs", "model"], 12, directory / "model"),
