@@ -28,6 +28,7 @@ The machine had a load average of 70 to 150, and the build was at `-O1`. The mem
 | Planes are coded as bit counts and raw bits, in place of bytes by significance | A partial has 2.4 MB in place of 2.9. Zstd had shared one Huffman table between noise and counts. |
 
 Together: 78.3% for 88 s of work, and 90.7% with `--scale 3`, one run each. Of the remaining 9.3%, 3.3% is the last partial, and nearly all the rest the last long members.
+With members ordered by their predicted durations, the short run has 81.2%, and 14.5% of it follows the last member.
 
 Not built: pacing a partial's chunks, which would keep members' results from waiting behind them at one gateway. That wait raised a store from 10 to 35 MB of 143, and stopped nobody.
 Also not built: ending the remote sites' members one transfer earlier than those of the master's site, which would gain up to a third of the last transfer.

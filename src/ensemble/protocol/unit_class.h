@@ -58,7 +58,7 @@ struct UnitClass {
   // Another site gets the unit only if that site would be idle while the unit waits for longer than it runs,
   // or if the preferred site is unreachable or has no host for it.
   std::optional<uint16_t> preferred_site;
-  // Its result is large, and only uses the link's spare capacity. It counts in no window and no mean size.
+  // Its result is large, and only uses the link's spare capacity. It lifts the site's result window.
   bool is_transfer = false;
   METACOMM_FIELDS(needs, priority, rank, allowed_sites, preferred_site, is_transfer)
 
