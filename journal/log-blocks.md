@@ -51,3 +51,25 @@ An export now reads and decodes in its conversion threads, into reused buffers. 
 
 Bits that a disk changes silently after their check are no longer found by each start. They were never found between that check and the end of
 the run. A read or `metacomm verify` finds them and removes the note, so the next run repairs them.
+
+## Figures
+
+`python3 -m benchmarks.log`, 1 GB, 32 idle cores, warm cache; medians of three alternating runs. [performance.md](../docs/performance.md) has the ranges.
+
+| | Release 0.4.0 | Now | Goal |
+|---|---|---|---|
+| Log of grids | 984 MB | 338 MB, 2.9 times less | 3 times |
+| One cell of 49 grids | 1.31 s, 1,080 MB | 0.015 s, 0.32 MB | A block per member: met |
+| One scalar of 50,000 results of 20 kB | 0.44 s, 1,000 MB | 0.12 s, 143 MB | The same: met |
+| The run of grids; of 20 kB of noise | 0.96 s; 1.42 s | 1.17 s; 1.92 s | No slower: missed |
+| NetCDF export of grids, as a multiple of `dd` without a sync | 4.5 | 2.1 | 1.5: missed |
+| `extract` | 2.6 | 1.9 | 1.5: missed |
+
+The causes of the misses were not profiled. From reading:
+
+- Ingest at 1 GB/s gains two thread hand-overs for each batch, and 1.3 processor seconds for each GB. The 20 kB of noise save only 23% for that.
+  Next: hand over several batches at once, and store blocks as they are while the threads are behind.
+- The export's one writer needs the time of the copy, and each conversion thread still fills a fresh slab.
+- `extract` decodes and writes on one thread. It could use the export's pipeline.
+
+A log of 1 GB has one segment, so this run does not show the cheaper start. `LogScrubberTest` counts its bytes: under two of more than ten segments.
