@@ -118,6 +118,20 @@ TEST(StudyPlacementTest, SmallStoresSufficeAfterASiteIsDestroyed) {
   }
 }
 
+TEST(StudyPlacementTest, ReaderLeavesAFullSiteOrTheStudyStops) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(seed, 100), false, MakeStudySites({1, 1, 1}));
+    study.definition.stages[1].fields = {{.name = "kept", .store = StageField::Store::kSite}};
+    for (auto& [id, member] : study.shape.members) member.field_size = kStudyGridSize / (1 + id.stage_index);
+    for (SiteShape& site : study.shape.sites)
+      site = {.worker_count = 2, .bytes_per_second = site.bytes_per_second, .delay = site.delay};
+    study.shape.store_size = 6 * kStudyGridSize + seed * kStudyGridSize / 4;
+    StudyModel model(study.definition, study.shape);
+    EXPECT_FALSE(model.RunUntil(300));
+    EXPECT_THAT(model.planner().GetStopReason(), testing::HasSubstr("larger store_size")) << seed;
+  }
+}
+
 TEST(StudyPlacementTest, StopsWhenKeptDataHasFilledTheStores) {
   TwoStageStudy study = MakeTwoStageStudy(DrawStageSeconds(4, 400), false, MakeStudySites({1, 1.5}));
   study.definition.stages[0].fields[0].store = StageField::Store::kSite;

@@ -13,6 +13,8 @@ constexpr uint64_t kMaxDueUnitCount = 32;
 constexpr size_t kMaxGapRoundCount = 4;
 // A unit is due when this multiple of its duration remains of an allocation.
 constexpr double kTimeLimitDueFactor = 2.5;
+// A due unit that takes more than this part of the time limit precedes even larger units.
+constexpr double kLongUnitDivisor = 3.5;
 // In workers: the share of the site that a unit counts for while the store limits its class.
 constexpr double kStoreLimitedShare = 1.5;
 constexpr size_t kMaxFreeGroupCount = 32;
@@ -180,8 +182,11 @@ std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimeP
   });
   // Before a time limit the long units go first, which leaves the short ones for the last gaps.
   double usable_seconds = 0;
-  for (const Host* host : open_hosts_)
+  Duration time_limit{};
+  for (const Host* host : open_hosts_) {
     usable_seconds = std::max(usable_seconds, selector_.GetUsableSeconds(*host->usable_worker, now));
+    time_limit = std::max(time_limit, host->usable_worker->time_limit);
+  }
   if (std::isfinite(usable_seconds)) {
     selector_.SelectLongestUnits(usable_seconds / kTimeLimitDueFactor, usable_seconds, kMaxDueUnitCount)
         .ForEach([&](uint64_t unit_id) {
@@ -195,6 +200,11 @@ std::vector<HostPacker::Entry> HostPacker::ListEntries(bool starts_copies, TimeP
     if (const double seconds = selector_.PredictPathSeconds(units.front());
         seconds >= directive_.durations.due_seconds)
       entries.back().due_seconds = seconds;
+  }
+  // A unit that needs much of an allocation has few chances to start.
+  for (Entry& entry : entries) {
+    const bool is_rare_fit = kLongUnitDivisor * entry.likely_seconds > ToSeconds(time_limit);
+    if (entry.due_seconds > 0 && time_limit > 0s && is_rare_fit) entry.dominant_share += 1;
   }
   double min_due_share = INFINITY;
   for (const Entry& entry : entries) {

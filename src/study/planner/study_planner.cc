@@ -315,7 +315,20 @@ void StudyPlanner::SetSites(std::vector<PlannerSite> sites, RangeSet stranded_un
     if (contact == SiteContactState::kLost) WithdrawStarvedUnits({0, unit_count()}, Availability::kMissing);
     if (contact == SiteContactState::kLost || previous_contact == SiteContactState::kLost)
       summaries_.UpdateSite(index);
-    if (contact == SiteContactState::kLost) MoveUnitsFrom(index);
+    if (contact != SiteContactState::kLost) continue;
+    MoveUnitsFrom(index);
+    // A group's reader would ask for them only after the group's other members have ended.
+    for (uint32_t stage_index = 0; stage_index < stages_.size(); ++stage_index) {
+      if (!graph_.GetNode(stage_index).is_read_in_groups || side_effect_stages_.contains(stage_index))
+        continue;
+      for (MemberId member{stage_index, 0}; member.index < graph_.GetStage(stage_index).unit_count();
+           ++member.index) {
+        const MemberTracker::Member& state = members_.GetMember(member);
+        if (state.state == MemberState::kCommitted && state.site == index &&
+            LacksDemandedField(member, StageField::Store::kTemporary))
+          RequestRepetition(member);
+      }
+    }
   }
 }
 
@@ -717,7 +730,13 @@ PlacementUpdate StudyPlanner::TakePlacements() {
     // The rest of its data group would have to fetch its result.
     estimates.move_size = stage.input_size / std::max<uint64_t>(stage.reader_count, 1) +
                           (node.data_groups.empty() ? 0 : data_.EstimateResultSize(index).value_or(0));
-    update.full_sites.push_back(budget.ListFullSites(index));
+    std::set<SiteIndex>& full_sites = update.full_sites.emplace_back(budget.ListFullSites(index));
+    // The units must reach the sites that can still hold their results.
+    std::erase_if(full_sites, [&](SiteIndex site) {
+      return is_stuck_ && data_.GetUsedSize(site) + summaries_.GetPartialSize(site) +
+                                  data_.EstimateResultSize(index).value_or(0) <=
+                              sites_[site].store_capacity;
+    });
   }
   // A fold releases data, and is short.
   summaries_.open_units().Intersect(unclassified_units_).ForEach([&](uint64_t unit_id) {
