@@ -104,7 +104,6 @@ def measure_files(installation: Installation, size: int) -> Figures:
 
 
 def measure_tiny_units(installation: Installation, _size: int) -> Figures:
-    numpy.ones(1, "f4").tofile(installation.directory / "base.raw")
     figures = {}
     for name, argument in (("with_inputs", 0), ("without_inputs", "")):
         figures[name] = installation.measure_job(f"-- ./model 3000000 1 {argument}", 2)
@@ -114,7 +113,6 @@ def measure_tiny_units(installation: Installation, _size: int) -> Figures:
 
 def measure_resume(installation: Installation, _size: int) -> Figures:
     """Resumes 10,000 units whose inputs take 1 ms each, after a retry of the last 16 of them."""
-    numpy.ones(1, "f4").tofile(installation.directory / "base.raw")
     arguments = "-- ./model 10000 1 1000"
     installation.measure_job(arguments)
     installation.run_shell("metacomm retry output --units 9984-9999 --yes")

@@ -80,16 +80,30 @@ Word DecodeZigzag(Word residual) {
 // The user's program may have set another rounding mode, or enabled traps.
 class DefaultFloatScope {
  public:
+  DefaultFloatScope(const DefaultFloatScope&) = delete;
+  DefaultFloatScope& operator=(const DefaultFloatScope&) = delete;
+#if defined(__powerpc__) && !defined(_SOFT_FLOAT)
+  // glibc's fesetenv uses the instruction mffsl, which QEMU 7 refuses on a 32-bit PowerPC.
+  DefaultFloatScope() {
+    asm volatile("mffs %0" : "=f"(previous_) : : "memory");
+    SetStatusRegister(0);
+  }
+  ~DefaultFloatScope() { SetStatusRegister(previous_); }
+
+ private:
+  static void SetStatusRegister(double bits) { asm volatile("mtfsf 255, %0" : : "f"(bits) : "memory"); }
+
+  double previous_ = 0;
+#else
   DefaultFloatScope() {
     std::feholdexcept(&previous_);
     std::fesetround(FE_TONEAREST);
   }
   ~DefaultFloatScope() { std::fesetenv(&previous_); }
-  DefaultFloatScope(const DefaultFloatScope&) = delete;
-  DefaultFloatScope& operator=(const DefaultFloatScope&) = delete;
 
  private:
   std::fenv_t previous_{};
+#endif
 };
 
 // A float becomes 4 k + e, where it is e units in the last place from k / 10^digit_count, and -2 <= e < 2.
