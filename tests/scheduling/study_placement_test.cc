@@ -59,6 +59,7 @@ TwoStageStudy MakeTwoStageStudy(const std::vector<std::pair<double, double>>& se
 
 std::vector<std::pair<double, double>> DrawStageSeconds(uint64_t seed, size_t count) {
   std::vector<std::pair<double, double>> seconds;
+  seconds.reserve(count);
   const std::vector<Member> members = DrawMembers(seed, 2 * count, 0.8, 0);
   const auto get_seconds = [&](size_t index) { return std::min(2 * members[index].seconds, 16.0); };
   for (size_t index = 0; index < count; ++index)
