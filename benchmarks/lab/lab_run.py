@@ -6,9 +6,17 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 from ..suite.execution_trace import Execution, read_executions
 from .event_log import Event, read_events
+from .hosts import PID_INTERVAL_SECONDS
+
+
+class Process(NamedTuple):
+    host: str
+    pid: int
+    sample_time: float  # When it was first seen. Process ids are reused.
 
 
 @dataclass
@@ -44,19 +52,34 @@ class LabRun:
         ]
 
     @cached_property
-    def process_hosts(self) -> dict[tuple[str, int], list[tuple[float, str]]]:
-        """For each machine and process id, when which host was first seen to have it."""
-        hosts = defaultdict(list)
+    def pid_processes(self) -> dict[tuple[str, int], list[Process]]:
+        """The processes that have had an id on a machine."""
+        processes = defaultdict(list)
         for event in self.find_events("pids"):
             for host, pids in event["hosts"].items():
                 for pid in pids:
-                    hosts[event["machine"], pid].append((event["time"], host))
-        return hosts
+                    processes[event["machine"], pid].append(Process(host, pid, event["time"]))
+        return processes
 
-    def find_host(self, execution: Execution) -> str | None:
-        """Returns None for a process that ended before its first sample. Process ids are reused."""
-        samples = self.process_hosts.get((execution.file_name, execution.pid), [])
-        return next((host for time, host in reversed(samples) if time < execution.start_time + 30), None)
+    @cached_property
+    def host_endings(self) -> dict[str, list[Event]]:
+        endings = defaultdict(list)
+        for event in self.events:
+            if event["kind"] in ("death", "expiry", "exit"):
+                endings[event["host"]].append(event)
+        return endings
+
+    def find_process(self, execution: Execution) -> Process:
+        """A process that ended before its first sample has no host."""
+        for process in reversed(self.pid_processes.get((execution.file_name, execution.pid), [])):
+            if process.sample_time < execution.start_time + 2 * PID_INTERVAL_SECONDS:
+                return process
+        return Process("", execution.pid, 0)
+
+    def find_ending(self, execution: Execution) -> Event | None:
+        """Returns the event that ended the allocation in which `execution` ran."""
+        endings = self.host_endings[self.find_process(execution).host]
+        return next((event for event in endings if event["time"] > execution.start_time), None)
 
 
 def read_save_times(positions_path: Path, events: list[Event]) -> dict[int, float]:

@@ -10,7 +10,7 @@ from pathlib import Path
 from ..suite.job import Links
 from ..suite.record import Figure
 from ..suite.roofline import GOODPUT_FRACTION, WorkloadProperties
-from .lab_run import LabRun, read_run
+from .lab_run import LabRun, Process, read_run
 from .time_tables import print_time_tables
 
 
@@ -53,13 +53,10 @@ def report_limit(run: LabRun, properties: WorkloadProperties, cut_seconds: float
 
 def find_death_times(run: LabRun) -> dict[int, float]:
     """Returns the time of the host's death for each execution that it ended, by index."""
-    deaths = {
-        (event["machine"], pid): event["time"] for event in run.find_events("death") for pid in event["pids"]
-    }
     return {
-        index: deaths[item.file_name, item.pid]
+        index: event["time"]
         for index, item in enumerate(run.executions)
-        if item.end_time is None and (item.file_name, item.pid) in deaths
+        if item.end_time is None and (event := run.find_ending(item)) and item.pid in event.get("pids", [])
     }
 
 
@@ -104,15 +101,15 @@ def report_executions(run: LabRun, properties: WorkloadProperties) -> Iterator[F
     last_start_time = max(run.executions[indexes[0]].start_time for indexes in unit_indexes.values())
     total_seconds = run.worker_counts.total() * run.makespan
     tail_seconds = run.worker_counts.total() * (end_time - last_start_time)
-    previous_stop_times: dict[tuple[str, int], float] = {}
+    previous_stop_times: dict[Process, float] = {}
     first_start_times = []
     for index, item in enumerate(run.executions):
         tail_seconds -= max(0, stop_times[index] - max(item.start_time, last_start_time))
-        if (previous := previous_stop_times.get((item.file_name, item.pid))) is None:
+        if (previous := previous_stop_times.get(process := run.find_process(item))) is None:
             first_start_times.append(item.start_time)
         else:
             seconds["idle between two units"] += max(0, min(item.start_time, last_start_time) - previous)
-        previous_stop_times[item.file_name, item.pid] = stop_times[index]
+        previous_stop_times[process] = stop_times[index]
     shares = dict(seconds)
     shares["first complete executions"] -= properties.total_seconds
     shares = {"the members' nominal time": properties.total_seconds} | shares

@@ -1,16 +1,26 @@
 """The tables of where a run's time went: its phases, single requests, its threads, and its last results."""
 
+import itertools
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 
 from ..suite.execution_trace import Execution
 from .event_log import Event
-from .lab_run import LabRun
+from .lab_run import LabRun, Process
 
 Row = Sequence[str]
 LONG_FACTOR = 2  # A member is long from this multiple of the mean duration.
-BUSY_SHARE = 0.01  # A thread with less has no row.
+BUSY_SHARE = 0.05  # A thread with less has no row.
+COMPUTING_PHASE = "Computing: its last result is complete"
+COLUMNS = [
+    "Computing",
+    "Sending, receiving",
+    "Disk",
+    "Waiting for a processor",
+    "Waiting for a thread",
+    "Waiting for a message or timer",
+]
 
 
 def print_table(header: Row, rows: Iterable[Row]) -> None:
@@ -32,28 +42,30 @@ def format_quantiles(name: str, values: Sequence[float], fractions: Sequence[flo
 
 def compute_phase_ends(run: LabRun) -> dict[str, list[float]]:
     """Returns for each phase the time from the launch until each host had finished it."""
-    worker_starts = {(item.file_name, item.pid): item for item in reversed(run.executions)}
-    first_expiry_times: dict[str, float] = {}
-    for event in [*run.find_events("expiry"), *run.find_events("death")]:
-        first_expiry_times[event["host"]] = min(event["time"], first_expiry_times.get(event["host"], 1e99))
-    ends: dict[str, dict[str | None, float]] = defaultdict(lambda: defaultdict(float))
+    ends: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
 
-    def extend_phase(phase: str, host: str | None, time: float) -> None:
-        if host is not None:
+    def extend_phase(phase: str, host: str, time: float) -> None:
+        if host:
             ends[phase][host] = max(ends[phase][host], time - run.launch_time)
 
-    for item in worker_starts.values():
-        if item.start_time < first_expiry_times.get(str(host := run.find_host(item)), 1e99):
-            extend_phase("Start: all its workers compute", host, item.start_time)
+    first_starts = {run.find_process(item): item.start_time for item in reversed(run.executions)}
+    host_starts = defaultdict(list)
+    for process, time in first_starts.items():
+        host_starts[process.host].append(time)
+    worker_count = run.worker_counts.total() // len(
+        {event["host"] for event in run.find_events("allocation")}
+    )
+    for host, times in host_starts.items():
+        extend_phase("Start: all its workers compute", host, sorted(times)[:worker_count][-1])
     for item in run.first_executions:
-        host = run.find_host(item)
+        host = run.find_process(item).host
         extend_phase("Dispatch: its last unit has started", host, item.start_time)
-        extend_phase("Computing: its last result is complete", host, item.end_time or 0)
+        extend_phase(COMPUTING_PHASE, host, item.end_time or 0)
         extend_phase("Saving: its last result is durable", host, run.save_times[item.unit_id])
-    for event in reversed(run.find_events("exit")):
-        # A host's agent that starts after the end exits later.
-        if event["time"] > run.launch_time + run.makespan and "-" in event["host"]:
-            ends["Shutdown: its agent has exited"][event["host"]] = event["time"] - run.launch_time
+    for host in host_starts:
+        times = [event["time"] for event in run.host_endings[host]]
+        if exit_time := next((time for time in times if time > run.launch_time + run.makespan), None):
+            extend_phase("Shutdown: its agent has exited", host, exit_time)
     return {phase: list(times.values()) for phase, times in ends.items()}
 
 
@@ -66,24 +78,19 @@ def print_phases(run: LabRun, phase_ends: dict[str, list[float]]) -> None:
 
 def list_reissue_delays(run: LabRun, kind: str) -> Iterator[float]:
     """For each execution that an event of `kind` ended, yields the time until its unit started again."""
-    times = defaultdict(list)
-    for event in run.events:
-        if event["kind"] in ("death", "expiry"):
-            times[event["host"]].append(event)
     for items in run.unit_executions.values():
-        for item, successor in zip(items, items[1:], strict=False):
-            if item.end_time is None:
-                events = [event for event in times[run.find_host(item)] if event["time"] > item.start_time]
-                if events and events[0]["kind"] == kind and events[0]["time"] < successor.start_time:
-                    yield successor.start_time - events[0]["time"]
+        for item, successor in itertools.pairwise(items):
+            event = None if item.end_time else run.find_ending(item)
+            if event and event["kind"] == kind and event["time"] < successor.start_time:
+                yield successor.start_time - event["time"]
 
 
 def list_idle_gaps(run: LabRun) -> Iterator[float]:
-    end_times: dict[tuple[str, int], float | None] = {}
+    end_times: dict[Process, float | None] = {}
     for item in run.executions:
-        if end_time := end_times.get((item.file_name, item.pid)):
+        if end_time := end_times.get(process := run.find_process(item)):
             yield item.start_time - end_time
-        end_times[item.file_name, item.pid] = item.end_time
+        end_times[process] = item.end_time
 
 
 def print_requests(run: LabRun) -> None:
@@ -131,7 +138,7 @@ def split_thread_time(samples: list[Event], kernel_counts: Counter[str], role: s
 
 
 def print_threads(run: LabRun, end_time: float) -> None:
-    """A row has the threads with one index in the processes of one role and machine, or of all hosts."""
+    """The threads with one index are added up over the processes of one role and machine, or of all hosts."""
     hosts = {event["machine"]: event.get("host") for event in run.find_events("launch")}
     kernel_counts: dict[tuple[str, int], Counter[str]] = defaultdict(Counter)
     for event in run.find_events("kernel_profile"):
@@ -142,21 +149,18 @@ def print_threads(run: LabRun, end_time: float) -> None:
         for index, thread in enumerate(event["threads"] if event["time"] < end_time else []):
             key = (event["role"], event["machine"], event["start_time"], thread["id"])
             thread_samples[key].append(thread | {"time": event["time"], "index": index})
-    rows: dict[tuple[str, str, int], Counter[str]] = defaultdict(Counter)
-    for (role, machine, _, thread_id), samples in thread_samples.items():
+    processes: dict[str, dict[int, Counter[str]]] = defaultdict(lambda: defaultdict(Counter))
+    for (role, machine, _, thread_id), samples in sorted(thread_samples.items()):
         seconds = split_thread_time(samples, kernel_counts[machine, thread_id], role)
-        rows[role, hosts[machine] or "the hosts", samples[-1]["index"]].update(seconds)
-    columns = ["Computing", "Sending, receiving", "Disk", "Waiting for a processor"]
-    columns += ["Waiting for a thread", "Waiting for a message or timer"]
-    print_table(
-        ["Thread", "Seconds", *columns],
-        (
-            [f"{role} on {host}, {index}", f"{seconds.total():,.0f}"]
-            + [f"{seconds[column] / seconds.total():.1%}" for column in columns]
-            for (role, host, index), seconds in sorted(rows.items())
-            if sum(seconds[column] for column in columns[:3]) > BUSY_SHARE * seconds.total() > 0.3
-        ),
-    )
+        processes[f"{role} on {hosts[machine] or 'the hosts'}"][samples[-1]["index"]].update(seconds)
+    rows = []
+    for name, threads in processes.items():
+        busiest = max(threads.values(), key=lambda seconds: seconds[COLUMNS[0]] + seconds[COLUMNS[1]])
+        writer = max(threads.values(), key=lambda seconds: seconds["Disk"])
+        for label, seconds in [(name, busiest), *[("its disk's thread", writer)] * (writer is not busiest)]:
+            if sum(seconds[column] for column in COLUMNS[:3]) > BUSY_SHARE * seconds.total():
+                rows.append([label, *(f"{seconds[column] / seconds.total():.1%}" for column in COLUMNS)])
+    print_table(["The busiest thread of", *COLUMNS], rows)
 
 
 def find_lateness_cause(run: LabRun, item: Execution, mean_seconds: float) -> str:
@@ -191,6 +195,6 @@ def print_time_tables(run: LabRun, mean_seconds: float) -> None:
     phase_ends = compute_phase_ends(run)
     print_phases(run, phase_ends)
     print_requests(run)
-    end_time = run.launch_time + compute_quantile(phase_ends["Computing: its last result is complete"], 0.9)
+    end_time = run.launch_time + compute_quantile(phase_ends[COMPUTING_PHASE], 0.9)
     print_threads(run, end_time)
     print_last_results(run, end_time, mean_seconds)
