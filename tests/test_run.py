@@ -67,6 +67,18 @@ def test_status_lists_processes_that_listen_on_loopback_only(held_job):
     assert {item.laddr.ip for item in listeners if item.pid in pids} == {"127.0.0.1"}
 
 
+def test_workers_reach_the_gateways_through_their_agent(workspace, program):
+    """With few units, no worker has the traffic for which it would dial the gateways itself."""
+    hold_path = hold_unit(workspace)
+    job = workspace.start_job(program[0], 6, 1, 4, options=["--workers", 3])
+    wait_for_workers(job, 3)
+    job.wait_for_saved_count(1)
+    pids = {entry["pid"] for entry in job.find_processes("worker")}
+    assert len(pids) == 3
+    assert [item for item in psutil.net_connections("tcp") if item.pid in pids] == []
+    finish_job(job, hold_path)
+
+
 def test_every_role_is_restarted(held_job):
     for role in ("worker", "gateway", "replica", "master"):
         wait_for_restart(held_job, held_job.kill_process(role))

@@ -312,6 +312,7 @@ void SiteDispatcher::ReissueUnits(const RangeSet& candidates, TimePoint now) {
 
 void SiteDispatcher::RequeueUnits(const RangeSet& units, UnitState state) {
   state_.SetState(units, state);
+  if (state == kQueued) selector_.RestoreUnits(units);
   for (const auto& [begin, end] : units.ranges()) {
     for (auto entry = state_.attempts().lower_bound(begin);
          entry != state_.attempts().end() && entry->first < end; ++entry) {

@@ -79,6 +79,29 @@ TEST_F(SiteDispatcherTest, LeasesOfAnEarlierLaunchWaitForTheMaster) {
   EXPECT_TRUE(state_.leases()[UnitState::kStarted].Contains(0));
 }
 
+TEST_F(SiteDispatcherTest, DueUnitThatIsReturnedUnstartedStillPrecedesTheQueue) {
+  constexpr uint64_t kLongUnitId = 9;
+  dispatcher_.DispatchUnits(now_);
+  Lease lease{.inputs = MakeInputBlocks({0, 10}, [](uint64_t, Bytes& output) { output.push_back(0); })};
+  lease.durations[DurationIndex::Classify(100)] = RangeSet::Of(kLongUnitId);
+  dispatcher_.HandleMasterMessage(session_, lease, now_);
+  dispatcher_.HandleMasterMessage(session_, SiteDirective{.unit_time = 1s, .durations = {.due_seconds = 10}},
+                                  now_);
+  const auto request_unit = [&](Rank rank) {
+    dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerAttach{}, now_);
+    dispatcher_.HandleWorkerMessage(rank, {.rank = rank}, WorkerProgress{.requested_count = 1}, now_);
+    dispatcher_.DispatchUnits(now_);
+  };
+  request_unit(1);
+  request_unit(2);  // Its search passes the started unit.
+  ASSERT_TRUE(state_.leases()[UnitState::kStarted].Contains(kLongUnitId));
+  dispatcher_.HandleWorkerMessage(1, {.rank = 1},
+                                  UnitReturn{RangeSet::Of(kLongUnitId), ReturnReason::kUnstarted}, now_);
+  ASSERT_TRUE(state_.leases()[UnitState::kQueued].Contains(kLongUnitId));
+  request_unit(3);
+  EXPECT_TRUE(state_.leases()[UnitState::kStarted].Contains(kLongUnitId));
+}
+
 TEST_F(SiteDispatcherTest, DeathsOfOneHostTakeLessProcessorTimeThanTheStartOfTheSite) {
   const std::clock_t start_time = std::clock();
   for (Rank rank = 1; rank <= 102'400; ++rank)

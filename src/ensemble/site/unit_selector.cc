@@ -43,6 +43,13 @@ double UnitSelector::PredictPathSeconds(uint64_t unit_id) const {
          directive_.durations.site_factor;
 }
 
+void UnitSelector::RestoreUnits(const RangeSet& units) {
+  for (DurationIndex* index : {&durations_, &path_lengths_}) {
+    if (!index->empty())
+      units.ForEach([index](uint64_t unit_id) { index->SetClass(unit_id, index->GetClass(unit_id)); });
+  }
+}
+
 std::optional<double> UnitSelector::FindPrediction(uint64_t unit_id) const {
   const std::optional<double> seconds = durations_.FindSeconds(unit_id);
   return seconds ? std::optional(*seconds * directive_.durations.site_factor) : std::nullopt;

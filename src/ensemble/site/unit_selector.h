@@ -22,6 +22,8 @@ class UnitSelector {
   void SetDurations(const DurationClasses& durations, const DurationClasses& path_lengths = {});
   // Forgets the durations of the units that are no longer leased.
   void PruneDurations();
+  // Call it for units that are queued again, or a search that has passed them would not find them.
+  void RestoreUnits(const RangeSet& units);
   void SetLatestUnitTime(Duration time) { latest_unit_time_ = time; }
   // From now on, a host near its time limit may start any unit.
   void RecordCheckpoints() { has_checkpoints_ = true; }

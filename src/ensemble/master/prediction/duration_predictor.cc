@@ -14,6 +14,8 @@ constexpr size_t kMaxSampleCount = 2048;
 constexpr uint64_t kSampledUnitsPerWorker = 16;
 // The regressions are fitted again after a quarter more samples, or after this many.
 constexpr uint64_t kMaxFitInterval = 16384;
+// Each fit predicts all known units again. In a larger job, the interval grows to keep this ratio.
+constexpr uint64_t kMaxPredictionsPerSample = 16;
 // Below these, the features are not fitted: chance would explain the durations, or they hardly differ.
 constexpr size_t kMinSampleCount = 16;
 constexpr double kMinStandardError = 0.1;
@@ -68,7 +70,8 @@ bool DurationPredictor::HaveDurationsVaried() const {
 
 void DurationPredictor::FitRegressions() {
   using enum DurationRegression::Terms;
-  next_fit_count_ = sample_count_ + std::min(1 + sample_count_ / 4, kMaxFitInterval);
+  const uint64_t max_interval = std::max(kMaxFitInterval, known_units_.size() / kMaxPredictionsPerSample);
+  next_fit_count_ = sample_count_ + std::min(1 + sample_count_ / 4, max_interval);
   site_regression_ = {samples_, site_count_, kSiteOnly};
   if (feature_samples_.size() < kMinSampleCount || !(is_usable_ || HaveDurationsVaried())) return;
   regression_ = {feature_samples_, site_count_, kSiteOnly};
