@@ -79,6 +79,12 @@ def test_workers_reach_the_gateways_through_their_agent(workspace, program):
     finish_job(job, hold_path)
 
 
+def test_log_has_no_record_of_the_pipes_of_a_worker(workspace, program):
+    run_locally(workspace, *program)
+    (segment,) = (workspace.directory / "output" / "log").glob("*.log")
+    assert b"pipe:[" not in segment.read_bytes()
+
+
 def test_every_role_is_restarted(held_job):
     for role in ("worker", "gateway", "replica", "master"):
         wait_for_restart(held_job, held_job.kill_process(role))

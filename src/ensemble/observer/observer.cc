@@ -85,7 +85,8 @@ void ReopenInheritedInputs() {
   std::error_code error;
   for (const fs::directory_entry& link : fs::directory_iterator("/proc/self/fd", error)) {
     const fs::path path = fs::read_symlink(link, error);
-    if (fs::is_regular_file(path, error) && !written_paths.contains(path))
+    // The target of a pipe is no path. A test for it would be logged as an input, once for each worker.
+    if (path.is_absolute() && fs::is_regular_file(path, error) && !written_paths.contains(path))
       close(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   }
 }
