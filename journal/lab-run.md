@@ -57,12 +57,11 @@ worth a second at most; the biased predictions of 4 are the likelier cause.
 
 ## What is left
 
-- The last run would have ended about 25 s, or 1.6%, sooner but for 800 long members that started among the last, nearly
-  all at legacy. Their ids were between 710,000 and 750,000, so that block probably lacked predictions. The cause was not found.
+[A later run](where-the-time-goes.md) found a cause for the 800 long members that ended the last one, and reduced the master's memory.
+
 - The bias of 4 remains during a master's first six units per worker, where predictions are 0.3 to 0.7 of the truth. Ignoring a feature
   that equals the unit id would miss sorted tables, and hurt jobs whose cost does rise with the id. It was not built.
 - In the tail, results that wait behind legacy's link are copied to arm too, whose link they share through the detour.
-- The master keeps 48 bytes of features for each of 2 million unstarted units, which is its whole memory goal.
 - Link time assumes that every site runs members of the mean length. Giving the master's site the short ones would lower it.
 
 ## The stall at `--scale 0.35`

@@ -17,3 +17,19 @@ The 110 MB were not reproduced. In that run the disk was full twice while a spar
 uncommitted bytes and the followers' windows were probably all in use.
 
 Halving the limit on uncommitted bytes gave 51 MB too, but lost about 4% of the ingest rate, and left the kept batches unbounded.
+
+## Predictions
+
+With [predicted durations](duration-prediction.md), the master of the lab's run had 228 MB. Its sites lease all 2 million units at
+once, and it kept their features as floats, to predict them again after each fit. The search for the longest unit had 8 bytes for each
+prediction, up to twice over, in vectors that double.
+
+| Option | Verdict |
+|---|---|
+| Keep no features, and make the inputs again for each fit | Not built. `make_input` may take milliseconds. |
+| 16-bit floats | Not built. They only halve it, and cannot tell the years 2020 and 2021 apart. |
+| One byte between the extremes of each 256 units | Chosen. The steps are ratios if the feature is positive, so six decades are within 3%. A duration class is 9% wide. The latest 16,384 units stay exact, and so does a small job. |
+| The search lists pages of 512 units, and scans their bytes | Chosen too: 2 bytes for a unit. |
+
+With 2 million leased units of the lab's workload and 120 workers, the master's peak after 50 s fell from 189 to 71 MB, and that of the
+dispatcher of its site from 235 to 203 MB. Its processor time was 10.9 s and 11.2 s (one run each, on a loaded machine).

@@ -1,7 +1,123 @@
 # Where the time goes
 
+docs/benchmarks.md has the commands. `benchmarks.lab.report` prints every table here.
+
 ## The question for a run on many machines
 
 [The lab's run](lab-run.md) last ran at commit 656ed78, before the observer, contexts, fences, stores and studies. Does it
 still reach 95% of its limit, and where does the rest go? One machine cannot answer: the run has 20,480 workers, each with a
-tracer, and three logs of 41 GB. The smallest cluster that holds it has 11 machines for the services, and about 80 cores for the hosts.
+tracer, and three logs of 41 GB.
+
+## The run
+
+One run at full size, at commit 280aca2e: 2 million members and 40 GB, on 640 hosts of 32 sleeping workers at three sites. It had 31
+virtual machines with 136 cores, 20 of them for the hosts, and took 63 core-hours. Their network has packets of 9,000 bytes, and is slower and less even
+than a real one; one of the hosts' machines, for example, lost a quarter of its processor time to other guests. Half of each replica's file system was in memory.
+
+The faults were 48 silent host deaths, 2,580 renewed allocations, a cut of legacy from 250 s to 310 s, and the loss of the master's machine at 570 s and of
+legacy's dispatcher's at 903 s. Each of the 2,000,000 members has one result, and every field equals a recomputation.
+
+| | Seconds | How it is counted |
+|---|---|---|
+| **The run** | **1,518** | From the launch to the last durable result: **96.5%** of the limit (goal 95; 95.9 before) |
+| **The limit** | **1,465** | The largest of the next three |
+| Work / capacity | 1,465 | The members' nominal times, over 20,480 workers that never fail |
+| Link time | 1,311 | The master's site computes, and both links carry results at 20 Mb/s and the run's compression of 4.9x, except during the cut |
+| The longest member | 92 | |
+
+### Phases
+
+| Phase of the 640 hosts | 50% | 90% | All | Tail |
+|---|---|---|---|---|
+| Start: all its workers compute | 15.0 s | 19.0 s | 25.1 s | 6.1 s |
+| Dispatch: its last unit has started | 1,493.7 s | 1,494.4 s | 1,494.5 s | 0.1 s |
+| Computing: its last result is complete | 1,500.2 s | 1,503.9 s | 1,517.8 s | 13.9 s |
+| Saving: its last result is durable | 1,506.2 s | 1,511.5 s | 1,517.8 s | 6.3 s |
+| Shutdown: its agent has exited | 1,520.4 s | 1,521.5 s | 1,523.9 s | 2.4 s |
+
+### Single requests
+
+| Request | Count | Median | 99% | Worst | The slowest 1% waited for |
+|---|---|---|---|---|---|
+| A result of x86, from its end until durable | 533,777 | 3 ms | 22.7 s | 30.1 s | The takeover |
+| The same of arm | 531,586 | 109 ms | 22.7 s | 30.2 s | The takeover |
+| The same of legacy | 934,637 | 203 ms | 62.1 s | 63.9 s | The cut |
+| A worker, from the end of a unit to its next | 1,908,646 | 3.3 ms | 56 ms | | |
+| A unit, from its host's silent death to its re-issue | 1,522 | 17.4 s | 17.8 s | 18.2 s | The timeout (goal 30 s) |
+| A unit, from its allocation's end to its re-issue | 1,108 | 0.2 s | 2.3 s | 2.3 s | |
+
+The commit position is sampled every 10 ms, and the clocks agree within tens of milliseconds, so the first median only shows that it is below that.
+
+### What the machines did
+
+All workers, from their traces, up to the last result:
+
+| | Share | Seconds |
+|---|---|---|
+| Computing results that were saved | 96.53% | 1,465 |
+| Computing duplicates, losing copies, and units whose host died or expired | 0.27% | 4.1 |
+| Between two units: sending the result, and waiting for the next input | 0.08% | 1.2 |
+| Waiting for the start | 0.77% | 11.7 |
+| Waiting for a new allocation's workers to start, for the end of an old one that fits no unit, or dead | 1.10% | 16.7 |
+| Waiting for the others, after the last unit has started | 1.25% | 18.9 |
+
+Threads, up to 1,503.9 s, when 90% of the hosts had finished computing. The scheduler's counters give the time on a processor and in its queue. Samples of kernel
+stacks split the system time, and 21 samples a second of each thread's state split the rest. The workers are those of 20 hosts, sampled twice a second, and their members' sleep counts as computing.
+
+| The busiest thread of | Computing | Sending, receiving | Disk | Waiting for a processor | For another thread | For a message or timer | All threads, cores | Peak memory |
+|---|---|---|---|---|---|---|---|---|
+| A worker | 98.6% | 0.0% | 0.0% | 0.0% | 0.2% | 1.2% | | |
+| x86's dispatcher | 26.6% | 3.6% | 0.0% | 5.5% | 0.2% | 64.1% | 0.82 | 468 MB |
+| x86's other gateway | 10.4% | 2.9% | 0.0% | 4.4% | 0.3% | 82.0% | 0.52 | 388 MB |
+| Legacy's first dispatcher | 24.5% | 3.0% | 0.0% | 6.1% | 0.3% | 66.1% | 0.90 | 434 MB |
+| Its other gateway, and second dispatcher | 23.3% | 3.2% | 0.0% | 6.4% | 0.2% | 66.9% | 0.95 | 470 MB |
+| Its spare: a compressor | 40.6% | 0.2% | 0.0% | 0.7% | 58.0% | 0.5% | 0.61 | 252 MB |
+| Arm's dispatcher | 19.5% | 1.9% | 0.0% | 1.3% | 0.0% | 77.3% | 0.62 | 293 MB |
+| Its other gateway: a compressor | 20.5% | 0.1% | 0.0% | 0.4% | 78.6% | 0.3% | 0.54 | 302 MB |
+| The first master | 32.3% | 7.9% | 0.6% | 13.7% | 0.1% | 45.4% | 0.75 | **228 MB** |
+| Its log's writer | 2.0% | 0.4% | 41.0% | 10.9% | 44.0% | 1.6% | | |
+| The second master | 28.4% | 9.0% | 1.3% | 1.8% | 0.0% | 59.5% | 0.88 | **152 MB** |
+| Its log's writer | 2.0% | 0.2% | 73.5% | 1.4% | 21.9% | 1.0% | | |
+| The replica that stayed one | 6.1% | 4.3% | 0.7% | 0.4% | 0.0% | 88.6% | 0.39 | 51 MB |
+| Its log's writer | 1.8% | 0.1% | 70.8% | 0.4% | 25.6% | 1.2% | | |
+
+A writer syncs whatever has arrived, so its share of time on the disk is no sign of saturation. Legacy's link to the master sent for 92% of the time that it
+was up, and its detour through arm for 19%. Arm's link, with that detour, sent for 74%.
+
+### Why the last ones were last
+
+10,371 results became durable after 1,503.9 s. No machine was slower, and none of them was late through a fault.
+
+| Cause | Count | Median start | Median duration | Median wait until durable | Last |
+|---|---|---|---|---|---|
+| Waited behind legacy's link for longer than it ran | 7,478 | 1,486.3 s | 8.1 s | 13.9 s | 1,511.6 s |
+| The same at arm | 967 | 1,492.1 s | 5.8 s | 6.8 s | 1,506.1 s |
+| Ran for longer than it waited | 1,926 | 1,489 s | 9 s | 7 s | **1,517.8 s** |
+
+The last 6 s belong to about 30 members of 20 to 30 s, which started among members of 8 s (1 below). Before that the links were the limit: the longest members
+start first, so the last 40 s have the shortest, and twice the usual rate of results. The backlog reached 237 MB at legacy and 96 MB at arm.
+
+## What the run showed
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Bursts of up to 245 long members started at one site, long after they were due | The search for the longest queued unit forgets the units that it passes. One that a worker returned unstarted stayed forgotten until the index was next rebuilt. | A unit that is queued again is restored. |
+| 2 | Nothing was saved for 30 s after the master's loss, although the takeover began after 17.7 s | Each worker tested whether its pipes were regular files, by the names `pipe:[N]`. The observer logged those as inputs, in 95,000 records, and the new master checked each one under its tracer. | Only absolute paths are tested. |
+| 3 | The master had 228 MB (goal 96) | 48 bytes of features for each unstarted unit, and 8 to 32 for its prediction | [One byte for each feature, and 2 for a prediction](master-memory.md#predictions) |
+| 4 | The master's thread was busy for 40% of the time | Among others, each fit predicted all known units again, every 16,384 results, which is quadratic in the job's size | At most 16 predictions for each result |
+
+Cause 1 probably also made the 800 late members of the earlier run. It was found from the bursts, each of which began at one instant, with ids from all over a site's queue.
+
+Wrong guesses for 2 were the audit of the inputs, and reads for the spare's copy on the master's own thread. The thread samples showed 60% of the time in
+`ptrace_stop`, and the gaps between the log's batches showed one small record for each worker.
+
+A rehearsal showed re-issues after 40 s. That was the driver's fault: SIGSTOP stops only one thread of a worker whose tracer is stopped too, so
+its other thread went on sending heartbeats. The run's first four deaths were still made that way.
+
+## What stands in the way
+
+| Loss | Measurement | Why it stays |
+|---|---|---|
+| The start, 0.8%, and most of the 1.1% | A machine starts 1,000 workers on 4 cores, at about 25 ms each. 75,738 of 103,000 workers started twice, because the machines differed in two [environment variables](../docs/environment.md). | A real host starts 32 workers on 32 cores, every 12 hours. |
+| The links' tail, 0.8% | The last wave has 15,040 remote results, which take 12 s on the links. The remote workers idle for half of that at least, or 0.3%. | Getting there needs leases that give the master's site the shortest units. At the lab's pace the links have 120 times as long, and no tail. |
+| 9,400 copies in the tail, of which 4,300 at arm | They cost 0.16% of the workers' time, which was idle. Those at x86 shorten the tail; those at arm add to a link that legacy's detour shares. | Not measured apart. |
