@@ -24,8 +24,10 @@ replace a token of a later generation. So only the master's grants are passed on
 ## A start with two of three sites
 
 After a stop, no vote can be proved, since a disk does not show a rollback. Requiring all three disks is the only exact rule: two launches that each lack another
-site share only the origin. But it blocks every start during an outage of a median 22 hours. The origin now goes on with one other site if its own log was the latest
-at the stop. To lose a result that way takes a restored backup of the output directory, and both other sites down in turn.
+site share only the origin. But it blocks every start during an outage of a median 22 hours. A new run has no results to lose, so it starts with two sites.
+
+Letting a resume go on too, if the origin's log was the latest at the stop, was built and undone. A restored backup has that marker as well. With both other sites down in
+turn, it would have replaced the results of a later launch without a command. `recover` is the declaration that the disk is current.
 
 ## Open
 

@@ -143,7 +143,16 @@ def test_job_resumes_without_a_site_that_is_down_and_gets_it_back(sites):
     assert sites.finish_job(sites.start_command(ORIGIN)).items() >= saved_results.items()
 
 
-def test_job_starts_and_resumes_while_one_site_is_down(workspace):
+def recover_without_site(sites):
+    """A resume waits for the site that is down, and names the remedy."""
+    job = sites.start_command(ORIGIN)
+    job.wait_for_status(lambda status: "metacomm recover" in status["message"], LONG_TIMEOUT)
+    job.process.send_signal(signal.SIGINT)
+    job.wait_for_exit(3, LONG_TIMEOUT)
+    sites.workspace.run_metacomm("recover", job.output_directory, timeout=LONG_TIMEOUT)
+
+
+def test_job_starts_while_one_site_is_down_and_resumes_after_recover(workspace):
     sites = SshSites(workspace)
     workspace.write_file(f"hosts/down-{ARM}", "")
     job = sites.start_command(ORIGIN)
@@ -156,6 +165,7 @@ def test_job_starts_and_resumes_while_one_site_is_down(workspace):
     workspace.run_metacomm("cancel", job.output_directory, timeout=LONG_TIMEOUT)
     sites.get_job(ORIGIN).wait_for_exit(3, LONG_TIMEOUT)
     workspace.write_file(f"hosts/down-{LEGACY}", "")
+    recover_without_site(sites)
     saved_results = sites.finish_job(sites.start_command(ORIGIN))
     sites.restore_host(LEGACY)
     sites.append_rows()
@@ -167,9 +177,5 @@ def test_resume_after_a_crash_needs_recover_while_one_site_is_down(sites):
         sites.kill_host(host)
     for host in (HOME, LEGACY):
         sites.restore_host(host)
-    job = sites.start_command(ORIGIN)
-    job.wait_for_status(lambda status: "metacomm recover" in status["message"], LONG_TIMEOUT)
-    job.process.send_signal(signal.SIGINT)
-    job.wait_for_exit(3, LONG_TIMEOUT)
-    sites.workspace.run_metacomm("recover", job.output_directory, timeout=LONG_TIMEOUT)
+    recover_without_site(sites)
     sites.finish_job(sites.start_command(ORIGIN))

@@ -39,18 +39,17 @@ bool VoterSelector::HasHeardAllVoters(const HolderSet& holder_set) const {
                                    }));
 }
 
-// The origin's log is new, or was the latest when the job stopped. The voter of a second site would show a
-// later launch, unless it has missed all of that and this disk was rolled back since.
+// Only a new run does. A resume cannot tell whether this disk was rolled back to before a launch that only
+// the silent site has seen.
 bool VoterSelector::MayStartWithoutSite(const HolderSet& holder_set) const {
-  if (!options_.sites.HasVotePerSite() || own_index_ != kOriginHolder || is_ready_ ||
-      !(has_latest_marker_ || had_ended_))
+  if (!options_.sites.HasVotePerSite() || own_index_ != kOriginHolder || is_ready_ || !has_latest_marker_ ||
+      !holder_set.voters.empty())
     return false;
   const std::set<HolderIndex> absent_voters = GetAbsentVoters(holder_set);
   if (absent_voters.size() != 1 || !followers_.IsSilent(*absent_voters.begin())) return false;
   return std::ranges::any_of(followers_.entries(), [&](const auto& entry) {
     const auto& [index, follower] = entry;
-    if (IsLocal(index) || !follower.summary) return false;
-    return holder_set.voters.empty() || (holder_set.HasIndex(index) && !follower.summary->IsEmpty());
+    return !IsLocal(index) && follower.summary;
   });
 }
 
