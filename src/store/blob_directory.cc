@@ -39,6 +39,17 @@ void WriteRecord(File& file, uint64_t index, const BlobChunk& chunk) {
   file.WriteParts(index * kRecordStride, parts);
 }
 
+// Calls `create`, and creates the directory of `path` only if that fails. CreateDirectories syncs every
+// ancestor, and WriteToken has done so for those of the store.
+void CreateEntry(FileSystem& file_system, const std::string& path, const std::function<void()>& create) {
+  try {
+    create();
+  } catch (const Error&) {
+    file_system.CreateDirectories(GetParentDirectory(path));
+    create();
+  }
+}
+
 }  // namespace
 
 std::string GetStoreDirectory(const JobDescription& job, SiteIndex site, uint64_t run_id,
@@ -85,8 +96,8 @@ bool BlobDirectory::HasOriginal(const BlobId& id) const {
 
 void BlobDirectory::WriteCopyChunk(const BlobId& id, uint64_t index, const BlobChunk& chunk) const {
   const std::string path = GetBlobPath({id, true});
-  file_system_.CreateDirectories(GetParentDirectory(path));
-  WriteRecord(*file_system_.OpenFile(path, OpenMode::kWrite), index, chunk);
+  CreateEntry(file_system_, path,
+              [&] { WriteRecord(*file_system_.OpenFile(path, OpenMode::kWrite), index, chunk); });
 }
 
 void BlobDirectory::RemoveBlob(const BlobFile& file) const { file_system_.RemoveFile(GetBlobPath(file)); }
@@ -112,8 +123,8 @@ BlobDirectory::Writer::Writer(const BlobDirectory& directory, const BlobId& id, 
       blob_path_(directory.GetBlobPath({id})),
       temporary_path_(
           fmt::format("{}{}/{}.{}", store_path_, kIncomingDirectory, FormatBlobName(id), writer_id)) {
-  file_system_.CreateDirectories(store_path_ + kIncomingDirectory);
-  file_ = file_system_.OpenFile(temporary_path_, OpenMode::kWrite);
+  CreateEntry(file_system_, temporary_path_,
+              [&] { file_ = file_system_.OpenFile(temporary_path_, OpenMode::kWrite); });
 }
 
 BlobDirectory::Writer::~Writer() {
@@ -132,8 +143,7 @@ void BlobDirectory::Writer::AppendChunk(const BlobChunk& chunk) {
 void BlobDirectory::Writer::Commit() {
   file_->Sync();
   file_.reset();
-  file_system_.CreateDirectories(GetParentDirectory(blob_path_));
-  file_system_.RenameFile(temporary_path_, blob_path_);
+  CreateEntry(file_system_, blob_path_, [&] { file_system_.RenameFile(temporary_path_, blob_path_); });
   temporary_path_.clear();
   file_system_.SyncDirectory(GetParentDirectory(blob_path_));
   // Another process may have created that directory, and not yet synced its entry.

@@ -97,6 +97,9 @@ class StoreSimulation {
     }
     bool IsReachable(GatewayId gateway) override { return world_.AreConnected(id_, gateway); }
     void RunDiskTask(DiskTask task) override { tasks.push_back(std::move(task)); }
+    void RunSyncTask(DiskTask task) override {
+      tasks.insert(tasks.begin() + tasks.size() / 2, std::move(task));
+    }
     uint64_t MeasureFreeSpace(const std::string& /*path*/) override { return uint64_t{1} << 40; }
 
     std::deque<DiskTask> tasks;

@@ -15,7 +15,7 @@ from .plan import Plan
 
 STAGES = ["spinup", "runoff", "flood", "loss"]
 BASIN_COUNT, YEAR_SIZE, SELECTED_COUNT = 40, 100, 15
-STATE_SIDE, RUNOFF_SIDE = 128, 32
+STATE_SIDE, RUNOFF_SIDE = 32, 32
 RANKS = [1, 10]
 FLOOD_CORE_SHARES = {1: 0.5, 4: 0.35, 8: 0.14, 32: 0.01}
 # The median times, before they are scaled to Plan.work_seconds.
@@ -111,12 +111,9 @@ def write_study(basin: Basin, directory: Path, scratch_directory: Path) -> None:
     (directory / "study.toml").write_text(study.text)
 
 
-def format_configuration(
-    plan: Plan, scratch_directory: Path, store_size: int, has_replica_sites: bool
-) -> str:
+def format_configuration(plan: Plan, scratch_directory: Path, store_size: int) -> str:
+    """Manual sites cannot be replica_sites, so the job has no master during the outage of its site."""
     text = f'ignored_paths = ["{scratch_directory}/trace"]\nlog_replicas = 0\n'
-    if has_replica_sites:
-        text += f'replica_sites = {[site.name for site in SITES[1:]]}\nsite_takeover_timeout = "10s"\n'
     for site in SITES:
         names = {machine.role: machine.name for machine in plan.machines if machine.site == site.name}
         if "master" in names:

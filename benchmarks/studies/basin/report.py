@@ -185,9 +185,9 @@ def print_last_members(run: Run) -> None:
 
 
 def print_services(run: Run) -> None:
-    samples = defaultdict(list)
+    samples, roles = defaultdict(list), {machine.name: machine.role for machine in run.basin.plan.machines}
     for event in run.find_events("process"):
-        if event["role"] in ("master", "gateway"):
+        if event["role"] == roles[event["machine"]]:
             samples[event["machine"], event["role"], event["pid"]].append(event)
     rows: list[list[object]] = []
     for (machine, role, _), events in sorted(samples.items()):

@@ -3,6 +3,12 @@
 #include "ensemble/input/checked_record.h"
 
 namespace metacomm {
+namespace {
+
+// A file system serves concurrent syncs with one commit of its journal.
+constexpr size_t kSyncThreadCount = 16;
+
+}  // namespace
 
 StoreService::StoreService(EventScheduler& scheduler, const ProcessContext& context,
                            GatewayEnvironment& gateway)
@@ -21,6 +27,12 @@ void StoreService::SendStoreMessage(const StorePeer& peer, const StoreMessage& m
 
 void StoreService::RunDiskTask(DiskTask task) {
   disk_thread_->Submit([this, task = std::move(task)] { scheduler_.Post(task(GetPosixFileSystem())); });
+}
+
+void StoreService::RunSyncTask(DiskTask task) {
+  if (sync_threads_.size() < kSyncThreadCount) sync_threads_.emplace_back();
+  sync_threads_[sync_task_count_++ % kSyncThreadCount].Submit(
+      [this, task = std::move(task)] { scheduler_.Post(task(GetPosixFileSystem())); });
 }
 
 uint64_t StoreService::MeasureFreeSpace(const std::string& path) { return GetAvailableSize(path); }

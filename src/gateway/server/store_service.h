@@ -12,7 +12,10 @@ class StoreService : private StoreEnvironment {
  public:
   StoreService(EventScheduler& scheduler, const ProcessContext& context, GatewayEnvironment& gateway);
   // The tasks use the server.
-  ~StoreService() override { disk_thread_.reset(); }
+  ~StoreService() override {
+    sync_threads_.clear();
+    disk_thread_.reset();
+  }
 
   StoreServer& server() { return server_; }
   // Returns false for a message that is not about the store.
@@ -23,11 +26,14 @@ class StoreService : private StoreEnvironment {
   void SendStoreMessage(const StorePeer& peer, const StoreMessage& message) override;
   bool IsReachable(GatewayId gateway) override { return gateway_.IsReachable(gateway); }
   void RunDiskTask(DiskTask task) override;
+  void RunSyncTask(DiskTask task) override;
   uint64_t MeasureFreeSpace(const std::string& path) override;
 
   EventScheduler& scheduler_;
   GatewayEnvironment& gateway_;
   std::unique_ptr<TaskThread> disk_thread_ = std::make_unique<TaskThread>();
+  std::deque<TaskThread> sync_threads_;
+  size_t sync_task_count_ = 0;
   StoreServer server_;
 };
 

@@ -21,6 +21,8 @@ class StoreEnvironment {
   virtual bool IsReachable(GatewayId gateway) = 0;
   // Tasks run in the order of the calls, and so do their results.
   virtual void RunDiskTask(DiskTask task) = 0;
+  // For a task that waits for syncs. It may run beside any other task, and in any order.
+  virtual void RunSyncTask(DiskTask task) = 0;
   // Called from a DiskTask.
   virtual uint64_t MeasureFreeSpace(const std::string& path) = 0;
 };

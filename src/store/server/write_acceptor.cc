@@ -60,19 +60,46 @@ void WriteAcceptor::HandleChunk(uint64_t connection, const UploadChunk& upload) 
   if (entry == writes_.end() || !entry->second.upload) return;
   Write& write = entry->second;
   const uint64_t index = write.received_count++;
+  // The last chunk's task moves the writer here, where the end of the connection does not reach it.
+  const auto complete_upload =
+      index + 1 == write.request.id.CountChunks() ? std::make_shared<Upload>() : nullptr;
   store_.RunTask(
-      [state = write.upload, writer_id = context_.incarnation + connection, id = write.request.id, index,
+      [state = write.upload, complete_upload, writer_id = ++next_writer_id_, id = write.request.id, index,
        chunk = BlobChunk{upload.checksum, upload.tail}](const BlobDirectory& directory) {
         if (std::exchange(state->has_failed, true))
           throw Error(ErrorCode::kSystem, "an earlier chunk of the blob was not written");
         if (!IsValidChunk(id, index, chunk))
           throw Error(ErrorCode::kProtocol, "a chunk has a wrong checksum after its transfer to the gateway");
-        if (!state->writer) state->writer.emplace(directory, id, writer_id);
+        if (!state->writer) state->writer = std::make_unique<BlobDirectory::Writer>(directory, id, writer_id);
         state->writer->AppendChunk(chunk);
-        if (index + 1 == id.CountChunks()) state->writer->Commit();
+        if (complete_upload) complete_upload->writer = std::move(state->writer);
         state->has_failed = false;
       },
-      std::bind_front(&WriteAcceptor::HandleWrittenChunk, this, connection, write.request, index));
+      [this, connection, request = write.request, index,
+       complete_upload](const std::optional<Error>& failure) {
+        if (complete_upload && !failure) return CommitUpload(connection, request, complete_upload);
+        HandleWrittenChunk(connection, request, index, failure);
+      });
+}
+
+void WriteAcceptor::CommitUpload(uint64_t connection, const WriteRequest& request,
+                                 const std::shared_ptr<Upload>& upload) {
+  environment_.RunSyncTask([this, connection, request, upload](FileSystem&) {
+    std::optional<Error> failure;
+    try {
+      std::exchange(upload->writer, nullptr)->Commit();
+    } catch (const Error& error) {
+      LogMessage(error.what());
+      failure = error;
+    }
+    // A listing that has missed the file must end before it is added.
+    return [this, connection, request, failure] {
+      store_.RunTask([](const BlobDirectory&) {},
+                     [this, connection, request, failure](const std::optional<Error>&) {
+                       HandleWrittenChunk(connection, request, request.id.CountChunks() - 1, failure);
+                     });
+    };
+  });
 }
 
 void WriteAcceptor::HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,

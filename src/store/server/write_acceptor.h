@@ -23,7 +23,7 @@ class WriteAcceptor {
  private:
   // Only disk tasks use it.
   struct Upload {
-    std::optional<BlobDirectory::Writer> writer;
+    std::unique_ptr<BlobDirectory::Writer> writer;
     bool has_failed = false;
   };
   struct Write {
@@ -34,6 +34,7 @@ class WriteAcceptor {
   };
 
   void StartWrite(uint64_t connection);
+  void CommitUpload(uint64_t connection, const WriteRequest& request, const std::shared_ptr<Upload>& upload);
   void HandleWrittenChunk(uint64_t connection, const WriteRequest& request, uint64_t index,
                           const std::optional<Error>& failure);
   void EndWrite(uint64_t connection, const std::optional<WriteReply>& reply = std::nullopt);
@@ -44,6 +45,7 @@ class WriteAcceptor {
   std::map<uint64_t, Write> writes_;          // By connection.
   std::deque<uint64_t> waiting_connections_;  // In the order of their requests.
   size_t upload_count_ = 0;
+  uint64_t next_writer_id_ = context_.incarnation;
 };
 
 }  // namespace metacomm
