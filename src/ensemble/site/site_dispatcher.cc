@@ -18,6 +18,8 @@ constexpr uint32_t kMaxDetailedWorkerCount = 64;
 constexpr size_t kCachedWorkerCount = 2048;
 // The workers of a host share its link.
 constexpr double kMinWorkerBytesPerSecond = 20e6;
+// Each step of a pass takes longer as the workers exceed the processor's caches (journal/basin-study-run.md).
+constexpr uint64_t kWorkersPerPassInterval = 800;
 // A larger input may not arrive within report_interval.
 constexpr size_t kMaxPromptInputSize = 256 << 10;
 
@@ -489,7 +491,11 @@ TimePoint SiteDispatcher::ServeWorkers(bool is_check, TimePoint now) {
   if (now < resume_time_) {
     if (is_check) packer_.SurveyHosts();
   } else {
-    next_pass_time_ = now + packer_.PlaceUnits(CountStartableUnits(now), now >= prefetch_deadline_, now);
+    const Duration interval = packer_.PlaceUnits(CountStartableUnits(now), now >= prefetch_deadline_, now);
+    // If a pass outlasted its interval, each event of the gateway would wait for one.
+    const uint64_t factor = 1 + pool_.workers().size() / kWorkersPerPassInterval;
+    next_pass_time_ =
+        now + std::max(interval, std::min<Duration>(interval * factor, timings_.report_interval));
   }
   return TimePoint::max();
 }

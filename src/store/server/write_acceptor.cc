@@ -9,9 +9,11 @@
 namespace metacomm {
 namespace {
 
-// Together they bound a gateway's buffers for uploads to 64 MiB.
-constexpr size_t kMaxUploadCount = 32;
+// It bounds a gateway's buffers for uploads to 64 MiB.
+constexpr size_t kMaxUploadedChunkCount = 256;
 constexpr uint64_t kUploadWindowChunkCount = 8;
+
+uint64_t CountWindowChunks(const BlobId& id) { return std::min(id.CountChunks(), kUploadWindowChunkCount); }
 
 }  // namespace
 
@@ -26,7 +28,8 @@ void WriteAcceptor::HandleRequest(uint64_t connection, const WriteRequest& reque
 }
 
 void WriteAcceptor::StartWrites() {
-  while (store_.is_listed() && !waiting_connections_.empty() && upload_count_ < kMaxUploadCount) {
+  while (store_.is_listed() && !waiting_connections_.empty() &&
+         window_chunk_count_ + kUploadWindowChunkCount <= kMaxUploadedChunkCount) {
     const uint64_t connection = waiting_connections_.front();
     waiting_connections_.pop_front();
     if (const auto write = writes_.find(connection); write != writes_.end() && !write->second.is_reserved)
@@ -49,7 +52,7 @@ void WriteAcceptor::StartWrite(uint64_t connection) {
     return environment_.SendStoreMessage(connection,
                                          WriteReply{request.write_id, WriteReply::kWriteDirectly});
   write.upload = std::make_shared<Upload>();
-  ++upload_count_;
+  window_chunk_count_ += CountWindowChunks(request.id);
   environment_.SendStoreMessage(connection,
                                 WriteReply{request.write_id, WriteReply::kUpload, kUploadWindowChunkCount});
 }
@@ -146,7 +149,7 @@ void WriteAcceptor::EndWrite(uint64_t connection, const std::optional<WriteReply
   Write& write = entry.mapped();
   if (write.is_reserved) store_.ReleaseSpace(write.request.id.size);
   if (write.upload) {
-    --upload_count_;
+    window_chunk_count_ -= CountWindowChunks(write.request.id);
     store_.RunTask([upload = write.upload](const BlobDirectory&) { upload->writer.reset(); },
                    [](const std::optional<Error>&) {});
   }

@@ -44,7 +44,7 @@ class WriteAcceptor {
   StoreEnvironment& environment_;
   std::map<uint64_t, Write> writes_;          // By connection.
   std::deque<uint64_t> waiting_connections_;  // In the order of their requests.
-  size_t upload_count_ = 0;
+  size_t window_chunk_count_ = 0;             // Of all uploads.
   uint64_t next_writer_id_ = context_.incarnation;
 };
 
