@@ -221,7 +221,11 @@ def print_machines(run: Run) -> None:
 
 def print_report(basin: Basin, directory: Path) -> None:
     run, limit = read_run(basin, directory), compute_limit(basin)
-    print(f"{run.seconds:.1f} s; the limit is {limit:.1f} s, or {limit / run.seconds:.1%} (goal: 90%).")
+    slowdowns = numpy.array([site.slowdown for site in SITES])[run.executions["site"]]
+    work = (run.nominal_seconds * run.core_counts / slowdowns)[run.is_first].sum()
+    share = work / sum(map(basin.sum_core_seconds, STAGES))
+    print(f"{share:.1%} of the work in {run.seconds:.1f} s; the limit for all of it is {limit:.1f} s.")
+    print(f"Share of the limit: {share * limit / run.seconds:.1%} (goal: 90%).")
     print(f"The first member started after {run.executions['start'].min():.1f} s.")
     print(
         ", ".join(f"{kind}: {len(run.find_events(kind))}" for kind in ("allocation", "expiry", "death")), "\n"
