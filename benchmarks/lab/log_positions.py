@@ -11,7 +11,9 @@ from pathlib import Path
 
 HEADER_SIZE = 32
 BATCH_TYPE = 4
-READ_SIZE = 1024  # Holds the header, and the fields of a batch up to its unit ids.
+COMPRESSED_BATCH_TYPE = 50
+BLOCK_ENTRY_SIZE = 12
+READ_SIZE = 1024  # Holds the header, and the fields of a batch of 256 KiB up to its unit ids.
 
 
 def read_commit_position(path: Path) -> int:
@@ -49,8 +51,11 @@ def read_batches(directory: Path) -> Iterator[tuple[int, list[int]]]:
         if len(data) < READ_SIZE and index + 1 < len(paths):
             data += os.pread(descriptors[index + 1], READ_SIZE, 0)
         position += HEADER_SIZE + int.from_bytes(data[4:8], "big")
-        if data[3] == BATCH_TYPE:
-            yield position, list(decode_unit_ids(data[HEADER_SIZE:]))
+        body = data[HEADER_SIZE:]
+        if data[3] == COMPRESSED_BATCH_TYPE:
+            body = body[8 + BLOCK_ENTRY_SIZE * int.from_bytes(body[4:8], "big") :]
+        if data[3] in (BATCH_TYPE, COMPRESSED_BATCH_TYPE):
+            yield position, list(decode_unit_ids(body))
 
 
 def main() -> None:
