@@ -121,3 +121,26 @@ its other thread went on sending heartbeats. The run's first four deaths were st
 | The start, 0.8%, and most of the 1.1% | A machine starts 1,000 workers on 4 cores, at about 25 ms each. 75,738 of 103,000 workers started twice, because the machines differed in two [environment variables](../docs/environment.md). | A real host starts 32 workers on 32 cores, every 12 hours. |
 | The links' tail, 0.8% | The last wave has 15,040 remote results, which take 12 s on the links. The remote workers idle for half of that at least, or 0.3%. | Getting there needs leases that give the master's site the shortest units. At the lab's pace the links have 120 times as long, and no tail. |
 | 9,400 copies in the tail, of which 4,300 at arm | They cost 0.16% of the workers' time, which was idle. Those at x86 shorten the tail; those at arm add to a link that legacy's detour shares. | Not measured apart. |
+
+## Against release 0.4.0
+
+The suite's `main` had shown 28% more processor time per unit, and a worst re-issue delay of 21 to 36 ms for 19.
+
+A profile had three times the `sendmsg` and four times the `epoll_wait`. An agent had begun to state its id in the handshake, where its workers expect 0.
+So each worker of `metacomm run` silently dialled the gateways itself, with its own heartbeats. Hosts of `metacomm worker`, as in the run above, have the id 0. A test now
+checks that workers have no TCP connection.
+
+`main --scale 0.3 --peers none --emulate-links`, alternately at a load above 150, all processes of the benchmark with its verification:
+
+| | 0.4.0 | Before | With the tunnels |
+|---|---|---|---|
+| Processor seconds | 61.9, 66.7, 69.6 | 72.9, 79.3, 85.3 | 66.1, 69.7, 78.1 |
+| Context switches, thousands | 421, 401, 398 | 568, 603, 546 | 438, 432, 436 |
+| System calls, millions | 1.65, 1.64, 1.63 | 2.07, 2.16, 2.08 | 1.79, 1.78, 1.81 |
+| Gateways' time per unit, ms | 3.8, 4.2, 4.4 | 4.5, 4.9, 5.2 | 4.3, 4.5, 5.3 |
+
+Most of the remaining system calls are those of the workers and their tracers, which now also stop at tests of paths.
+
+The re-issue delay is the shorter of the wait for a free worker, and the restart of the killed one. The first has not changed: a median of 7 to 8 ms with 200 workers.
+The restart takes 40 to 41 ms on the loaded machine, against 33 to 36 (medians of 30 kills, three times each). The tunnels did not change that, although that
+was the guess. A starting worker stops about 59 times for its tracer instead of 47, and reads more files before it; no single step explains the difference. It is not fixed.
