@@ -3,6 +3,7 @@
 #include <bit>
 #include <cfloat>
 #include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 #include "study/definition/stored_study.h"

@@ -1,6 +1,7 @@
 #include "study/planner/study_log_reader.h"
 
 #include <ranges>
+#include <utility>
 
 #include "study/folds/study_folds.h"
 
