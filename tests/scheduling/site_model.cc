@@ -458,7 +458,10 @@ void SiteModel::DispatchUnits() {
 }
 
 void SiteModel::Send(const Peer& peer, TrafficClass, const Message& message) {
-  processes_[std::get<uint64_t>(peer)]->Deliver(message);
+  Worker& worker = *processes_[std::get<uint64_t>(peer)];
+  // The model's workers fetch no shared input, so they get a large one with the description too.
+  if (std::holds_alternative<EnsembleDescription>(message)) return worker.Deliver(state_.ensemble());
+  worker.Deliver(message);
 }
 
 std::vector<LinkReport> SiteModel::GetLinkReports() {
