@@ -5,13 +5,15 @@ METACOMM_PREFIX names an installation. With METACOMM_PRIVATE_NETWORK=1, which ne
 has a network namespace of its own.
 """
 
-import ctypes
 import fcntl
 import hashlib
 import os
+import shlex
 import shutil
 import signal
 import subprocess
+import sys
+import threading
 from pathlib import Path
 
 import pytest
@@ -19,21 +21,22 @@ from harness import SOURCE_DIRECTORY, Workspace
 from launcher_support import port_reservations
 
 REPORTED_LOG_SIZE = 4000
-CLONE_NEWNET = 0x40000000
 
 # A shell starts a background job with SIGINT ignored, which the programs under test would inherit.
-signal.signal(signal.SIGINT, signal.default_int_handler)
+# A pytest worker inherits the default from its controller, and may run the tests on another thread.
+if threading.current_thread() is threading.main_thread():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-@pytest.fixture(scope="session", autouse=True)
-def private_network():
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_setupnodes(specs):
     """A job whose hosts a test has killed no longer reserves its ports, and listens on them again later."""
     if os.environ.get("METACOMM_PRIVATE_NETWORK") != "1":
         return
-    assert ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
     # Slurm resolves names with AI_ADDRCONFIG, for which 127.0.0.1 alone does not count.
-    for command in ("link set lo up", "address add 127.0.1.1/8 dev lo"):
-        subprocess.run(["ip", *command.split()], check=True)
+    script = 'ip link set lo up; ip address add 127.0.1.1/8 dev lo; exec "$@"'
+    for spec in specs:
+        spec.python = shlex.join(["unshare", "--net", "sh", "-ec", script, "sh", sys.executable])
 
 
 @pytest.fixture(scope="session")
