@@ -247,6 +247,19 @@ def test_store_of_four_partials_suffices(study, workspace):
     assert study.count_executions() == numpy.count_nonzero(study.rains)
 
 
+def test_fold_leaves_a_site_whose_store_has_no_room_for_its_partial(study, workspace):
+    """`away` holds one grid. Its workers are too many to be quarantined before the timeout."""
+    study.write_events(16, delay=1)
+    for row, grid in enumerate(numpy.random.default_rng(2).random((16, *SHAPE))):
+        numpy.savetxt(workspace.directory / f"grids/{row}.asc", grid, "%.9g", header=HEADER, comments="")
+    study.write_study([EVENTS])
+    sites = [{"name": "home", "workers": 2}, {"name": "away", "workers": 12, "store_size": "16kB"}]
+    workspace.write_configuration(sites)
+    job = study.start_job()
+    job.wait_for_exit()
+    study.check_job(job)
+
+
 def test_damaged_partials_and_fields_are_computed_again(study, workspace):
     study.write_events(40, gate_row=39)
     study.write_study([YEARS])

@@ -196,6 +196,8 @@ TEST(StatusTextTest, ProgressHasNoEtaWhileOnlySummariesAreLeft) {
             "saved 40 of 40 (100%), 0.0/s, sending the summaries, of which 75% have arrived");
   status.stages[0].summaries[0].at_master_count = 40;
   EXPECT_EQ(FormatProgress(status), "saved 40 of 40 (100%), 0.0/s, writing the summaries");
+  status.message = "waiting for a worker of site far";
+  EXPECT_EQ(FormatProgress(status), "saved 40 of 40 (100%), waiting for a worker of site far");
 }
 
 }  // namespace

@@ -161,9 +161,13 @@ std::string FormatProcessCounts(const std::vector<ProcessStatus>& processes) {
 
 std::string FormatProgress(const JobStatus& status) {
   if (status.state == JobState::kStarting) return "starting";
+  // A study whose members have ended may wait for a site, and the message has the remedy.
+  const bool is_waiting =
+      status.state == JobState::kRunning && !status.stages.empty() && !status.message.empty();
   std::string line = FormatSavedCount(status) + ", " +
                      (status.state == JobState::kPaused    ? "paused"
                       : status.state == JobState::kStalled ? "stalled: " + status.message
+                      : is_waiting                         ? status.message
                                                            : FormatRateAndEta(status));
   for (const SiteStatus& site : status.sites) {
     line += fmt::format(" | {}: {}", site.name,

@@ -4,11 +4,14 @@ namespace metacomm {
 namespace {
 
 constexpr Duration kDeferralInterval = 1s;
+// A moved fold reads its inputs over the links, so its site first gets this long to make room.
+constexpr Duration kFoldMoveDelay = 10s;
 
 }  // namespace
 
 SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now) {
   const std::vector<SiteRecord>& records = scheduler_.sites();
+  survey_time_ = now;
   SiteSurvey survey{.has_started_units = false};
   bool has_silent_site = false;
   for (size_t index = 0; index < records.size(); ++index) {
@@ -48,12 +51,34 @@ SiteSurvey SchedulerAdapter::SurveySites(uint64_t open_unit_count, TimePoint now
   return survey;
 }
 
-UnitClass SchedulerAdapter::RestrictClass(UnitClass unit_class) const {
-  if (unit_class.rank == graph_.GetFoldRank()) {
-    if (unit_class.preferred_site && has_workers_[*unit_class.preferred_site])
-      unit_class.allowed_sites = {*unit_class.preferred_site};
-    return unit_class;
+bool SchedulerAdapter::UpdateBlockedSites(const std::set<SiteIndex>& refusing_sites) {
+  std::erase_if(refusal_times_, [&](const auto& entry) { return !refusing_sites.contains(entry.first); });
+  std::set<SiteIndex> sites;
+  for (const SiteIndex site : refusing_sites) {
+    if (survey_time_ >= refusal_times_.try_emplace(site, survey_time_).first->second + kFoldMoveDelay)
+      sites.insert(site);
   }
+  return std::exchange(blocked_sites_, sites) != sites;
+}
+
+UnitClass SchedulerAdapter::RestrictFoldClass(UnitClass unit_class) const {
+  if (!unit_class.preferred_site) return unit_class;
+  const SiteIndex own_site = *unit_class.preferred_site;
+  if (has_workers_[own_site]) unit_class.allowed_sites = {own_site};
+  if (unit_class.is_transfer || !blocked_sites_.contains(own_site)) return unit_class;
+  std::set<uint16_t> sites;
+  for (size_t site = 0; site < has_workers_.size(); ++site) {
+    if (has_workers_[site] && !blocked_sites_.contains(site) && !log_.steering.IsSiteDraining(site))
+      sites.insert(site);
+  }
+  if (sites.empty()) return unit_class;
+  unit_class.allowed_sites = std::move(sites);
+  unit_class.preferred_site.reset();
+  return unit_class;
+}
+
+UnitClass SchedulerAdapter::RestrictClass(UnitClass unit_class) const {
+  if (unit_class.rank == graph_.GetFoldRank()) return RestrictFoldClass(std::move(unit_class));
   uint32_t stage_index = 0;
   while (graph_.GetNode(stage_index).rank != unit_class.rank) ++stage_index;
   if (full_sites_[stage_index].empty()) return unit_class;
@@ -76,6 +101,7 @@ void SchedulerAdapter::ApplyPlacements(PlacementUpdate update) {
     has_workers.push_back(site.contact == SiteContact::kConnected && site.load.usable_count > 0);
   bool have_sites_changed = std::exchange(has_workers_, has_workers) != has_workers;
   have_sites_changed |= std::exchange(full_sites_, update.full_sites) != update.full_sites;
+  have_sites_changed |= UpdateBlockedSites(update.refusing_sites);
   if (have_sites_changed || classes_.range_count() > 2 * pruned_range_count_ + 1024) {
     for (const RangeSet* units : {&log_.saved_units, &log_.failed_units, &log_.withdrawn_units})
       classes_.Erase(classes_.units().Intersect(*units));

@@ -19,19 +19,25 @@ class SchedulerAdapter {
   void ApplyPlacements(PlacementUpdate update);
 
  private:
-  // Returns the class without the sites whose stores are full. A fold stays at its site.
+  // Returns the class without the sites whose stores are full.
   UnitClass RestrictClass(UnitClass unit_class) const;
+  // A fold stays at its site, unless it must write, and only other sites accept writes.
+  UnitClass RestrictFoldClass(UnitClass unit_class) const;
+  // Returns whether blocked_sites_ has changed.
+  bool UpdateBlockedSites(const std::set<SiteIndex>& refusing_sites);
 
   const StudyGraph& graph_;
   const JobDescription& job_;
   const LogState& log_;
   LeaseScheduler& scheduler_;
-  TimePoint next_deferral_time_;
+  TimePoint survey_time_, next_deferral_time_;
   std::vector<TimePoint> contact_times_;  // By site: when it was last seen connected.
   UnitClassIndex classes_;                // Before RestrictClass. It may have units that have ended.
   size_t pruned_range_count_ = 0;
-  std::vector<std::set<SiteIndex>> full_sites_;  // By stage.
-  std::vector<bool> has_workers_;                // By site.
+  std::vector<std::set<SiteIndex>> full_sites_;   // By stage.
+  std::vector<bool> has_workers_;                 // By site.
+  std::map<SiteIndex, TimePoint> refusal_times_;  // Since which a site's store refuses a write.
+  std::set<SiteIndex> blocked_sites_;             // Of those, the ones that have done so for kFoldMoveDelay.
 };
 
 }  // namespace metacomm

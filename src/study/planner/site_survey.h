@@ -25,6 +25,7 @@ struct PlacementUpdate {
   UnitClasses classes;                          // Of the open units that are new or have changed.
   std::vector<std::set<SiteIndex>> full_sites;  // By stage.
   std::set<SiteIndex> lost_sites;               // Their units should run elsewhere.
+  std::set<SiteIndex> refusing_sites;           // Those with PlannerSite::has_refused_write.
   SourceForecast forecast;
 };
 

@@ -750,6 +750,7 @@ PlacementUpdate StudyPlanner::TakePlacements() {
   });
   unclassified_units_ = unpredicted_units_ = {};
   for (size_t site = 0; site < sites_.size(); ++site) {
+    if (sites_[site].has_refused_write) update.refusing_sites.insert(site);
     forecast.site_factors.push_back(forecaster_.GetSiteFactor(site));
     forecast.store_limits.push_back(budget.ListSiteLimits(site, is_stuck_));
   }
