@@ -191,11 +191,13 @@ def test_rasters_from_gdal(workspace):
     assert dataset.depth_crs.values[0] == "EPSG:32616"
 
 
-def test_deflated_geotiff_whose_last_strip_is_padded(workspace):
+@pytest.mark.parametrize("strip_length", [16, 32])
+def test_deflated_geotiff_whose_last_strip_is_padded(workspace, strip_length):
     rows = numpy.repeat(numpy.arange(1, 33, dtype="<f4") // 8 + 0.5, 33).reshape(32, 33)
-    strips = [zlib.compress(rows[:16].tobytes()), zlib.compress(rows[16:].tobytes())]
+    strips = [zlib.compress(strip.tobytes()) for strip in numpy.split(rows, 32 // strip_length)]
+    offsets = [8, 8 + len(strips[0])][: len(strips)]
     # The width, length, bits, compression, color, strip offsets, strip length, strip sizes and sample format.
-    tags = {256: [33], 257: [20], 258: [32], 259: [8], 262: [1], 273: [8, 8 + len(strips[0])], 278: [16]}
+    tags = {256: [33], 257: [20], 258: [32], 259: [8], 262: [1], 273: offsets, 278: [strip_length]}
     tags |= {279: list(map(len, strips)), 339: [3]}
     entries = [struct.pack("<HHIHH", tag, 3, len(values), *[*values, 0][:2]) for tag, values in tags.items()]
     data = b"".join(strips).ljust(1000)

@@ -173,9 +173,8 @@ class GeotiffReader {
     const size_t size = image.format.size;
     const bool is_tiled = TIFF_FUNCTION(TIFFIsTiled)(file_.get()) != 0;
     const uint64_t block_width = is_tiled ? GetTag<uint32_t>(TIFFTAG_TILEWIDTH) : width;
-    const uint64_t block_height = is_tiled
-                                      ? GetTag<uint32_t>(TIFFTAG_TILELENGTH)
-                                      : std::min<uint64_t>(GetTag<uint32_t>(TIFFTAG_ROWSPERSTRIP), height);
+    const uint64_t declared_height = GetTag<uint32_t>(is_tiled ? TIFFTAG_TILELENGTH : TIFFTAG_ROWSPERSTRIP);
+    const uint64_t block_height = is_tiled ? declared_height : std::min(declared_height, height);
     const uint64_t block_band_count =
         GetTag<uint16_t>(TIFFTAG_PLANARCONFIG) == PLANARCONFIG_SEPARATE ? 1 : band_count;
     Bytes block(CountElements(std::array{block_height, block_width, block_band_count}, size) * size);
@@ -188,7 +187,7 @@ class GeotiffReader {
     for (uint64_t band = 0; band < band_count; band += block_band_count) {
       for (uint64_t top = 0; top < height; top += block_height) {
         const uint64_t row_count = std::min(block_height, height - top);
-        if (!is_tiled) SelectDeflateLibrary(row_count == block_height);
+        if (!is_tiled) SelectDeflateLibrary(row_count == declared_height);
         if (!is_tiled && block_band_count == 1) {
           const std::span<uint8_t> strip =
               elements.subspan((band * height + top) * width * size, row_count * width * size);
