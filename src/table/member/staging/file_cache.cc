@@ -3,9 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 
 #include "base/checksum.h"
 #include "base/files/file_version.h"
@@ -75,6 +78,14 @@ void ReadSourcePath(const InputFile& file, uint64_t offset, const BlockConsumer&
   ReadBlocks(file.source_path, offset, consume);
 }
 
+// A fast checksum shows whether anything has modified the file since `written` took its blocks.
+bool HasWrittenBlocks(const std::string& path, const XXH3_state_t& written) {
+  XXH3_state_t stored{};
+  XXH3_64bits_reset(&stored);
+  ReadBlocks(path, 0, [&](ByteView block) { XXH3_64bits_update(&stored, block.data(), block.size()); });
+  return XXH3_64bits_digest(&stored) == XXH3_64bits_digest(&written);
+}
+
 // Completes the file at `path` from `source`. Returns whether it then has the digest of `file`.
 bool CompleteCopy(const InputFile& file, const std::string& path, const FileCache::Source& source,
                   bool is_synced) {
@@ -82,20 +93,20 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
       open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, GetAllowedMode(file) | S_IWUSR));
   if (!copy) ThrowSystemError("create " + path);
   Sha256Digest digest;
+  XXH3_state_t checksum{};
+  XXH3_64bits_reset(&checksum);
   uint64_t size = 0;
-  ReadBlocks(path, 0, [&](ByteView block) {
+  const auto add_block = [&](ByteView block) {
     digest.AddBlock(block);
+    XXH3_64bits_update(&checksum, block.data(), block.size());
     size += block.size();
-  });
+  };
+  ReadBlocks(path, 0, add_block);
   if (size < file.size) {
     source(file, size, [&](ByteView block) {
-      digest.AddBlock(block);
+      add_block(block);
       WriteChecked(copy, block, path);
     });
-  }
-  if (digest.FormatDigest() != file.sha256) {
-    unlink(path.c_str());
-    return false;
   }
   // Without the sync, a file of the right size and time could hold zeros after a power loss.
   if (is_synced && fsync(copy.get()) != 0) {
@@ -104,7 +115,9 @@ bool CompleteCopy(const InputFile& file, const std::string& path, const FileCach
     errno = error_number;
     ThrowSystemError("write " + path);
   }
-  return true;
+  if (digest.FormatDigest() == file.sha256 && HasWrittenBlocks(path, checksum)) return true;
+  unlink(path.c_str());
+  return false;
 }
 
 }  // namespace
@@ -194,10 +207,12 @@ void FileCache::StoreFiles(std::vector<const InputFile*> files) const {
   // It is opened first, so that its sync reports the errors of all these writes.
   const FileDescriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const bool has_group_sync = directory && files.size() >= kMinGroupSyncFileCount;
+  std::map<const InputFile*, FileVersion> verified_versions;
   for (const InputFile* file : files) {
     const std::string path = GetPath(*file);
     if (!HasContents(*file, path))
       fs::rename(WriteCopy(*file, path, static_cast<bool>(lock), !has_group_sync), path);
+    verified_versions[file] = ReadFileVersion(path);
   }
   if (has_group_sync && syncfs(directory.get()) != 0) {
     const int error_number = errno;
@@ -205,6 +220,10 @@ void FileCache::StoreFiles(std::vector<const InputFile*> files) const {
     errno = error_number;
     ThrowSystemError("write " + directory_);
   }
+  // The first copies may be hours old by now.
+  std::erase_if(files, [&](const InputFile* file) {
+    return ReadFileVersion(GetPath(*file)) != verified_versions.at(file);
+  });
   for (const InputFile* file : files) MarkIntact(*file, GetPath(*file));
 }
 
