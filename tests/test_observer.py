@@ -100,6 +100,20 @@ def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace
         assert ("file scale (" in job.read_output()) == (expected_status == 2)
 
 
+@pytest.mark.parametrize("does_appear", [True, False])
+def test_directory_that_a_member_tries_to_enter_is_a_tested_path(workspace, does_appear):
+    directory = workspace.directory / "update"
+    # The cd of a shell may call stat(2) first.
+    script = f"import os\ntry: os.chdir({str(directory)!r})\nexcept OSError: print('missing')"
+    command = [sys.executable, "-IS", "-c", script, "{x}"]
+    if not does_appear:
+        directory.mkdir()
+    run_table(workspace, format_numbered_table(2), *command)
+    (directory.mkdir if does_appear else directory.rmdir)()
+    job = run_table(workspace, format_numbered_table(4), *command, options=["--append"], expected_status=2)
+    assert "update" in job.read_output()
+
+
 def test_failed_member_is_retried_with_its_corrected_file(workspace):
     workspace.write_file("rain/0", "1")
     workspace.write_file("rain/1", "malformed")

@@ -732,7 +732,9 @@ class Tracer {
         follow_creation();
         return rules_.CreateDirectory(path);
       case Operation::kChangeDirectory:
-        return rules_.EnterDirectory(path);
+        rules_.EnterDirectory(path);
+        // A script may choose its data with `cd update || cd base`.
+        [[fallthrough]];
       case Operation::kReadStatus:
         return rules_.ReadStatus(path);
       case Operation::kSymbolicLink:
