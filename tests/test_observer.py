@@ -100,18 +100,30 @@ def test_file_that_main_reads_is_compared_unless_the_program_writes_it(workspace
         assert ("file scale (" in job.read_output()) == (expected_status == 2)
 
 
+@pytest.mark.parametrize("call", ["chdir({!r})", "open({!r} + '/input', os.O_RDWR | os.O_CREAT)"])
 @pytest.mark.parametrize("does_appear", [True, False])
-def test_directory_that_a_member_tries_to_enter_is_a_tested_path(workspace, does_appear):
-    directory = workspace.directory / "update"
+def test_directory_that_a_call_needs_is_a_tested_path(workspace, does_appear, call):
+    directory = workspace.write_file("update/input", "1").parent
+    paths = [directory, workspace.directory / "moved"]
+    if does_appear:
+        paths[0].rename(paths[1])
+        paths.reverse()
+    hold_path = workspace.write_file("hold", "")
     # The cd of a shell may call stat(2) first.
-    script = f"import os\ntry: os.chdir({str(directory)!r})\nexcept OSError: print('missing')"
+    script = f"""import os, sys, time
+while int(sys.argv[1]) >= 2 and os.path.exists({str(hold_path)!r}): time.sleep(0.02)
+try: os.{call.format(str(directory))}
+except OSError: print('missing')"""
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 1}], ignored_paths=["hold"], order="id"
+    )
     command = [sys.executable, "-IS", "-c", script, "{x}"]
-    if not does_appear:
-        directory.mkdir()
-    run_table(workspace, format_numbered_table(2), *command)
-    (directory.mkdir if does_appear else directory.rmdir)()
-    job = run_table(workspace, format_numbered_table(4), *command, options=["--append"], expected_status=2)
-    assert "update" in job.read_output()
+    job = start_table(workspace, format_numbered_table(4), *command, configuration=configuration)
+    job.wait_for_saved_count(2)
+    paths[0].rename(paths[1])
+    hold_path.unlink()
+    job.wait_for_exit(2)
+    assert directory.name in job.read_output()
 
 
 def test_failed_member_is_retried_with_its_corrected_file(workspace):

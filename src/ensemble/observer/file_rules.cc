@@ -166,6 +166,9 @@ std::optional<std::string> FileRules::OpenFile(const std::string& path, int flag
   const FileState file = environment_.ReadState(*resolved_path);
   const bool is_exclusive = (flags & O_EXCL) != 0;
   if (file.type == Type::kMissing && (flags & O_CREAT) == 0 && kind == Kind::kData) ReadStatus(path);
+  // Fortran opens an input with O_CREAT by default, which fails only without the directory.
+  if ((flags & O_CREAT) != 0 && can_read && !is_truncated && !is_exclusive)
+    ReadStatus(std::filesystem::path(path).parent_path());
   if (file.type == Type::kMissing ? (flags & O_CREAT) == 0 : file.type != Type::kRegular || is_exclusive)
     return std::nullopt;
   if ((flags & O_APPEND) != 0) {
