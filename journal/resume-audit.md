@@ -17,6 +17,10 @@ The first 2 s check a sample, so a small job is refused before any unit runs, as
 grants no credit while it holds one. A master that ends during the audit costs the work since the resume, which the workers did not do before.
 Context checks wait for the audit, or they would blame a worker for a changed input.
 
+The first version had three faults. It also discarded the units that an earlier launch had started, so a cancel or a crash during the audit cost
+their checkpoints. Their entries are now checked before the first lease. It replayed `handle_result` after the sample, so a changed program
+handled every earlier result before its refusal. And a refusal left the failures of changed inputs in the log.
+
 A job with rounds or added units still audits first, and its status says so: its later inputs depend on the replay of outcomes.
 
 ## Units without inputs

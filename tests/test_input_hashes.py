@@ -1,6 +1,9 @@
 """A resume compares the input of every unit that has an outcome."""
 
+import signal
+
 import pytest
+from checkpoint_support import wait_for_checkpoint
 from harness import wait_until
 from table_support import format_numbered_table, list_column, run_table, start_table
 
@@ -68,7 +71,7 @@ def resume_job(workspace, compile_program):
     program = compile_program("programs/slow_inputs.c")
     configuration = workspace.write_configuration(
         [{"name": "home", "workers": 2}],
-        live_variables=["SLOW_UNIT_COUNT", "INPUT_MILLISECONDS", "CHANGED_UNIT"],
+        live_variables=["SLOW_UNIT_COUNT", "INPUT_MILLISECONDS", "CHANGED_UNIT", "FAILING_UNIT"],
     )
 
     def start_job(**environment):
@@ -103,3 +106,49 @@ def test_inputs_that_were_leased_during_an_audit_get_their_hashes(workspace, res
     job = resume_job(CHANGED_UNIT="5999")
     job.wait_for_exit(2)
     assert "inputs (among units" in job.read_output()
+
+
+def test_refusal_discards_the_failures_of_changed_inputs(resume_job):
+    # The audit would take 100 s.
+    job = resume_job(SLOW_UNIT_COUNT="100", INPUT_MILLISECONDS="1000", FAILING_UNIT="5000")
+    job.wait_for_status(lambda status: status["failed_count"] == 1)
+    job.signal_process("master", signal.SIGURG)
+    job.wait_for_exit(2)
+    assert "inputs (among units" in job.read_output()
+    assert "failed" not in {row["status"] for row in job.export_rows()}
+
+
+@pytest.fixture
+def start_probe(workspace, compile_program):
+    """Starts programs/audit_probe.c in the given mode."""
+    program = compile_program("programs/audit_probe.c")
+    configuration = workspace.write_configuration(
+        [{"name": "home", "workers": 2}], live_variables=["MODE"], checkpoint_interval="50ms"
+    )
+    return lambda mode: workspace.start_job(program, configuration=configuration, environment={"MODE": mode})
+
+
+def test_no_earlier_result_is_handled_before_the_audit_ends(start_probe):
+    job = start_probe("plain")
+    job.wait_for_exit()
+    assert "handled unit 1500" in job.read_output()
+    job = start_probe("changed")
+    job.wait_for_exit(2)
+    assert "inputs (among units" in job.read_output()
+    assert "handled unit" not in job.read_output()
+
+
+def test_checkpoint_survives_an_unfinished_audit(workspace, start_probe):
+    site_log = workspace.directory / "output/logs/home.log"
+    job = start_probe("hold")
+    job.wait_for_saved_count(1999)
+    wait_for_checkpoint(workspace)
+    workspace.run_metacomm("cancel", "output")
+    job.process.wait()
+    # The audit would take 100 s.
+    job = start_probe("slow")
+    wait_until(lambda: "mode slow" in site_log.read_text(), description="an execution during the audit")
+    workspace.run_metacomm("cancel", "output")
+    job.process.wait()
+    start_probe("plain").wait_for_exit()
+    assert "mode plain: loaded a checkpoint" in site_log.read_text()

@@ -247,6 +247,7 @@ void ExperimentGuard::Start(MasterNode& node, MasterEnvironment& environment) {
   audit_order_ = ChooseAuditOrder();
   is_audit_pending_ =
       audit_order_ != AuditOrder::kConcurrent && !earlier_inputs_.ListHashes(0, UINT64_MAX).empty();
+  if (is_audit_pending_ && audit_order_ == AuditOrder::kBeforeSaving) unaudited_inputs_.SelectStartedUnits();
   if (files_.monitor().has_side_effects()) node.scheduler().RecordSideEffects();
   // This master records inputs before its audit has ended.
   if (const uint64_t version = earlier_inputs_.verified_version; version != 0 && version != input_version_)
@@ -540,7 +541,8 @@ InputAudit ExperimentGuard::MakeInputAudit() const {
             if (const ByteView input = hasher.NormalizeInput(output); input.data() != output.data())
               output.assign(input.begin(), input.end());
             return true;
-          }};
+          },
+          unaudited_inputs_.started_units()};
 }
 
 AuditOrder ExperimentGuard::ChooseAuditOrder() const {
@@ -579,6 +581,8 @@ void ExperimentGuard::RecordExtendedTable(const ExtendedTable& table) {
 
 void ExperimentGuard::HandleChangedInputs(const InputsChanged& change) {
   node_ = nullptr;
+  // Some may have failed with a changed input.
+  DiscardUnauditedUnits();
   const LogState& state = log_.state();
   if (!revisions_.accepts_master_changes()) {
     RefuseRun(FormatRefusal({change.what()}, state.generations.GetRevision()) +

@@ -162,6 +162,7 @@ void MasterCallbacks::AddUnits(uint64_t count, AdditionKind kind) {
   audit_.OpenUnits(unit_count_ = addition.end_unit);
   if (audit_order_ == AuditOrder::kBeforeSaving && addition.first_unit == 0) {
     AuditInputs(kFirstAuditTime);
+    while (audit_.HasPriorityEntry()) AuditInputs(kAuditStepTime);
   } else if (audit_order_ != AuditOrder::kConcurrent) {
     AuditInputs(Duration::max());
   } else if (unit_count_ < stored_job_.unit_count) {
@@ -258,7 +259,9 @@ bool MasterCallbacks::RunStep() {
     AddAppendedRows();
     return true;
   }
-  if (outcomes_ && outcomes_->VisitNext(visitor_)) return true;
+  // A handler would pair an earlier result with a changed input, or change what make_input reads.
+  const bool awaits_audit = audit_order_ == AuditOrder::kBeforeSaving && audit_.FindNextUnit();
+  if (outcomes_ && !awaits_audit && outcomes_->VisitNext(visitor_)) return true;
   if (have_units_ended && !has_planned_end_) {
     has_planned_end_ = ensemble_.make_unit_source || !PlanRound();
     return true;

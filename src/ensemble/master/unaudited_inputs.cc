@@ -4,12 +4,22 @@
 
 namespace metacomm {
 
+void UnauditedInputs::SelectStartedUnits() {
+  const LogState& state = log_.state();
+  const uint64_t unit_count = state.job.value().unit_count;
+  started_units_ = RangeSet(0, unit_count)
+                       .Subtract(state.inputs.SelectUnrecorded(0, unit_count))
+                       .Subtract(state.saved_units)
+                       .Subtract(state.failed_units);
+}
+
 void UnauditedInputs::AddInputs(const std::vector<InputBlock>& inputs, InputHasher& hasher) {
   const LogState& state = log_.state();
   RangeSet new_units;
   std::vector<InputBlock> new_inputs;
   for (const InputBlock& block : inputs) {
     const RangeSet units = RangeSet(block.first_unit, block.GetEndUnit())
+                               .Subtract(started_units_)
                                .Subtract(state.unaudited_units)
                                .Subtract(state.saved_units)
                                .Subtract(state.failed_units);

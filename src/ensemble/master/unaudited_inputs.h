@@ -11,6 +11,10 @@ class UnauditedInputs {
  public:
   explicit UnauditedInputs(ResultLog& log) : log_(log) {}
 
+  // Notes the units that have a recorded input and no outcome. The audit must check those before the first
+  // lease, because discarding them would also discard their checkpoints and spooled results.
+  void SelectStartedUnits();
+  const RangeSet& started_units() const { return started_units_; }
   // The inputs may be leased once the log is durable.
   void AddInputs(const std::vector<InputBlock>& inputs, InputHasher& hasher);
   // The audit has found no change.
@@ -18,6 +22,7 @@ class UnauditedInputs {
 
  private:
   ResultLog& log_;
+  RangeSet started_units_;
   std::vector<InputHash> hashes_;
 };
 

@@ -2,13 +2,27 @@
 
 namespace metacomm {
 
-InputAudit::InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input)
-    : make_input_(std::move(make_input)), unopened_hashes_(hashes.begin(), hashes.end()) {}
+InputAudit::InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input,
+                       RangeSet priority_units)
+    : make_input_(std::move(make_input)),
+      priority_units_(std::move(priority_units)),
+      unopened_hashes_(hashes.begin(), hashes.end()) {}
 
 void InputAudit::OpenUnits(uint64_t unit_count) {
   for (; !unopened_hashes_.empty() && unopened_hashes_.front().end <= unit_count;
-       unopened_hashes_.pop_front())
-    open_hashes_.emplace(unopened_hashes_.front().sum, unopened_hashes_.front());
+       unopened_hashes_.pop_front()) {
+    const InputHash& hash = unopened_hashes_.front();
+    open_hashes_.emplace(std::pair(!IsPriorityEntry(hash), hash.sum), hash);
+  }
+}
+
+bool InputAudit::IsPriorityEntry(const InputHash& hash) const {
+  return !RangeSet(hash.begin, hash.end).Intersect(priority_units_).empty();
+}
+
+bool InputAudit::HasPriorityEntry() const {
+  if (current_hash_) return IsPriorityEntry(*current_hash_);
+  return !open_hashes_.empty() && IsPriorityEntry(open_hashes_.begin()->second);
 }
 
 std::optional<uint64_t> InputAudit::FindNextUnit() const {

@@ -22,22 +22,28 @@ class InputAudit {
   // Returns false if the input is withheld. Its entry is then skipped.
   using InputFunction = std::function<bool(uint64_t unit_id, Bytes& output)>;
 
-  // `hashes` are in ascending order.
-  InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input);
+  // `hashes` are in ascending order. The entries that cover one of `priority_units` are checked first.
+  InputAudit(const std::vector<InputHash>& hashes, InputFunction make_input, RangeSet priority_units = {});
 
   // The program can now make the inputs of the units below `unit_count`.
   void OpenUnits(uint64_t unit_count);
   // Returns the unit whose input CheckInput makes next, or nullopt if all open units have been checked.
   std::optional<uint64_t> FindNextUnit() const;
+  // Whether an open entry with one of `priority_units` has not been checked.
+  bool HasPriorityEntry() const;
   // Makes one input. Returns whether that ends an entry.
   bool CheckInput();
   // The units of the entries that differ.
   const RangeSet& changed_units() const { return changed_units_; }
 
  private:
+  bool IsPriorityEntry(const InputHash& hash) const;
+
   InputFunction make_input_;
+  RangeSet priority_units_;
   std::deque<InputHash> unopened_hashes_;
-  std::multimap<uint64_t, InputHash> open_hashes_;  // By sum.
+  // The priority entries come first. Each group is ordered by sum.
+  std::multimap<std::pair<bool, uint64_t>, InputHash> open_hashes_;
   // The entry that is being checked: its next unit, and the sum of the earlier ones.
   std::optional<InputHash> current_hash_;
   uint64_t next_unit_ = 0, sum_ = 0;
