@@ -144,3 +144,23 @@ Most of the remaining system calls are those of the workers and their tracers, w
 The re-issue delay is the shorter of the wait for a free worker, and the restart of the killed one. The first has not changed: a median of 7 to 8 ms with 200 workers.
 The restart takes 40 to 41 ms on the loaded machine, against 33 to 36 (medians of 30 kills, three times each). The tunnels did not change that, although that
 was the guess. A starting worker stops about 59 times for its tracer instead of 47, and reads more files before it; no single step explains the difference. It is not fixed.
+
+## A second, shorter run
+
+The question: do the fixes 1 to 3 show with 20,480 workers? It ran once, at commit 13a10c11, which also compresses the log, on the same kind of machines with all logs on their
+disks, for 22 core-hours. The first 62 s of the full job gave the master's memory. Then 500,000 members ran with 16 host deaths and the loss of the master's machine
+at 220 s, and without a cut. Every field was correct.
+
+| | The full run | After the fixes |
+|---|---|---|
+| The master's peak memory, a minute into 2 million members | 214 to 220 MB | 70 MB |
+| No result is saved after the master's loss | 29.8 s | 17.6 s, which is the timeout |
+| Members above 20 s that start in the last 20 s of dispatch | 32 | 0 |
+| From the last first start to the last first execution's end | 23.3 s | 6.9 s |
+| From that start until the links are empty | 17 s | 18 s |
+| The master's thread is busy | 38 to 41% | 40 to 44% |
+
+It took 411 s for a limit of 366 s. Its 44 s of loss are the same start and tail as the full run's, and 11 s for a host that died at 384 s, after the last start: one of its units had no copy, and ran
+again after the timeout. The cause of that missing copy was not examined. Fix 4 does not show at this size, and was not measured at the full one.
+
+So the links are now the whole tail, and the next thing to change. The full run has not been repeated.
