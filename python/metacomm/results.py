@@ -42,7 +42,8 @@ def count_block_rows(dtype: Any, shape: tuple[int, ...]) -> int:
 
 
 def are_basic_keys(keys: tuple[Any, ...]) -> bool:
-    return all(item is None or item is Ellipsis or isinstance(item, (int, slice)) for item in keys)
+    """NumPy treats a bool as an index array."""
+    return all(item is None or item is Ellipsis or type(item) in (int, slice) for item in keys)
 
 
 def get_time_resolution(dtype_name: str) -> int:

@@ -36,6 +36,14 @@ def parse_attributes(attributes: dict[str, Any]) -> dict[str, Any]:
     }
 
 
+def expand_descending_slice(key: Any, length: int) -> Any:
+    """xarray 2023.1 shifts the indices of a slice whose step is below -1."""
+    if not isinstance(key, slice) or (key.step or 1) >= -1:
+        return key
+    indices = numpy.arange(*key.indices(length))
+    return indices if indices.size else slice(0)
+
+
 class UnitArray(BackendArray):
     """A variable whose first dimension is the realization."""
 
@@ -57,6 +65,8 @@ class UnitArray(BackendArray):
         return next(variable["index"] for variable in variables if variable["name"] == self.name)
 
     def __getitem__(self, key: Any) -> Any:
+        if not isinstance(key, indexing.VectorizedIndexer):
+            key = indexing.OuterIndexer(tuple(map(expand_descending_slice, key.tuple, self.shape)))
         return indexing.explicit_indexing_adapter(
             key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self.read_selection
         )

@@ -97,10 +97,13 @@ def test_slices_of_large_grids_are_read_from_their_blocks(run_script):
             index[:, 300, 400], index[:, -1], index[2, 5:9, ::-100], index[::-1, 280:300, 7:800],
             index[:, [1, 699, 1], [899, 0, 899]], index[..., 17], index[[4, 1], 3, 5], index[:, ::2, ::3],
             index[:, numpy.int64(291), 244:250], index[1:, depth[0] > 90], index[:, None, 650, None, 3],
+            index[[4, 1], True, 3],
         ]:
             values = results["depth"][key]
             assert values.shape == depth[key].shape and numpy.array_equal(values, depth[key]), key
         assert numpy.array_equal(lazy[1:, [9, 3], 100:110].values, depth[1:, [9, 3], 100:110])
+        for key in [index[::-4, 3], index[2, ::-7, 800:100:-9], index[:, 3:9:-2]]:
+            assert numpy.array_equal(lazy[key].values, depth[key]), key
         for read, expected in [
             (lambda: results["depth"][:, 300, 400], depth[:, 300, 400]),
             (lambda: lazy[:, 300, 400].values, depth[:, 300, 400]),
