@@ -78,6 +78,8 @@ def test_limit_is_refused_for_a_program_with_rounds(workspace):
 @pytest.mark.parametrize("has_replicas", [False, True])
 def test_rows_are_appended_without_a_stop(workspace, has_replicas):
     hold_path, command = workspace.write_file("hold", ""), make_command(workspace)
+    # With a side effect, member 5 gets no copies, which would occupy the idle workers.
+    command[-1] = f"echo > {workspace.directory}/started-{{x}}; {command[-1]}"
     configuration = workspace.write_configuration(
         [{"name": "home", "workers": 3}], log_replicas=2 * has_replicas
     )
