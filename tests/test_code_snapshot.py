@@ -5,8 +5,8 @@ import shutil
 import sys
 
 import pytest
-from harness import disable_observer
-from table_support import format_numbered_table, list_column, start_table
+from harness import SOURCE_DIRECTORY, disable_observer
+from table_support import format_numbered_table, list_column, run_table, start_table
 
 ONE_WORKER = [{"name": "home", "workers": 1}]
 # Each prints "old" with the first build. ROOT is the model's directory.
@@ -163,3 +163,18 @@ def test_unobserved_members_keep_their_executable(workspace):
     barrier.touch()
     job.wait_for_exit()
     assert list_column(job, "stdout") == ["old\n"] * 4
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_copies_of_code_and_configuration_are_synced_before_their_rename(workspace, is_observed):
+    source = SOURCE_DIRECTORY / "tests/programs/trace_renames.c"
+    workspace.run_command("cc", "-shared", "-fPIC", source, "-o", "trace.so")
+    install_build(workspace, "release", "old")
+    trace = workspace.write_file("renames", "")
+    configuration = workspace.write_configuration(ONE_WORKER, **({} if is_observed else disable_observer()))
+    environment = {"LD_PRELOAD": str(workspace.directory / "trace.so"), "RENAME_TRACE": str(trace)}
+    solver = workspace.directory / "release/bin/solve"
+    run_table(workspace, "x\n1\n", solver, configuration=configuration, environment=environment)
+    renames = [line.split(" ", 1) for line in trace.read_text().splitlines()]
+    for suffix in ("/release/bin/solve", "/job/config.toml"):
+        assert {state for state, target in renames if target.endswith(suffix)} == {"synced"}, suffix

@@ -146,6 +146,14 @@ fs::path GetMirrorPath(const fs::path& mirror_directory, const fs::path& path) {
   return mirror_directory / path.lexically_normal().relative_path();
 }
 
+bool CopyAndSyncFile(const fs::path& source, const fs::path& target, std::error_code& error) {
+  if (!fs::copy_file(source, target, fs::copy_options::overwrite_existing, error)) return false;
+  const FileDescriptor file(open(target.c_str(), O_RDONLY | O_CLOEXEC));
+  // EINVAL means that the file system has no sync.
+  if (!file || (fsync(file.get()) != 0 && errno != EINVAL)) error.assign(errno, std::generic_category());
+  return !error;
+}
+
 fs::path MirrorExecutable(const fs::path& mirror_directory, const fs::path& path, const fs::path& copy_path) {
   fs::path executable = GetMirrorPath(mirror_directory, path);
   if (IsRegularFile(executable)) return executable;
@@ -181,7 +189,8 @@ void CodePin::PinFile(const fs::path& path) const {
     fs::create_directories(copy.parent_path());
     // Of the processes that share the directory, the one that creates this file makes the copy.
     if (!FileDescriptor(open(partial_copy.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))) return;
-    fs::copy_file(path, partial_copy, fs::copy_options::overwrite_existing);
+    if (std::error_code error; !CopyAndSyncFile(path, partial_copy, error))
+      throw fs::filesystem_error("copy", error);
     fs::rename(partial_copy, copy);
   } catch (const fs::filesystem_error& error) {
     unlink(partial_copy.c_str());

@@ -39,6 +39,11 @@ struct ScriptArgument {
 std::optional<ScriptArgument> FindScript(const std::vector<std::string>& command,
                                          const std::filesystem::path& working_directory);
 
+// A copy of code runs in place of an original that differs from it. So it must be synced before it is
+// renamed, or a power loss could leave it empty for the rest of the launch. Returns false on an error.
+bool CopyAndSyncFile(const std::filesystem::path& source, const std::filesystem::path& target,
+                     std::error_code& error);
+
 // In a mirror, each copy lies at the path of its original, and everything else is a link to the original
 // tree. So a program finds its libraries and data by any relative path.
 std::filesystem::path GetMirrorPath(const std::filesystem::path& mirror_directory,

@@ -151,7 +151,7 @@ bool CodeSnapshot::AddFile(const std::string& path) const {
   if (!IsRegularFile(copy_path)) {
     const fs::path partial_path = MakePartialPath(fs::path(root_).parent_path());
     // Workers that copy the same file at once copy the same version.
-    if (fs::copy_file(original.path, partial_path, error) && !IsLater(path) && !IsRegularFile(copy_path))
+    if (CopyAndSyncFile(original.path, partial_path, error) && !IsLater(path) && !IsRegularFile(copy_path))
       fs::rename(partial_path, copy_path, error);
     if (error && error != std::errc::permission_denied)
       LogMessage(fmt::format("cannot keep a copy of {}: {}", path, error.message()));

@@ -150,7 +150,7 @@ PreparedJob PrepareJobDirectory(const Path& job_directory, const Config& config,
     ReplaceFile(job_directory / kSecretFile, secret, {.is_private = true});
   }
   GenerateCredentials(job_directory);
-  ReplaceFile(job_directory / kConfigFile, config.text, {.is_durable = false, .is_private = true});
+  ReplaceFile(job_directory / kConfigFile, config.text, {.is_private = true});
   ReplaceFile(job_directory / kJobFile, FormatJobDescription(prepared.job), {.is_private = true});
   return prepared;
 }

@@ -200,7 +200,7 @@ void StoreMasterVariables(const Path& output_directory, const std::vector<std::s
         std::ranges::count(host_names, entry.substr(equals + 1)) == 0)
       contents.append(entry).push_back('\0');
   }
-  ReplaceFile(output_directory / kMasterVariablesFile, contents, {.is_durable = false, .is_private = true});
+  ReplaceFile(output_directory / kMasterVariablesFile, contents, {.is_private = true});
 }
 
 void RemoveMasterVariables(const Path& holder_directory) {
