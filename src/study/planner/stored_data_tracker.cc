@@ -80,6 +80,19 @@ void StoredDataTracker::SetSummaryHold(size_t summary_index, uint32_t member_ind
     ChangeHold({field.stage_index, member_index}, field.field_index, previous_hold, hold);
 }
 
+void StoredDataTracker::RecordReplacement(MemberId member) {
+  if (replaced_members_.insert(member).second || !pinned_members_.insert(member).second) return;
+  for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields)
+    ChangeHold(member, field_index, Hold::kNone, Hold::kKeep);
+}
+
+void StoredDataTracker::UnpinMembers() {
+  for (const MemberId member : std::exchange(pinned_members_, {})) {
+    for (const uint32_t field_index : graph_.GetNode(member.stage_index).stored_fields)
+      ChangeHold(member, field_index, Hold::kKeep, Hold::kNone);
+  }
+}
+
 std::vector<StoredDataTracker::Release> StoredDataTracker::TakeReleases() {
   std::vector<Release> releases;
   for (const Release& candidate : std::exchange(release_candidates_, {})) {

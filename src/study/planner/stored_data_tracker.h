@@ -1,6 +1,8 @@
 // Which stored fields exist, where, and who still needs them.
 #pragma once
 
+#include <set>
+
 #include "study/planner/member_tracker.h"
 
 namespace metacomm {
@@ -36,6 +38,11 @@ class StoredDataTracker {
   void SetRowHold(StageRowId row, Hold hold);
   // For a summary of a stored field. It holds nothing at the start.
   void SetSummaryHold(size_t summary_index, uint32_t member_index, Hold hold);
+  // The member's result gives way to another, because its data was needed again. The second time, its fields
+  // are held until UnpinMembers, since members whose results vary could otherwise replace each other for
+  // ever.
+  void RecordReplacement(MemberId member);
+  void UnpinMembers();
   // Returns the temporary fields that nobody holds, and marks them as released.
   std::vector<Release> TakeReleases();
 
@@ -65,6 +72,7 @@ class StoredDataTracker {
   std::vector<std::vector<Hold>> summary_holds_;
   std::vector<uint64_t> used_sizes_;  // By site.
   std::vector<Release> release_candidates_;
+  std::set<MemberId> replaced_members_, pinned_members_;
 };
 
 }  // namespace metacomm

@@ -369,6 +369,7 @@ void StudyPlanner::RequestRepetition(MemberId member) {
   if (side_effect_stages_.contains(member.stage_index) && !HasRepetition(member)) {
     if (LacksDemandedField(member, StageField::Store::kTemporary)) {
       forfeited_units_.Insert(members_.GetMember(member).unit_id);
+      data_.RecordReplacement(member);
     } else {
       unrestorable_members_.insert(member);
     }
@@ -420,6 +421,7 @@ void StudyPlanner::ResolveRepetition(MemberId member) {
   WithdrawUnit(member, members_.GetMember(member).unit_id);
   members_.SetUnit(member, repetition.unit_id, members_.GetMember(member).input_hash);
   if (repetition.facts) {
+    data_.RecordReplacement(member);
     members_.SetResult(member, *repetition.facts);
     data_.AddResult(member, *repetition.facts);
   } else {
@@ -689,6 +691,10 @@ StudyPlan StudyPlanner::PlanUnits(TimePoint now) {
   RemoveForfeitedResults();
   unclassified_units_.Insert(plan.first_unit_id, unit_count());
   if (has_unneeded_repetitions_) DropUnneededRepetitions();
+  // The study has ended, or waits for room or for a site.
+  const auto has_new_members = [](const Stage& stage) { return !stage.new_members.empty(); };
+  if (!HasOpenMember() && summaries_.open_units().empty() && std::ranges::none_of(stages_, has_new_members))
+    data_.UnpinMembers();
   for (const auto& [member, field_index] : data_.TakeReleases()) {
     plan.record.releases[{member.stage_index, field_index}].Insert(members_.GetMember(member).unit_id);
     summaries_.UpdateMember(member);

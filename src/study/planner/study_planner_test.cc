@@ -284,6 +284,7 @@ struct SimulationOptions {
   bool is_deterministic = true;
   uint64_t store_capacity = uint64_t{1} << 40;
   std::set<uint32_t> side_effect_stages;
+  uint32_t variation_percent = 25;  // Of the fields, unless is_deterministic.
 };
 
 class StudySimulation {
@@ -419,6 +420,11 @@ class StudySimulation {
   uint64_t CountUnits(PlannedUnit::Kind kind) const {
     return std::ranges::count(units_, kind, &PlannedUnit::kind);
   }
+  uint64_t CountMemberUnits(MemberId member) const {
+    return std::ranges::count_if(units_, [&](const PlannedUnit& unit) {
+      return unit.kind != PlannedUnit::Kind::kFold && unit.member == member;
+    });
+  }
   uint64_t CountMembers(MemberState state) const {
     uint64_t count = 0;
     for (uint32_t index = 0; index < study_.stages.size(); ++index)
@@ -509,7 +515,7 @@ class StudySimulation {
     Execution& execution = executions_[unit_id] = {
         input_texts_.at(unit_id), random_.PickChance(options_.failure_percent), {}, site};
     for (uint32_t index = 0; index < kFieldCount && !execution.has_failed; ++index) {
-      const bool varies = !options_.is_deterministic && random_.PickChance(25);
+      const bool varies = !options_.is_deterministic && random_.PickChance(options_.variation_percent);
       // Few values, so that another input often gives the same output.
       execution.digests[index] =
           ComputeChecksum(AsBytes(
@@ -695,6 +701,28 @@ TEST(StudyPlannerTest, KeepsSavedResultsThroughLosses) {
     StudySimulation simulation(GenerateSketch(random), random, {random.PickBelow(2) * 5, false});
     for (int count = 0; count < 150 && simulation.RunStep(); ++count) InjectLoss(simulation, random);
     FinishAfterFaults(simulation, random);
+  });
+}
+
+TEST(StudyPlannerTest, ReplacesEachJoinedMemberAtMostTwiceAfterARetry) {
+  ForEachSeed(100, [](SeededChoices& random) {
+    const std::array stores{Store::kMaster, Store::kTemporary, Store::kTemporary};
+    StudySketch sketch{
+        .stages = {{.has_basin_table = true, .stores = stores},
+                   {.stores = stores, .references = {{.field = FieldId{0, 1}}}},
+                   {.is_grouped = true, .stores = stores, .references = {{.field = FieldId{1, 1}}}}},
+        .summaries = {{.name = "events", .field = {1, 1}}, {.name = "years", .field = {2, 1}}}};
+    for (int count = 0; count < 20; ++count) sketch.events.push_back(random.PickEvent());
+    SimulationOptions options{.is_deterministic = false, .variation_percent = 100};
+    if (random.PickChance(30)) options.side_effect_stages = {0};
+    StudySimulation simulation(sketch, random, options);
+    simulation.RunToEnd();
+    simulation.RetryUnits(RangeSet::Of(simulation.planner().members().GetMember({1, 0}).unit_id));
+    simulation.RunToEnd();
+    simulation.CheckAgainstModel();
+    for (uint32_t index = 0; index < kBasinCount; ++index)
+      EXPECT_LE(simulation.CountMemberUnits({0, index}), 3);
+    EXPECT_EQ(simulation.CountTemporaryBlobs(), 0);
   });
 }
 
