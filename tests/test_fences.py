@@ -49,6 +49,7 @@ def test_further_node_of_a_silent_member_is_killed_before_its_successor_writes(w
     job = workspace.start_job(*command, configuration=configuration, options=options)
     wait_until((workspace.directory / "first").exists)
     job.wait_for_status(lambda status: status["running_units"])
+    wait_until(lambda: len(job.find_processes("worker")) == 4)
     # The further node's server would end the member once the first node is silent.
     for worker in [psutil.Process(worker["pid"]) for worker in job.find_processes("worker")]:
         if any(process.name() == "metacomm-rsh" for process in worker.children(recursive=True)):

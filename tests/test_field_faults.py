@@ -108,14 +108,14 @@ def test_slow_transfer_resumes_after_a_reset(workspace, probe):
 
 
 def test_results_of_a_long_cut_are_accepted_or_counted_as_duplicates(workspace, probe):
-    configuration = write_remote_configuration(workspace, 1, 3, site_autonomy="4s")
-    marker = workspace.write_file("hold-119", "")
-    # The only worker at home would stay at unit 119 if it got there before those of away. So all units
-    # must fit into the lease of away, which is 4 s of its work.
+    configuration = write_remote_configuration(workspace, 1, 3, site_autonomy="10s")
+    marker = workspace.write_file("hold-399", "")
+    # The only worker at home would stay at unit 399 if it got there before those of away. So the remaining
+    # units must fit into the lease of away, which is 10 s of its work.
     home_marker = workspace.write_file("hold-home", "")
-    unit_markers = [workspace.write_file(f"hold-{unit}", "") for unit in range(60, 119)]
-    job = workspace.start_job(probe, 120, 40, 10, configuration=configuration)
-    job.wait_for_status(lambda status: any(site.get("saved_count", 0) > 30 for site in status["sites"][1:]))
+    unit_markers = [workspace.write_file(f"hold-{unit}", "") for unit in range(200, 399)]
+    job = workspace.start_job(probe, 400, 40, 10, configuration=configuration)
+    job.wait_for_status(lambda status: any(site.get("saved_count", 0) > 120 for site in status["sites"][1:]))
     run_testbed(job, "cut", "away")
     for unit_marker in unit_markers:
         unit_marker.unlink()
@@ -125,12 +125,12 @@ def test_results_of_a_long_cut_are_accepted_or_counted_as_duplicates(workspace, 
     run_testbed(job, "heal", "away")
 
     def is_every_result_counted(status):
-        finished_count = len(read_starts(workspace)) - len(read_starts(workspace, unit=119))
-        return status["saved_count"] == 119 and 119 + status["duplicate_count"] == finished_count
+        finished_count = len(read_starts(workspace)) - len(read_starts(workspace, unit=399))
+        return status["saved_count"] == 399 and 399 + status["duplicate_count"] == finished_count
 
     assert job.wait_for_status(is_every_result_counted)["duplicate_count"] > 5
     marker.unlink()
-    assert finish_job(job, 120)["worker_death_count"] == 0
+    assert finish_job(job, 400)["worker_death_count"] == 0
 
 
 def test_site_with_a_trickling_link_does_not_stall_the_others(workspace, probe):

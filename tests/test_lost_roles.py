@@ -158,7 +158,7 @@ def test_suspension_does_not_count_toward_a_timeout(workspace, is_table_timeout)
     wait_until((workspace.directory / "started").exists)
     # The time that this takes counts toward the timeout.
     processes = stop_processes(workspace.find_live_processes)
-    workspace.run_command("sleep", 15.5)
+    workspace.run_command("sleep", 20)
     workspace.write_file("resumed", "")
     send_signals(processes, signal.SIGCONT)
     job.wait_for_exit()

@@ -73,8 +73,8 @@ def test_workers_reach_the_gateways_through_their_agent(workspace, program):
     job = workspace.start_job(program[0], 6, 1, 4, options=["--workers", 3])
     wait_for_workers(job, 3)
     job.wait_for_saved_count(1)
+    wait_until(lambda: len(job.find_processes("worker")) == 3)
     pids = {entry["pid"] for entry in job.find_processes("worker")}
-    assert len(pids) == 3
     assert [item for item in psutil.net_connections("tcp") if item.pid in pids] == []
     finish_job(job, hold_path)
 

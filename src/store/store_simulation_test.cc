@@ -490,7 +490,7 @@ class StoreSimulation {
 // METACOMM_SEED_COUNT runs more seeds.
 TEST(StoreSimulationTest, SavedBlobsSurviveAndAllOthersAreDeleted) {
   const char* variable = std::getenv("METACOMM_SEED_COUNT");
-  const uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 60;
+  const uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 120;
   Coverage coverage;
   for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
