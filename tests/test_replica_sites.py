@@ -178,8 +178,7 @@ def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campa
     assert "not confirmed" in unconfirmed.stderr
     followed_results = read_results(follower, "--allow-outdated")
     assert f"has {len(followed_results)} results" in unconfirmed.stdout
-    given_up_results = dict(read_results(job).items() - followed_results.items())
-    assert given_up_results
+    earlier_results = read_results(job)
     run_metacomm("takeover", directory, "--yes", timeout=LONG_TIMEOUT)
     campaign.save_more_results(follower)
 
@@ -187,6 +186,11 @@ def test_takeover_at_the_second_site_gives_up_and_lists_the_latest_results(campa
     campaign.wait_for_status(lambda status: any("has given up" in text for text in status["warnings"]))
     campaign.finish_table_job()
     assert "has given up the results of" in job.read_output()
+    # The takeover also keeps a result that the follower had synced, but did not know to be committed.
+    final_results = read_results(job)
+    assert final_results.items() >= followed_results.items()
+    given_up_results = dict(earlier_results.items() - final_results.items())
+    assert given_up_results
     (copy,) = (job.output_directory / "given-up").iterdir()
     assert set((copy / "units.txt").read_text().split()) >= set(given_up_results)
     assert read_results(Job(job.workspace, copy, None)).items() >= given_up_results.items()
