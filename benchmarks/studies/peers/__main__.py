@@ -39,7 +39,9 @@ def run_metacomm(study: Study, network: PacketNetwork, metacomm: Path) -> None:
         text += f"command_prefix = {json.dumps(network.get_command_prefix(namespace))}\n"
         text += f"workers = {HOST_COUNT * CORE_COUNT}\n"
     (study.directory / "sites.toml").write_text(text)
-    (study.directory / "study.toml").write_text(study.text)
+    # The summary is the last table. It gets only the statistics that the peers compute.
+    statistics = "" if "statistics" in study.text else 'statistics = ["sum", "mean", "maximum"]\n'
+    (study.directory / "study.toml").write_text(study.text + statistics)
     command = [*network.get_command_prefix("x86"), str(metacomm), "run", "--study", "study.toml"]
     with (study.directory / "run.log").open("w") as log:
         subprocess.run(
