@@ -14,6 +14,10 @@ start_second_execution() {
   cat > model.sh <<SCRIPT
 compute() { head -c 2000000 /dev/zero | cksum > /dev/null; sleep 0.05; }
 if grep -qsx \$1 $barrier_path.repeated; then until [ -e $barrier_path ]; do compute; done; fi
+# A site's later members wait for the cut, so that s1 has one to finish during it.
+if ! mkdir $barrier_path.first.\$METACOMM_SITE 2> /dev/null; then
+  until [ -e $barrier_path.cut ]; do touch $barrier_path.waiting.\$METACOMM_SITE; compute; done
+fi
 exec 3> $PWD/peaks/\$1.txt
 if [ \$METACOMM_SITE = s0 ] && [ -e $barrier_path.\$1 ] && [ ! -e $barrier_path.repeated ]; then
   echo \$1 > $barrier_path.repeated
@@ -24,10 +28,13 @@ sleep 1
 printf %s-%s \$1 \$METACOMM_SITE | tee /dev/fd/3
 [ \$METACOMM_SITE = s0 ] || touch $barrier_path.\$1
 SCRIPT
+  is_control && touch barrier.cut
   start_job "${command[@]}"
   wait_until 30 has_ended_or_saved_at_all_sites || report_setup_error "a site has saved no result within 30 s"
   is_control && return
+  wait_until 30 test -e barrier.waiting.s1 || report_setup_error "site s1 has started no second member"
   metacomm testbed cut out s1 > /dev/null || report_setup_error "the link was not cut"
+  touch barrier.cut
   wait_until 40 test -e barrier.repeated || report_setup_error "site s0 has repeated no member of s1"
   metacomm testbed heal out s1 > /dev/null
   wait_until 40 has_status out "status['saved_count'] >= 7 and status['sites'][1]['state'] == 'connected' and \
