@@ -1,5 +1,7 @@
 """Exported and summarized maps, as GDAL and xarray read them, against the members' own files in GDAL."""
 
+import shutil
+
 import netCDF4
 import numpy
 import pytest
@@ -411,3 +413,26 @@ def test_summary_has_the_coordinates_of_the_longest_member_and_a_time_axis(works
     workspace.run_metacomm("summarize", "output", "--field=depth,flow", "--output=summary.nc", *time_options)
     assert gdal.Open(f"NETCDF:{workspace.directory}/summary.nc:depth_mean").GetGeoTransform() == NORTH_UP
     assert xarray.load_dataset(workspace.directory / "summary.nc").flow_mean.sel(time="2020-10-03") == 3
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "setting"),
+    [
+        ("f.tif.aux.xml", "<PAMDataset><NoDataValue>-9999</NoDataValue></PAMDataset>", "missing=-9999"),
+        ("f.tif.aux.xml", '<PAMDataset><SRS>LOCAL_CS["a"]</SRS></PAMDataset>', "crs=EPSG:32614"),
+        ("f.prj", "Projection    UTM\nZone          14\nDatum         NAD83\n", "crs=EPSG:26914"),
+    ],
+    ids=["nodata", "system", "arcinfo"],
+)
+def test_companion_file_that_is_not_read_needs_a_declaration(workspace, name, text, setting):
+    grids = workspace.directory / "grids"
+    write_grid(grids / "f.tif", None, options=["PROFILE=BASELINE", "TFW=YES"])
+    (grids / name).write_text(text)
+    command = ["sh", "-c", f"cp {grids}/* . # {{x}}"]
+    run_table(workspace, "x\n0\n", *command, options=["--output-array", "depth=f.tif"], expected_status=1)
+    assert (
+        f"declare {setting.partition('=')[0]}="
+        in workspace.run_metacomm("failures", "output", expected_status=None).stdout
+    )
+    shutil.rmtree(workspace.directory / "output")
+    run_table(workspace, "x\n0\n", *command, options=["--output-array", f"depth=f.tif,{setting}"])

@@ -293,6 +293,28 @@ void AddCompanionGeoreference(const OutputDeclaration& declaration, std::string_
   // SWMM and HEC-RAS have project files with that extension.
   if (text.ends_with(']') && text.find("UNIT[") != std::string::npos)
     grid.attributes[kReferenceSystemAttribute] = text;
+  if (ToLowerCase(text.substr(0, text.find_first_of(" \t"))) == "projection") {
+    throw InvalidOutput(
+        "has a projection file (.prj) of ArcInfo, which is not read; declare crs=EPSG:CODE, or crs=none");
+  }
+}
+
+// GDAL keeps there what the TIFF file's own tags do not hold.
+void RefuseAuxiliaryFile(const OutputDeclaration& declaration, const CompanionFiles& companions,
+                         const TypedArray& grid) {
+  const std::string text =
+      companions.ReadCompanion(companions.output_path.extension().string() + ".aux.xml").value_or("");
+  const auto refuse_element = [&](const char* name, const char* remedy) {
+    if (text.find(fmt::format("<{}", name)) != std::string::npos)
+      throw InvalidOutput(
+          fmt::format("has its {} in a .aux.xml file, which is not read; declare {}", name, remedy));
+  };
+  if (declaration.missing_value.empty()) refuse_element("NoDataValue", "missing=VALUE");
+  if (!declaration.reference_system && !grid.attributes.contains(kReferenceSystemAttribute))
+    refuse_element("SRS", "crs=EPSG:CODE, or crs=none");
+  if (declaration.saves_coordinates && grid.coordinates.empty() &&
+      !grid.attributes.contains(kGridTransformAttribute))
+    refuse_element("GeoTransform", "coordinates=no, or write a world file (.tfw)");
 }
 
 TypedArray ReadAnyFormat(const OutputDeclaration& declaration, std::string_view contents,
@@ -351,6 +373,8 @@ TypedArray ReadOutputArray(const OutputDeclaration& declaration, std::string_vie
   TypedArray array = ReadAnyFormat(declaration, contents, get_producer_abi, companions);
   if (array.elements.empty()) throw InvalidOutput("has no values");
   AddCompanionGeoreference(declaration, contents, companions, array);
+  if (!array.dimension_names.empty() && IsTiffFile(contents))
+    RefuseAuxiliaryFile(declaration, companions, array);
   if (declaration.reference_system)
     array.attributes[kReferenceSystemAttribute] = *declaration.reference_system;
   if (declaration.reference_system == "") array.attributes.erase(kReferenceSystemAttribute);
