@@ -177,3 +177,13 @@ passed. The 52 tests that need sshd, Slurm or the host histories' mock ssh serve
 | `verify` named the damaged units only as missing | The master writes no final index while its last record is uncommitted. That is still so, and the test expects it. |
 
 At ae56b4e, all 38 seeded bugs and all 124 disabled rules were detected, two of the rules only by a crash.
+
+## Tests whose set-up depended on speed
+
+| Test | Failure | Change |
+|---|---|---|
+| Results of a long cut | Since expired leases run last, the home worker reached the held unit first whenever the other site's lease was shorter than the job. | `site_autonomy` is 10 s instead of 4 s, and the cut comes after 120 results instead of 30. A first repair with 120 units had a smaller backlog, and was undone. |
+| A suspension and a timeout | Probably, finding the processes to stop took most of the 4 s. | 15 s against a suspension of 20 s |
+| The cases of second executions | The second site had no member to finish during the cut. | Its second member waits for the cut. |
+| A takeover at the second site | The test took a result that the follower had synced, but not seen committed, for one that is given up. | It compares with the final results. |
+| Any test with ports | A job whose hosts were killed lost its reservations to a concurrent test. | Each pytest worker has a network namespace. |

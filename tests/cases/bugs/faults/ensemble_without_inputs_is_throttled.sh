@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise: make_input may be omitted if the unit id is enough.
 # Trigger: 2 million trivial units without make_input.
-# Expected: in the best of three runs, they take at most three times as long as the same units with an input of 8 bytes, plus 2 s.
+# Expected: in the median of three alternating runs, they take at most three times as long as the same units with an input of 8 bytes, plus 2 s.
 # CONTROL=1 gives both runs an input.
 source "$(dirname "$0")/../../lib/single_host.sh"
 
@@ -16,13 +16,16 @@ int main(int argc, char** argv) {
 }
 C
 compile_program model.c model
-run_job 40 --workers 2 -- ./model yes
-[ "$exit_status" = 0 ] || report_setup_error "the run with inputs has exit status $exit_status"
-reference_ms=$elapsed_ms
+reference_times=() times=()
 for _ in 1 2 3; do
+  run_job 40 --workers 2 -- ./model yes
+  [ "$exit_status" = 0 ] || report_setup_error "the run with inputs has exit status $exit_status"
+  reference_times+=("$elapsed_ms")
   run_job 60 --workers 2 -- ./model "$(is_control && echo yes || echo no)"
-  summary="the second run took $elapsed_ms ms with status $exit_status, and the one with inputs $reference_ms ms"
-  [ "$exit_status" = 0 ] || break
-  ((elapsed_ms <= 3 * reference_ms + 2000)) && report_pass "$summary"
+  [ "$exit_status" = 0 ] || report_failure "the second run has exit status $exit_status after $elapsed_ms ms"
+  times+=("$elapsed_ms")
 done
+print_median() { printf '%s\n' "$@" | sort -n | sed -n 2p; }
+summary="the second runs took ${times[*]} ms, and those with inputs ${reference_times[*]} ms"
+(($(print_median "${times[@]}") <= 3 * $(print_median "${reference_times[@]}") + 2000)) && report_pass "$summary"
 report_failure "$summary"
