@@ -9,6 +9,10 @@ cases_directory=$(dirname "$library_directory")
 python=$(PATH=/usr/bin:$PATH command -v python3)
 work_directory=$(mktemp -d "${TMPDIR:-/tmp}/metacomm-case.XXXXXX") && cd "$work_directory" || exit 2
 
+# The timeout in seconds of every wait whose duration the case does not assert. It only ends a case that hangs.
+# Embedded programs read it from the environment.
+export hang_timeout=240
+
 # At exit, the jobs in ./out* and in output_directories are cancelled, and the shell's background jobs are
 # terminated. Then release_resources is called, which a case may redefine.
 release_resources() { :; }
@@ -93,9 +97,10 @@ count_correct_values() { count_saved_rows "$1" "\$3 == $2 * (\$1 + 1)"; }
 # count_wrong_values DIRECTORY SCALE prints how many do not.
 count_wrong_values() { count_saved_rows "$1" "\$3 != $2 * (\$1 + 1)"; }
 
-# wait_for_saved_count DIRECTORY COUNT reports a setup error unless COUNT units are saved within 30 s.
+# wait_for_saved_count DIRECTORY COUNT reports a setup error unless COUNT units are saved within hang_timeout.
 wait_for_saved_count() {
-  wait_until 30 has_status "$1" "status['saved_count'] >= $2" || report_setup_error "$2 units were not saved within 30 s"
+  wait_until $hang_timeout has_status "$1" "status['saved_count'] >= $2" ||
+    report_setup_error "$2 units were not saved within $hang_timeout s"
 }
 # kill_master DIRECTORY sends SIGKILL to the job's master.
 kill_master() {
